@@ -1,0 +1,17 @@
+package io.tidemark.api;
+
+/** The request limits of the HTTP API. */
+public final class Limits {
+    public static final int MAX_REQUEST_BYTES = 16 << 20;
+    public static final int MAX_OPERATION_COUNT = 10_000;
+    public static final int MAX_TEXT_BYTES = 1 << 20;
+    public static final int MAX_ID_BYTES = 512;
+    public static final int MAX_ATTRIBUTE_COUNT = 256;
+    public static final int MAX_QUERY_TOKEN_COUNT = 1_024;
+    public static final int MAX_FILTER_DEPTH = 32;
+    public static final int MAX_FILTER_VALUE_COUNT = 10_000;
+    public static final int MAX_HIT_COUNT = 1_000;
+    public static final int MAX_TIMEOUT_MS = 30_000;
+
+    private Limits() {}
+}

@@ -1,0 +1,48 @@
+package io.tidemark.api.cluster;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.PartitionManifest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A live local copy of the controller's committed state. No method blocks. A method that is called after {@link
+ * #getLatestCut()} reflects at least that cut.
+ */
+public interface ClusterView {
+    Cut getLatestCut();
+
+    int getPartitionCount();
+
+    /** Returns a random secret that is fixed when the cluster is created. */
+    ByteString getCursorKey();
+
+    @Nullable
+    Collection findCollection(String name);
+
+    /** Returns true only if the collection was created and then dropped. */
+    boolean isCollectionDropped(long collectionId);
+
+    /** Returns the timestamp of a drop, or 0 if there was none within the log retention. */
+    long getDroppedTs(long collectionId);
+
+    PartitionManifest getManifest(int partition);
+
+    /** Returns the oldest readable snapshot. A version whose end timestamp is at or below it may be discarded. */
+    long getGcHorizonTs();
+
+    /** Returns the timestamp through which the log and its cuts may be gone; 0 until the first record is truncated. */
+    long getLogTruncatedTs();
+
+    /** Returns an empty list until three log nodes have registered. */
+    List<LogShard> getLogShards();
+
+    /** Returns the same list instance until the placement changes. */
+    List<Assignment> getAssignments();
+
+    boolean isIndexingPaused();
+}

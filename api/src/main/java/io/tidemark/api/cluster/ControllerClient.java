@@ -1,0 +1,57 @@
+package io.tidemark.api.cluster;
+
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.Garbage;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.ShardReport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One process's connection to the controller group. It registers the node, sends heartbeats and follows leader
+ * changes. Each future completes within a few seconds, and fails with a {@code TidemarkException}.
+ */
+public interface ControllerClient {
+    ClusterView getView();
+
+    /**
+     * Calls {@code listener} after each new cut is in the view, in order, on one thread that must not block. After a
+     * reconnection cuts can be missing: {@code previous_ts} shows the gap and {@link #readCuts} fills it.
+     */
+    void addCutListener(Consumer<Cut> listener);
+
+    /**
+     * Returns the cuts that have shard ranges and {@code afterTs < ts}, in order, with a bounded count. Fails with
+     * {@code snapshot_expired} if {@code afterTs} is below the truncated timestamp.
+     */
+    CompletableFuture<CutPage> readCuts(long afterTs);
+
+    /** Returns the timestamp of a cut that was proposed after this call began, once the view includes it. */
+    CompletableFuture<Long> requestFreshCut();
+
+    /**
+     * Like {@link #requestFreshCut()}, but waits for the sequencer's next regular cut instead of causing one, so that
+     * periodic staleness proofs add no Raft entries.
+     */
+    CompletableFuture<Long> awaitFreshCut();
+
+    /** Commits {@code command} at most once, and completes when the view includes it. */
+    CompletableFuture<CommandResult> submitCommand(Command command);
+
+    /** Sends a shard's position without waiting. The shard repeats it until a cut covers it. */
+    void reportShard(ShardReport report);
+
+    /** Lets a role add its progress and backlog to each heartbeat. */
+    void addReportContributor(Consumer<NodeReport.Builder> contributor);
+
+    CompletableFuture<ClusterStatus> getStatus();
+
+    CompletableFuture<Garbage> getGarbage(boolean includeReferences);
+
+    /** Every cut with shard ranges in {@code (afterTs, throughTs]}. */
+    record CutPage(List<Cut> cuts, long throughTs) {}
+}

@@ -1,0 +1,26 @@
+package io.tidemark.api.cluster;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Collection;
+import java.util.stream.IntStream;
+
+/** Maps documents to partitions. Stored data depends on this mapping, so it never changes. */
+public final class Partitioning {
+    private Partitioning() {}
+
+    public static int getPartition(Collection collection, ByteString id, int clusterPartitionCount) {
+        int hash = Hashing.murmur3_32_fixed().hashBytes(id.toByteArray()).asInt();
+        return getPartitionAt(collection, Math.floorMod(hash, collection.getPartitionCount()), clusterPartitionCount);
+    }
+
+    public static int[] listPartitions(Collection collection, int clusterPartitionCount) {
+        return IntStream.range(0, collection.getPartitionCount())
+                .map(offset -> getPartitionAt(collection, offset, clusterPartitionCount))
+                .toArray();
+    }
+
+    private static int getPartitionAt(Collection collection, int offset, int clusterPartitionCount) {
+        return (collection.getFirstPartition() + offset) % clusterPartitionCount;
+    }
+}

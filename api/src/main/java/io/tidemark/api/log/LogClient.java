@@ -1,0 +1,45 @@
+package io.tidemark.api.log;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.WriteRecord;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One process's connection to all log shards. */
+public interface LogClient {
+    /**
+     * Returns the record's {@code commit_ts} once it is durable and sequenced, and the cluster view includes its cut.
+     * Fails with {@code overloaded} or {@code unavailable} only if the record can never commit, and otherwise with
+     * {@code CommitUnknownException}.
+     */
+    CompletableFuture<Long> appendRecord(WriteRecord record, Duration timeout);
+
+    /**
+     * Delivers every mutation of {@code partitions} above {@code afterTs} exactly once, in {@code commit_ts} order, on
+     * a thread of the subscription. It retries through failures. A blocking consumer applies backpressure.
+     */
+    Subscription subscribe(BitSet partitions, long afterTs, LogConsumer consumer);
+
+    /** Blocks to read up to {@code limit} records of one collection; throws {@code TidemarkException}. */
+    ChangePage readChanges(long collectionId, long afterTs, int limit);
+
+    interface LogConsumer {
+        /** Receives a bounded batch of whole records, maybe empty. Nothing else commits through {@code throughTs}. */
+        void applyMutations(List<Mutation> mutations, long throughTs);
+
+        /** Ends the subscription: the log was truncated past its position, or {@code applyMutations} threw. */
+        void handleFailure(TidemarkException failure);
+    }
+
+    interface Subscription extends AutoCloseable {
+        /** Returns after the consumer's last call has returned, unless it is called from the consumer. */
+        @Override
+        void close();
+    }
+
+    record Change(long commitTs, WriteRecord record) {}
+
+    record ChangePage(List<Change> changes, long throughTs) {}
+}

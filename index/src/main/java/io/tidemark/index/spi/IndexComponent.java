@@ -1,0 +1,47 @@
+package io.tidemark.index.spi;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.apache.lucene.store.IndexOutput;
+
+/**
+ * One file of a segment and its mutable counterpart: the keyword index, the vector index or the stored text. Every
+ * segment is written from heads or other segments, so flushes, seals and merges share one path.
+ *
+ * @param <I> the component's searchable form of a head or a segment
+ */
+public interface IndexComponent<I> {
+    String getFileExtension();
+
+    /** The caller stores this in the file's header and refuses other versions. */
+    int getFormatVersion();
+
+    Head<I> createHead(Rows rows);
+
+    /**
+     * Writes the file's body; the caller adds the header and the checksum. The body starts at a multiple of 64 bytes.
+     *
+     * @param rows the new segment's rows
+     */
+    void writeSegment(Rows rows, List<Input<I>> inputs, IndexOutput output) throws IOException;
+
+    /**
+     * Opens a verified body, which is off-heap and 64-byte aligned. It stays valid while the result is in use. Rows
+     * can already be ended.
+     */
+    I openSegment(Rows rows, MemorySegment body);
+
+    interface Head<I> {
+        /** Adds the next row. The volatile write of the row count that follows publishes it. */
+        void appendRow(long collectionId, ByteString text);
+
+        /** Returns a live view: a reader must ignore rows at or above the row count that it read first. */
+        I getIndex();
+    }
+
+    /** @param rowMap for each input row, its row in the new segment, or -1; ascending if the input is a segment */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Input<I>(I index, int[] rowMap) {}
+}

@@ -1,0 +1,68 @@
+package io.tidemark.index.spi;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Filter;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The document versions of one head or segment, numbered from 0. A head is in commit order. A segment is ordered by
+ * collection, id and commit timestamp.
+ */
+public interface Rows {
+    /** Returns the number of published rows. It grows in a head, after every component has appended the row. */
+    int getRowCount();
+
+    long getCollectionId(int row);
+
+    /** Returns a range that contains all rows of the collection: exactly those in a segment, every row in a head. */
+    RowRange getRange(long collectionId);
+
+    ByteString getId(int row);
+
+    /** Compares the row's id with {@code id} as unsigned bytes, without allocating. */
+    int compareId(int row, ByteString id);
+
+    long getCommitTs(int row);
+
+    /** Returns true if the row is the live version at {@code snapshotTs}. */
+    boolean isVisible(int row, long snapshotTs);
+
+    /** Returns the highest commit timestamp of any row. */
+    long getMaxCommitTs();
+
+    /**
+     * Returns the length of the end log: an append-only list of the rows that have an end timestamp, each once, by end
+     * timestamp ascending. A component derives exact statistics from it: at a snapshot at or above {@link
+     * #getMaxCommitTs()}, the invisible rows are exactly the first {@link #countEndedRows(long)} entries.
+     */
+    int countEndedRows();
+
+    /** Returns the number of end log entries whose end timestamp is at or below {@code snapshotTs}. */
+    int countEndedRows(long snapshotTs);
+
+    int getEndedRow(int endLogIndex);
+
+    /** Returns the number of the collection's rows that are visible at {@code snapshotTs}, in logarithmic time. */
+    int countVisibleRows(long collectionId, long snapshotTs);
+
+    /** Evaluates {@code filter} on the rows of one collection. It ignores visibility, so a segment can cache it. */
+    RowFilter compileFilter(long collectionId, Filter filter);
+
+    record RowRange(int startRow, int endRow) {
+        public int getRowCount() {
+            return endRow - startRow;
+        }
+    }
+
+    /** Defined on the rows of the collection's range. */
+    interface RowFilter extends IntPredicate {
+        /** Returns an upper estimate of the number of matching rows. */
+        int estimateRowCount();
+
+        /** Returns the read-only matches, with bit 0 for the range's start row; null in a head. Computed on first use. */
+        @Nullable
+        FixedBitSet getBits();
+    }
+}

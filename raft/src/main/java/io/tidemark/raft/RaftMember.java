@@ -1,0 +1,35 @@
+package io.tidemark.raft;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This process's member of one Raft group. */
+public interface RaftMember extends AutoCloseable {
+    /**
+     * Returns the result of {@link ReplicatedStateMachine#applyEntry}. After any failure the entry may still commit.
+     * Entries proposed by one thread are appended in call order. The call may block briefly, so do not make it on an
+     * event loop. {@code command} is non-empty and at most 32 MiB.
+     */
+    CompletableFuture<ByteString> proposeEntry(ByteString command);
+
+    /** Returns true if this member believes that it leads and has applied all entries of earlier terms. */
+    boolean isLeader();
+
+    /** Returns the RPC address of the presumed leader. */
+    @Nullable
+    String findLeader();
+
+    /** Reads the command of an applied entry; throws if it was compacted. May block on the disk. */
+    ByteString readCommand(long index) throws IOException;
+
+    /**
+     * Durably stores the state as of the applied entry {@code (term, index)}, which need not be the latest, and deletes
+     * the log through it. A restart, or a member that lacks the deleted entries, starts from {@code state}. Blocks.
+     */
+    void compactLog(long term, long index, ByteString state) throws IOException;
+
+    @Override
+    void close() throws IOException;
+}

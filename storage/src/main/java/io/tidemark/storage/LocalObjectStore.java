@@ -1,0 +1,94 @@
+package io.tidemark.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Stores each object as a file of one directory. Files are copied, never linked: a damaged cache file must not damage
+ * the object that it is fetched from again.
+ */
+final class LocalObjectStore implements ObjectStore {
+    private static final Pattern KEY = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
+    private static final String UPLOAD_PREFIX = ".upload-";
+
+    private final Path directory;
+
+    LocalObjectStore(Path directory) throws IOException {
+        this.directory = Files.createDirectories(directory).toRealPath();
+        Path parent = this.directory.getParent();
+        if (parent != null) {
+            syncPath(parent);
+        }
+    }
+
+    @Override
+    public void putObject(String key, Path source) throws IOException {
+        Path object = resolveKey(key);
+        Path upload = resolveUpload(key);
+        try {
+            Files.copy(source, upload, REPLACE_EXISTING);
+            syncPath(upload);
+            Files.move(upload, object, ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(upload);
+        }
+        syncPath(directory);
+    }
+
+    @Override
+    public void getObject(String key, Path target) throws IOException {
+        Files.copy(resolveKey(key), target, REPLACE_EXISTING);
+    }
+
+    @Override
+    public void deleteObjects(List<String> keys) throws IOException {
+        for (String key : keys) {
+            Files.deleteIfExists(resolveKey(key));
+            Files.deleteIfExists(resolveUpload(key));
+        }
+        syncPath(directory);
+    }
+
+    @Override
+    public List<String> listKeys(String prefix) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.map(file -> file.getFileName().toString())
+                    .map(name -> name.startsWith(UPLOAD_PREFIX) ? name.substring(UPLOAD_PREFIX.length()) : name)
+                    .filter(key -> key.startsWith(prefix) && KEY.matcher(key).matches())
+                    .distinct()
+                    .sorted()
+                    .toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    @Override
+    public void close() {}
+
+    private Path resolveKey(String key) {
+        if (!KEY.matcher(key).matches()) {
+            throw new IllegalArgumentException("An object key must match " + KEY + ", but is '" + key + "'");
+        }
+        return directory.resolve(key);
+    }
+
+    private Path resolveUpload(String key) {
+        return directory.resolve(UPLOAD_PREFIX + key);
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

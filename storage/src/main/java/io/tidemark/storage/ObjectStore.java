@@ -1,0 +1,31 @@
+package io.tidemark.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A flat namespace of immutable objects. A key has no path separator and does not start with a dot. */
+public interface ObjectStore extends AutoCloseable {
+    /** Opens the store at {@code location}, a local directory, which is created if it is missing. */
+    static ObjectStore open(String location) throws IOException {
+        if (location.contains("://")) {
+            throw new IllegalArgumentException("The object store must be a local directory, but is '" + location + "'");
+        }
+        return new LocalObjectStore(Path.of(location));
+    }
+
+    /** Returns once the object survives a power loss. After a failure the object is absent or complete. */
+    void putObject(String key, Path source) throws IOException;
+
+    /** Writes the object to {@code target}. Throws {@code NoSuchFileException} if the object is absent. */
+    void getObject(String key, Path target) throws IOException;
+
+    /** Durably deletes objects and their unfinished uploads. An absent key is not an error. */
+    void deleteObjects(List<String> keys) throws IOException;
+
+    /** Returns the sorted keys that start with {@code prefix}, including those of unfinished uploads. */
+    List<String> listKeys(String prefix) throws IOException;
+
+    @Override
+    void close();
+}

@@ -1,0 +1,69 @@
+package io.tidemark.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalObjectStoreTest {
+    @TempDir
+    Path directory;
+
+    private ObjectStore store;
+    private Path source;
+
+    @BeforeEach
+    void openStore() throws IOException {
+        store = ObjectStore.open(directory.resolve("store").toString());
+        source = Files.writeString(directory.resolve("source"), "content");
+    }
+
+    @Test
+    void objectIsIndependentOfLocalCopies() throws IOException {
+        Path target = directory.resolve("target");
+        store.putObject("a1-0.rows", source);
+        store.getObject("a1-0.rows", target);
+        Files.writeString(source, "damaged");
+        Files.writeString(target, "damaged");
+        store.getObject("a1-0.rows", target);
+        assertThat(target).hasContent("content");
+    }
+
+    @Test
+    void listsAndDeletesObjectsAndUnfinishedUploads() throws IOException {
+        store.putObject("a1-0.rows", source);
+        store.putObject("b1-0.rows", source);
+        Files.writeString(directory.resolve("store/.upload-a1-1.rows"), "con");
+        assertThat(store.listKeys("a")).containsExactly("a1-0.rows", "a1-1.rows");
+        assertThatThrownBy(() -> store.getObject("a1-1.rows", source)).isInstanceOf(NoSuchFileException.class);
+
+        store.deleteObjects(List.of("a1-0.rows", "a1-1.rows", "absent"));
+        assertThat(store.listKeys("")).containsExactly("b1-0.rows");
+    }
+
+    @Test
+    void failedUploadLeavesNothing() throws IOException {
+        assertThatThrownBy(() -> store.putObject("key", directory.resolve("absent")))
+                .isInstanceOf(NoSuchFileException.class);
+        assertThat(store.listKeys("")).isEmpty();
+    }
+
+    @Test
+    void missingDirectoryIsAnOutageNotADeletion() throws IOException {
+        Files.move(directory.resolve("store"), directory.resolve("moved"));
+        assertThatThrownBy(() -> store.deleteObjects(List.of("key"))).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> store.putObject("key", source)).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void refusesKeysWithPathSeparators() {
+        assertThatThrownBy(() -> store.putObject("../key", source)).hasMessageContaining("'../key'");
+    }
+}

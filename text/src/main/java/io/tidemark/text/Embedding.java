@@ -1,0 +1,113 @@
+package io.tidemark.text;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+
+/** The hash embedding: the clamped sum of one pseudo-random sign vector for each distinct token. */
+public final class Embedding {
+    public static final int DIMENSION_COUNT = 64;
+
+    private static final long FNV_OFFSET_BASIS = 0xCBF29CE484222325L;
+    private static final long FNV_PRIME = 0x100000001B3L;
+    private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
+    private static final int MAX_BYTE_COUNTER = 255;
+
+    private Embedding() {}
+
+    /** Returns {@link #DIMENSION_COUNT} components in [-127, 127]; all are 0 if {@code utf8} has no token. */
+    public static byte[] embedText(ByteString utf8) {
+        DistinctTokenHashes tokens = new DistinctTokenHashes(utf8.size());
+        Analyzer.tokenizeText(utf8, tokens);
+        int[] setBitCounts = new int[DIMENSION_COUNT];
+        for (int start = 0; start < tokens.count; start += MAX_BYTE_COUNTER) {
+            countSetBits(tokens.hashes, start, Math.min(tokens.count, start + MAX_BYTE_COUNTER), setBitCounts);
+        }
+        byte[] vector = new byte[DIMENSION_COUNT];
+        for (int i = 0; i < DIMENSION_COUNT; i++) {
+            vector[i] = (byte) Math.clamp(2L * setBitCounts[i] - tokens.count, -Byte.MAX_VALUE, Byte.MAX_VALUE);
+        }
+        return vector;
+    }
+
+    /** Counts eight bit positions with each addition, in the bytes of one long. */
+    private static void countSetBits(long[] hashes, int start, int end, int[] setBitCounts) {
+        for (int bit = 0; bit < Byte.SIZE; bit++) {
+            long byteCounters = 0;
+            for (int i = start; i < end; i++) {
+                byteCounters += (hashes[i] >>> bit) & LOW_BIT_OF_EACH_BYTE;
+            }
+            for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+                setBitCounts[shift + bit] += (int) (byteCounters >>> shift) & 0xFF;
+            }
+        }
+    }
+
+    /** FNV-1a 64 followed by the SplitMix64 finalizer. */
+    private static long hashToken(byte[] buffer, int offset, int length) {
+        long hash = FNV_OFFSET_BASIS;
+        for (int i = offset; i < offset + length; i++) {
+            hash = (hash ^ (buffer[i] & 0xFF)) * FNV_PRIME;
+        }
+        hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
+        hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
+        return hash ^ (hash >>> 31);
+    }
+
+    /** An open-addressing set of tokens. Two tokens with equal hashes and different bytes are both kept. */
+    private static final class DistinctTokenHashes implements TokenConsumer {
+        private static final int SLOTS_PER_TOKEN = 4;
+
+        private long[] hashes;
+        /** Each token's offset in the high half and its length in the low half. */
+        private long[] slices;
+        /** A token's index plus 1, or 0 for an empty slot. */
+        private int[] slots;
+
+        private int count;
+
+        DistinctTokenHashes(int textLength) {
+            int capacity = Integer.highestOneBit(Math.clamp(textLength / 3, 8, 1024));
+            hashes = new long[capacity];
+            slices = new long[capacity];
+            slots = new int[capacity * SLOTS_PER_TOKEN];
+        }
+
+        @Override
+        public void acceptToken(byte[] buffer, int offset, int length) {
+            if (count == hashes.length) {
+                doubleCapacity();
+            }
+            long hash = hashToken(buffer, offset, length);
+            int mask = slots.length - 1;
+            int slot = (int) hash & mask;
+            for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+                int index = slots[slot] - 1;
+                if (hashes[index] == hash && hasSameBytes(slices[index], buffer, offset, length)) {
+                    return;
+                }
+            }
+            hashes[count] = hash;
+            slices[count] = ((long) offset << Integer.SIZE) | length;
+            slots[slot] = ++count;
+        }
+
+        private static boolean hasSameBytes(long slice, byte[] buffer, int offset, int length) {
+            int sliceOffset = (int) (slice >>> Integer.SIZE);
+            return Arrays.equals(buffer, sliceOffset, sliceOffset + (int) slice, buffer, offset, offset + length);
+        }
+
+        private void doubleCapacity() {
+            hashes = Arrays.copyOf(hashes, 2 * count);
+            slices = Arrays.copyOf(slices, 2 * count);
+            slots = new int[2 * count * SLOTS_PER_TOKEN];
+            int mask = slots.length - 1;
+            for (int index = 0; index < count; index++) {
+                int slot = (int) hashes[index] & mask;
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                slots[slot] = index + 1;
+            }
+        }
+    }
+}

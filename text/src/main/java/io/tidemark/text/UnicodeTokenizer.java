@@ -1,0 +1,108 @@
+package io.tidemark.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UScript;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+
+/** The general form of {@link Analyzer}. It is a separate class so that ICU loads with the first non-ASCII text. */
+final class UnicodeTokenizer {
+    private static final Normalizer2 NFKC_CASEFOLD = Normalizer2.getNFKCCasefoldInstance();
+    private static final Normalizer2 NFD = Normalizer2.getNFDInstance();
+    private static final Normalizer2 NFC = Normalizer2.getNFCInstance();
+    private static final UnicodeSet TOKEN_CHARACTERS = new UnicodeSet("[[:L:][:N:][:M:]]").freeze();
+    private static final UnicodeSet MARKS = new UnicodeSet("[:M:]").freeze();
+    private static final int PROLONGED_SOUND_MARK = 0x30FC;
+
+    private enum CharacterClass {
+        SEPARATOR,
+        SPACED,
+        UNSPACED
+    }
+
+    private UnicodeTokenizer() {}
+
+    static void tokenizeText(String text, TokenConsumer consumer) {
+        String normalized = NFC.normalize(stripLatinAccents(NFD.normalize(NFKC_CASEFOLD.normalize(text))));
+        byte[] buffer = normalized.getBytes(UTF_8);
+        CharacterClass runClass = CharacterClass.SEPARATOR;
+        int runStart = 0;
+        int offset = 0;
+        for (int index = 0; index < normalized.length(); ) {
+            int codePoint = normalized.codePointAt(index);
+            CharacterClass characterClass = classifyCharacter(codePoint, runClass);
+            if (characterClass != runClass) {
+                emitRun(runClass, buffer, runStart, offset, consumer);
+                runClass = characterClass;
+                runStart = offset;
+            }
+            index += Character.charCount(codePoint);
+            offset = skipCodePoint(buffer, offset);
+        }
+        emitRun(runClass, buffer, runStart, offset, consumer);
+    }
+
+    private static CharSequence stripLatinAccents(String decomposed) {
+        StringBuilder stripped = new StringBuilder(decomposed.length());
+        int previousRetained = ' ';
+        for (int index = 0; index < decomposed.length(); ) {
+            int codePoint = decomposed.codePointAt(index);
+            index += Character.charCount(codePoint);
+            if (UCharacter.getType(codePoint) != UCharacter.NON_SPACING_MARK || !isLatinLetter(previousRetained)) {
+                stripped.appendCodePoint(codePoint);
+                previousRetained = codePoint;
+            }
+        }
+        return stripped;
+    }
+
+    private static boolean isLatinLetter(int codePoint) {
+        return UScript.getScript(codePoint) == UScript.LATIN && UCharacter.isLetter(codePoint);
+    }
+
+    private static CharacterClass classifyCharacter(int codePoint, CharacterClass previousClass) {
+        if (!TOKEN_CHARACTERS.contains(codePoint)) {
+            return CharacterClass.SEPARATOR;
+        }
+        return isUnspaced(codePoint) || (previousClass == CharacterClass.UNSPACED && MARKS.contains(codePoint))
+                ? CharacterClass.UNSPACED
+                : CharacterClass.SPACED;
+    }
+
+    private static boolean isUnspaced(int codePoint) {
+        return switch (UScript.getScript(codePoint)) {
+            case UScript.HAN,
+                    UScript.HIRAGANA,
+                    UScript.KATAKANA,
+                    UScript.THAI,
+                    UScript.LAO,
+                    UScript.KHMER,
+                    UScript.MYANMAR -> !UCharacter.isDigit(codePoint);
+            default -> codePoint == PROLONGED_SOUND_MARK;
+        };
+    }
+
+    private static void emitRun(CharacterClass runClass, byte[] buffer, int start, int end, TokenConsumer consumer) {
+        if (runClass == CharacterClass.SEPARATOR) {
+            return;
+        }
+        int second = skipCodePoint(buffer, start);
+        if (runClass == CharacterClass.SPACED || second == end) {
+            consumer.acceptToken(buffer, start, end - start);
+            return;
+        }
+        for (int first = start; second < end; ) {
+            int pairEnd = skipCodePoint(buffer, second);
+            consumer.acceptToken(buffer, first, pairEnd - first);
+            first = second;
+            second = pairEnd;
+        }
+    }
+
+    /** The number of leading one bits of a UTF-8 lead byte is the length of its sequence. */
+    private static int skipCodePoint(byte[] buffer, int offset) {
+        return offset + Math.max(1, Integer.numberOfLeadingZeros(~(buffer[offset] << 24)));
+    }
+}

@@ -1,0 +1,20 @@
+package io.tidemark.index.segment;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A segment file is missing, truncated or damaged. The caller deletes {@link #getFile()} and downloads it again. */
+public final class CorruptSegmentException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final String file;
+
+    CorruptSegmentException(Path file, String reason) {
+        super("Segment file " + file + " is corrupt: " + reason);
+        this.file = file.toString();
+    }
+
+    public Path getFile() {
+        return Path.of(file);
+    }
+}

@@ -1,0 +1,141 @@
+package io.tidemark.index.segment;
+
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.spi.IndexComponent;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.apache.lucene.util.IOConsumer;
+
+/** Names, writes, maps and verifies segment files: a 64-byte header, a body and a CRC-32 footer. */
+public final class SegmentFiles {
+    static final String ROWS_EXTENSION = "rows";
+
+    private static final int HEADER_BYTES = 64;
+    private static final int BUFFER_BYTES = 1 << 15;
+    private static final long CHECKSUM_CHUNK_BYTES = 1 << 20;
+    private static final ValueLayout.OfLong CHECKSUM = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+    private SegmentFiles() {}
+
+    /** Returns the file's object key, which is also its name in a local directory. */
+    public static String getFileName(SegmentInfo segment, SegmentFile file) {
+        return getFileName(segment.getName(), file.getExtension());
+    }
+
+    /** Returns the files that must be present to open {@code segment} with {@code components}. */
+    public static List<SegmentFile> listRequiredFiles(SegmentInfo segment, List<IndexComponent<?>> components) {
+        return segment.getFilesList().stream()
+                .filter(file -> file.getExtension().equals(ROWS_EXTENSION)
+                        || components.stream()
+                                .anyMatch(component ->
+                                        component.getFileExtension().equals(file.getExtension())))
+                .toList();
+    }
+
+    /** Deletes the segment's files that exist. Open mappings stay valid. */
+    public static void deleteFiles(Path directory, SegmentInfo segment) throws IOException {
+        for (SegmentFile file : segment.getFilesList()) {
+            Files.deleteIfExists(directory.resolve(getFileName(segment, file)));
+        }
+    }
+
+    /** Checks the size and checksum of each required file; throws {@link CorruptSegmentException} on a mismatch. */
+    public static void verifyFiles(Path directory, SegmentInfo segment, List<IndexComponent<?>> components)
+            throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            for (SegmentFile file : listRequiredFiles(segment, components)) {
+                Path path = directory.resolve(getFileName(segment, file));
+                verifyChecksum(path, mapFile(path, file, arena), file.getChecksum());
+            }
+        }
+    }
+
+    static String getFileName(String segmentName, String extension) {
+        return segmentName + "." + extension;
+    }
+
+    /** Does not fsync: a local file is a cache, and the object store makes its copy durable. */
+    static SegmentFile writeFile(Path path, String extension, int formatVersion, IOConsumer<IndexOutput> bodyWriter)
+            throws IOException {
+        long sizeBytes;
+        try (IndexOutput output = new OutputStreamIndexOutput(
+                path.toString(), path.getFileName().toString(), Files.newOutputStream(path), BUFFER_BYTES)) {
+            CodecUtil.writeHeader(output, getCodecName(extension), formatVersion);
+            output.alignFilePointer(HEADER_BYTES);
+            bodyWriter.accept(output);
+            CodecUtil.writeFooter(output);
+            sizeBytes = output.getFilePointer();
+        }
+        return SegmentFile.newBuilder()
+                .setExtension(extension)
+                .setSizeBytes(sizeBytes)
+                .setChecksum(readChecksum(path, sizeBytes))
+                .build();
+    }
+
+    /** Maps the body of a file that {@link #verifyFiles} has accepted, and refuses another format version. */
+    static MemorySegment mapBody(Path directory, SegmentInfo segment, String extension, int formatVersion, Arena arena)
+            throws IOException {
+        SegmentFile file = segment.getFilesList().stream()
+                .filter(candidate -> candidate.getExtension().equals(extension))
+                .findFirst()
+                .orElseThrow(() ->
+                        new IOException("Segment " + segment.getName() + " has no file with extension " + extension));
+        MemorySegment content = mapFile(directory.resolve(getFileName(segment, file)), file, arena);
+        byte[] header = content.asSlice(0, HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE);
+        CodecUtil.checkHeader(new ByteArrayDataInput(header), getCodecName(extension), formatVersion, formatVersion);
+        return content.asSlice(HEADER_BYTES, content.byteSize() - HEADER_BYTES - CodecUtil.footerLength());
+    }
+
+    private static String getCodecName(String extension) {
+        return "tidemark." + extension;
+    }
+
+    private static MemorySegment mapFile(Path path, SegmentFile file, Arena arena) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            if (channel.size() != file.getSizeBytes()) {
+                throw new CorruptSegmentException(
+                        path, "size is " + channel.size() + " bytes, expected " + file.getSizeBytes());
+            }
+            return channel.map(FileChannel.MapMode.READ_ONLY, 0, file.getSizeBytes(), arena);
+        } catch (NoSuchFileException _) {
+            throw new CorruptSegmentException(path, "the file does not exist");
+        }
+    }
+
+    private static long readChecksum(Path path, long sizeBytes) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            file.seek(sizeBytes - Long.BYTES);
+            return file.readLong();
+        }
+    }
+
+    private static void verifyChecksum(Path path, MemorySegment content, long expected) throws CorruptSegmentException {
+        long length = content.byteSize() - Long.BYTES;
+        CRC32 crc = new CRC32();
+        for (long offset = 0; offset < length; offset += CHECKSUM_CHUNK_BYTES) {
+            crc.update(content.asSlice(offset, Math.min(CHECKSUM_CHUNK_BYTES, length - offset))
+                    .asByteBuffer());
+        }
+        long stored = content.get(CHECKSUM, length);
+        if (crc.getValue() != expected || stored != expected) {
+            throw new CorruptSegmentException(
+                    path, "computed checksum " + crc.getValue() + ", footer " + stored + ", expected " + expected);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.index.stored;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.spi.Rows;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.store.IndexOutput;
+
+/** Stores each row as a length and its bytes, in input order, followed by one offset for each row. */
+public final class StoredTextComponent implements IndexComponent<StoredText> {
+    public static final StoredTextComponent INSTANCE = new StoredTextComponent();
+
+    private static final ValueLayout.OfLong OFFSET = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt LENGTH = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    private StoredTextComponent() {}
+
+    @Override
+    public String getFileExtension() {
+        return "text";
+    }
+
+    @Override
+    public int getFormatVersion() {
+        return 1;
+    }
+
+    @Override
+    public Head<StoredText> createHead(Rows rows) {
+        return new HeadText();
+    }
+
+    @Override
+    public void writeSegment(Rows rows, List<Input<StoredText>> inputs, IndexOutput output) throws IOException {
+        long bodyStart = output.getFilePointer();
+        byte[] buffer = new byte[0];
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment offsets = arena.allocate(OFFSET, rows.getRowCount());
+            for (Input<StoredText> input : inputs) {
+                int[] rowMap = input.rowMap();
+                for (int row = 0; row < rowMap.length; row++) {
+                    if (rowMap[row] < 0) {
+                        continue;
+                    }
+                    ByteString text = input.index().getText(row);
+                    if (buffer.length < text.size()) {
+                        buffer = new byte[2 * text.size()];
+                    }
+                    text.copyTo(buffer, 0);
+                    offsets.setAtIndex(OFFSET, rowMap[row], output.getFilePointer() - bodyStart);
+                    output.writeInt(text.size());
+                    output.writeBytes(buffer, text.size());
+                }
+            }
+            for (int row = 0; row < rows.getRowCount(); row++) {
+                output.writeLong(offsets.getAtIndex(OFFSET, row));
+            }
+        }
+    }
+
+    @Override
+    public StoredText openSegment(Rows rows, MemorySegment body) {
+        MemorySegment offsets = body.asSlice(body.byteSize() - (long) Long.BYTES * rows.getRowCount());
+        return row -> {
+            long offset = offsets.getAtIndex(OFFSET, row);
+            byte[] text = new byte[body.get(LENGTH, offset)];
+            MemorySegment.copy(body, ValueLayout.JAVA_BYTE, offset + Integer.BYTES, text, 0, text.length);
+            return UnsafeByteOperations.unsafeWrap(text);
+        };
+    }
+
+    private static final class HeadText implements Head<StoredText>, StoredText {
+        private volatile ByteString[] texts = new ByteString[8];
+        private int rowCount;
+
+        @Override
+        public void appendRow(long collectionId, ByteString text) {
+            ByteString[] current = texts;
+            if (rowCount == current.length) {
+                current = Arrays.copyOf(current, 2 * rowCount);
+                texts = current;
+            }
+            current[rowCount++] = text;
+        }
+
+        @Override
+        public StoredText getIndex() {
+            return this;
+        }
+
+        @Override
+        public ByteString getText(int row) {
+            return texts[row];
+        }
+    }
+}

@@ -1,0 +1,7 @@
+/**
+ * Document text by row. It is uncompressed, so a fetch or a merge is one copy. One writer, lock-free readers.
+ */
+@NullMarked
+package io.tidemark.index.stored;
+
+import org.jspecify.annotations.NullMarked;

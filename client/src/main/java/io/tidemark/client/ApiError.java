@@ -1,0 +1,23 @@
+package io.tidemark.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of an error response.
+ *
+ * @param commitDeadlineTs with {@code commit_unknown}: the write commits no later than this timestamp, or never
+ */
+public record ApiError(
+        String code,
+        String message,
+        boolean retryable,
+        @Nullable Long commitDeadlineTs) {
+    /** The server does not know whether the write commits. */
+    public static final String COMMIT_UNKNOWN = "commit_unknown";
+
+    /** Set by the client: no connection was established, so the request was not sent. */
+    public static final String CONNECTION_FAILED = "connection_failed";
+
+    /** Set by the client: the request may have been executed, but no valid response arrived. */
+    public static final String NO_RESPONSE = "no_response";
+}

@@ -1,0 +1,102 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A condition on attributes. A missing field, or a value of another type, does not match. */
+public sealed interface Filter {
+    /** The field equals {@code eq}, or is an array that contains it. */
+    record Equal(String field, Object eq) implements Filter {
+        public Equal {
+            eq = Attributes.normalizeValue(eq);
+        }
+    }
+
+    /** The field equals one of {@code in}, or is an array that contains one. */
+    record In(String field, List<Object> in) implements Filter {
+        public In {
+            in = in.stream().map(Attributes::normalizeValue).toList();
+        }
+    }
+
+    /** The field is an integer within every bound that is not null. */
+    record Range(
+            String field,
+            @Nullable Long gt,
+            @Nullable Long gte,
+            @Nullable Long lt,
+            @Nullable Long lte) implements Filter {}
+
+    record And(List<Filter> and) implements Filter {
+        public And {
+            and = List.copyOf(and);
+        }
+    }
+
+    record Or(List<Filter> or) implements Filter {
+        public Or {
+            or = List.copyOf(or);
+        }
+    }
+
+    record Not(Filter not) implements Filter {}
+
+    /**
+     * Converts the API's JSON form of a filter.
+     *
+     * @throws IllegalArgumentException if {@code node} has no operator, or keys that do not belong to its operator
+     */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Filter parseFilter(JsonNode node) {
+        Set<String> keys = Set.copyOf(node.propertyNames());
+        if (keys.equals(Set.of("and"))) {
+            return new And(parseElements(node.get("and"), Filter::parseFilter));
+        }
+        if (keys.equals(Set.of("or"))) {
+            return new Or(parseElements(node.get("or"), Filter::parseFilter));
+        }
+        if (keys.equals(Set.of("not"))) {
+            return new Not(parseFilter(node.get("not")));
+        }
+        if (keys.equals(Set.of("field", "eq"))) {
+            return new Equal(node.get("field").stringValue(), parseValue(node.get("eq")));
+        }
+        if (keys.equals(Set.of("field", "in"))) {
+            return new In(node.get("field").stringValue(), parseElements(node.get("in"), Filter::parseValue));
+        }
+        if (keys.size() > 1
+                && keys.contains("field")
+                && Set.of("field", "gt", "gte", "lt", "lte").containsAll(keys)) {
+            return new Range(
+                    node.get("field").stringValue(),
+                    parseBound(node, "gt"),
+                    parseBound(node, "gte"),
+                    parseBound(node, "lt"),
+                    parseBound(node, "lte"));
+        }
+        throw new IllegalArgumentException(
+                "filter must have one of and, or, not, or field with eq, in or a range: " + node);
+    }
+
+    private static <T> List<T> parseElements(JsonNode array, Function<JsonNode, T> parser) {
+        if (!array.isArray()) {
+            throw new IllegalArgumentException("filter operators and, or and in take an array: " + array);
+        }
+        return array.valueStream().map(parser).toList();
+    }
+
+    private static Object parseValue(JsonNode value) {
+        if (value.isString() || value.isBoolean() || value.isIntegralNumber()) {
+            return Json.MAPPER.treeToValue(value, Object.class);
+        }
+        throw new IllegalArgumentException("filter value must be a string, an integer or a boolean: " + value);
+    }
+
+    private static @Nullable Long parseBound(JsonNode node, String name) {
+        return node.has(name) ? Long.valueOf(node.get(name).longValue()) : null;
+    }
+}

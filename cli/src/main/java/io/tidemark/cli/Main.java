@@ -1,0 +1,41 @@
+package io.tidemark.cli;
+
+import io.tidemark.cli.cluster.ClusterCommand;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/tidemark}. */
+@Command(
+        name = "tidemark",
+        description = "Keyword, vector and hybrid search in which every answer reflects one exact moment.",
+        version = "Tidemark 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {ClusterCommand.class})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                // A query may start with '@'.
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    private static int reportFailure(Exception failure, CommandLine commandLine, CommandLine.ParseResult parseResult) {
+        // The message of a FileSystemException is only a path.
+        boolean isSelfExplanatory = failure.getMessage() != null && !(failure instanceof FileSystemException);
+        commandLine.getErr().println("error: " + (isSelfExplanatory ? failure.getMessage() : failure));
+        if (System.getenv("TIDEMARK_DEBUG") != null) {
+            failure.printStackTrace(commandLine.getErr());
+        }
+        return 1;
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidemark.cli.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** What must stay the same when a local cluster is reopened: the partition count and each node's RPC port. */
+final class ClusterLayout {
+    private static final int FORMAT_VERSION = 1;
+    // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+    private static final int FIRST_PORT = 20_000;
+    private static final int END_PORT = 32_768;
+
+    record Content(int formatVersion, int partitionCount, Map<String, Integer> rpcPorts) {}
+
+    private final Path path;
+    private final Content content;
+    private final Set<Integer> usedPorts = new HashSet<>();
+
+    ClusterLayout(Path dataDirectory, int partitionCount) throws IOException {
+        path = dataDirectory.resolve("layout.json");
+        content = Files.exists(path)
+                ? JsonFiles.readFile(path, Content.class)
+                : new Content(FORMAT_VERSION, partitionCount, new TreeMap<>());
+        if (content.formatVersion() != FORMAT_VERSION) {
+            throw new IOException(
+                    path + " has format version " + content.formatVersion() + "; expected " + FORMAT_VERSION);
+        }
+        if (content.partitionCount() != partitionCount) {
+            throw new IOException(dataDirectory + " holds a cluster of " + content.partitionCount()
+                    + " partitions, not " + partitionCount + "; pass --partitions " + content.partitionCount());
+        }
+        usedPorts.addAll(content.rpcPorts().values());
+    }
+
+    int getRpcPort(String nodeName) {
+        return content.rpcPorts().computeIfAbsent(nodeName, name -> allocatePort());
+    }
+
+    int allocatePort() {
+        for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
+            int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
+            if (usedPorts.add(port) && isPortFree(port)) {
+                return port;
+            }
+        }
+        throw new IllegalStateException("No loopback port from " + FIRST_PORT + " to " + END_PORT + " is free");
+    }
+
+    void saveLayout() throws IOException {
+        JsonFiles.writeAtomically(path, content);
+    }
+
+    static boolean isPortFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.tidemark.cli.cluster;
+
+import io.tidemark.api.node.Settings;
+import io.tidemark.cli.node.DataDirectory;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Starts the nodes of a cluster as child processes, and kills them when it is closed or the JVM exits. */
+public final class LocalCluster implements AutoCloseable {
+    static final String LOG_DIRECTORY = "logs";
+    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** @param port the first broker's port, or 0 for free ports */
+    public record Options(
+            Path dataDirectory, int port, int partitionCount, int replicaCount, Map<String, String> settings) {
+        public Options {
+            dataDirectory = dataDirectory.toAbsolutePath();
+            settings = Map.copyOf(settings);
+            checkRange("--replicas", replicaCount, 1, 16);
+            checkRange("--port", port, 0, 65_536 - replicaCount);
+            checkRange("--partitions", partitionCount, 1, 4096);
+            Settings unused = Settings.parseOverrides(settings);
+        }
+
+        private static void checkRange(String name, int value, int minimum, int maximum) {
+            if (value < minimum || value > maximum) {
+                throw new IllegalArgumentException(
+                        name + " must be from " + minimum + " to " + maximum + ", but is " + value);
+            }
+        }
+    }
+
+    /** The content of {@code cluster.json}. */
+    public record Descriptor(List<URI> brokers, List<Node> nodes) {}
+
+    public record Node(String name, List<String> roles, long pid, List<String> command, String dataDirectory) {}
+
+    private final Path dataDirectory;
+    private final DataDirectory lock;
+    private final List<NodePlan> plans = new ArrayList<>();
+    private final List<Process> processes = new ArrayList<>();
+    private boolean isClosed;
+
+    private LocalCluster(Path dataDirectory) throws IOException {
+        this.dataDirectory = dataDirectory;
+        this.lock = DataDirectory.lockDirectory(dataDirectory);
+    }
+
+    /** Returns once every broker is ready and {@code cluster.json} is written. */
+    public static LocalCluster start(Options options) throws IOException, InterruptedException {
+        LocalCluster cluster = new LocalCluster(options.dataDirectory());
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::killNodes));
+        try {
+            Path descriptorPath = options.dataDirectory().resolve("cluster.json");
+            Files.deleteIfExists(descriptorPath);
+            cluster.startNodes(NodePlan.planNodes(options));
+            cluster.waitUntilReady();
+            JsonFiles.writeAtomically(descriptorPath, cluster.getDescriptor());
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException failure) {
+            cluster.close();
+            throw failure;
+        }
+    }
+
+    public List<URI> getBrokers() {
+        return plans.stream().map(NodePlan::url).filter(Objects::nonNull).toList();
+    }
+
+    public Descriptor getDescriptor() {
+        List<Node> nodes = new ArrayList<>();
+        for (int index = 0; index < plans.size(); index++) {
+            NodePlan plan = plans.get(index);
+            nodes.add(new Node(
+                    plan.name(), plan.roles(), processes.get(index).pid(), plan.command(), plan.dataDirectory().toString()));
+        }
+        return new Descriptor(getBrokers(), nodes);
+    }
+
+    private synchronized void startNodes(List<NodePlan> nodePlans) throws IOException {
+        if (isClosed) {
+            throw new IOException("The cluster was stopped while it was starting");
+        }
+        Files.createDirectories(dataDirectory.resolve(LOG_DIRECTORY));
+        for (NodePlan plan : nodePlans) {
+            processes.add(new ProcessBuilder(plan.command())
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogPath(plan).toFile()))
+                    .start());
+            plans.add(plan);
+        }
+    }
+
+    private Path getLogPath(NodePlan plan) {
+        return dataDirectory.resolve(LOG_DIRECTORY).resolve(plan.name() + ".log");
+    }
+
+    private void waitUntilReady() throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
+        try (HttpClient client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build()) {
+            for (URI broker : getBrokers()) {
+                while (!isReady(client, broker)) {
+                    checkProcesses();
+                    if (System.nanoTime() - deadlineNanos > 0) {
+                        throw new IOException(broker + " was not ready after " + STARTUP_TIMEOUT.toMinutes()
+                                + " minutes; see " + dataDirectory.resolve(LOG_DIRECTORY));
+                    }
+                    Thread.sleep(POLL_INTERVAL);
+                }
+            }
+        }
+    }
+
+    private static boolean isReady(HttpClient client, URI broker) throws InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(broker.resolve("/readyz")).timeout(PROBE_TIMEOUT).build();
+        try {
+            return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+        } catch (IOException notListening) {
+            return false;
+        }
+    }
+
+    private void checkProcesses() throws IOException {
+        for (int index = 0; index < plans.size(); index++) {
+            if (!processes.get(index).isAlive()) {
+                throw new IOException(plans.get(index).name() + " exited with status "
+                        + processes.get(index).exitValue() + "; see " + getLogPath(plans.get(index)));
+            }
+        }
+    }
+
+    /** Nodes are crash-only, and SIGKILL also ends a paused one. */
+    private synchronized void killNodes() {
+        isClosed = true;
+        processes.forEach(Process::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    @Override
+    public void close() throws IOException {
+        killNodes();
+        lock.close();
+    }
+}

@@ -1,0 +1,84 @@
+package io.tidemark.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tidemark.api.node.Role;
+import io.tidemark.cli.Main;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The command line of one node of a local cluster. {@code url} is set for a broker. */
+record NodePlan(String name, List<String> roles, Path dataDirectory, List<String> command, @Nullable URI url) {
+    private static final String HOST = "127.0.0.1";
+    private static final int LOG_NODE_COUNT = 3;
+
+    static List<NodePlan> planNodes(LocalCluster.Options options) throws IOException {
+        ClusterLayout layout = new ClusterLayout(options.dataDirectory(), options.partitionCount());
+        List<NodePlan> plans = new ArrayList<>();
+        for (int index = 0; index < LOG_NODE_COUNT; index++) {
+            plans.add(planNode(options, layout, index, 0, Role.CONTROLLER, Role.LOG));
+        }
+        plans.add(planNode(options, layout, 0, 0, Role.INDEXER));
+        for (int index = 0; index < options.replicaCount(); index++) {
+            plans.add(planNode(options, layout, index, 0, Role.KEYWORD_READER));
+            plans.add(planNode(options, layout, index, 0, Role.VECTOR_READER));
+            int httpPort = options.port() == 0 ? layout.allocatePort() : options.port() + index;
+            if (!ClusterLayout.isPortFree(httpPort)) {
+                throw new IOException("Port " + httpPort + " is in use; pass another --port, or --port 0");
+            }
+            plans.add(planNode(options, layout, index, httpPort, Role.BROKER));
+        }
+        layout.saveLayout();
+        return plans;
+    }
+
+    private static NodePlan planNode(
+            LocalCluster.Options options, ClusterLayout layout, int index, int httpPort, Role... roles) {
+        Role mainRole = roles[roles.length - 1];
+        String name = formatName(mainRole, index);
+        Path dataDirectory = options.dataDirectory().resolve("nodes").resolve(name);
+        List<String> roleNames = List.of(roles).stream().map(Role::getWireName).toList();
+        List<String> controllers = IntStream.range(0, LOG_NODE_COUNT)
+                .mapToObj(logIndex -> HOST + ":" + layout.getRpcPort(formatName(Role.LOG, logIndex)))
+                .toList();
+
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("-Xmx" + computeHeapMebibytes(mainRole) + "m");
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "node"));
+        command.add("--name=" + name);
+        command.add("--roles=" + String.join(",", roleNames));
+        command.add("--rpc-port=" + layout.getRpcPort(name));
+        command.add("--controllers=" + String.join(",", controllers));
+        command.add("--data-directory=" + dataDirectory);
+        command.add("--object-store=" + options.dataDirectory().resolve("objects"));
+        command.add("--partitions=" + options.partitionCount());
+        if (mainRole == Role.BROKER) {
+            command.add("--port=" + httpPort);
+        }
+        TreeMap<String, String> settings = new TreeMap<>(options.settings());
+        settings.putIfAbsent("replica_count", Integer.toString(options.replicaCount()));
+        settings.forEach((key, value) -> command.add("--set=" + key + "=" + value));
+        URI url = mainRole == Role.BROKER ? URI.create("http://" + HOST + ":" + httpPort) : null;
+        return new NodePlan(name, roleNames, dataDirectory, command, url);
+    }
+
+    private static String formatName(Role role, int index) {
+        return role.getWireName() + "-" + index;
+    }
+
+    /** The nodes share one machine, and the page cache needs the rest of its memory for segments. */
+    private static long computeHeapMebibytes(Role role) {
+        long memoryMebibytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize() >> 20;
+        return role == Role.INDEXER
+                ? Math.clamp(memoryMebibytes / 8, 768, 8192)
+                : Math.clamp(memoryMebibytes / 20, 448, 2048);
+    }
+}

@@ -1,0 +1,173 @@
+package io.tidemark.raft;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replicates the leader's log to one follower, with one request in flight. Unlike the appenders of Ratis it lowers
+ * {@code matchIndex} when the follower has lost entries, and it always sends the previous entry for the consistency
+ * check.
+ */
+final class FollowerAppender extends LogAppenderBase {
+    /** Keeps a catch-up request well below the election timeout on a slow link. */
+    private static final int TARGET_REQUEST_BYTES = 2 << 20;
+
+    private static final long RETRY_INTERVAL_MS = 50;
+
+    private final BlockingQueue<Boolean> signals = new ArrayBlockingQueue<>(1);
+    private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
+    private boolean isReachable = true;
+
+    FollowerAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+        super(division, leaderState, follower);
+    }
+
+    @Override
+    public long getCallId() {
+        return CallId.get();
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return CallId.getComparator();
+    }
+
+    @Override
+    public void run() throws InterruptedException, RaftLogIOException {
+        while (isRunning()) {
+            // Followers serve committed entries, so they get a new commit index without waiting for a heartbeat.
+            if (shouldSendAppendEntries() || sentCommitIndex < getRaftLog().getLastCommittedIndex()) {
+                replicateOnce();
+            } else {
+                signals.poll(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+
+    /** The signal of Ratis is lost if it arrives just before the wait, which delays an entry by a heartbeat. */
+    @Override
+    public void notifyLogAppender() {
+        signals.offer(true);
+    }
+
+    private void replicateOnce() throws InterruptedException, RaftLogIOException {
+        long nextIndex = getFollower().getNextIndex();
+        TermIndex previous = getPrevious(nextIndex);
+        boolean isCompacted = nextIndex < getRaftLog().getStartIndex()
+                || (previous == null && nextIndex > RaftLog.LEAST_VALID_LOG_INDEX);
+        SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
+        // An unreachable follower is probed with heartbeats, which cost no log reads.
+        List<LogEntryProto> entries = isReachable && !isCompacted ? readEntries(nextIndex) : List.of();
+        try {
+            if (isReachable && isCompacted && snapshot != null) {
+                sendSnapshot(snapshot);
+            } else {
+                sendEntries(previous, entries);
+            }
+            isReachable = true;
+        } catch (IOException exception) {
+            if (isReachable) {
+                LOG.warn("{}: {}", this, exception.getMessage());
+            }
+            isReachable = false;
+            Thread.sleep(RETRY_INTERVAL_MS);
+        }
+    }
+
+    private List<LogEntryProto> readEntries(long firstIndex) throws RaftLogIOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long byteCount = 0;
+        while (byteCount < TARGET_REQUEST_BYTES) {
+            LogEntryProto entry = getRaftLog().get(firstIndex + entries.size());
+            if (entry == null) {
+                break;
+            }
+            entries.add(entry);
+            byteCount += entry.getSerializedSize();
+        }
+        return entries;
+    }
+
+    private void sendEntries(@Nullable TermIndex previous, List<LogEntryProto> entries) throws IOException {
+        FollowerInfo follower = getFollower();
+        var request =
+                getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement());
+        // A member that was deposed while it built the request must not send it under its new term.
+        if (!isRunning() || request.getLeaderTerm() != getServer().getInfo().getCurrentTerm()) {
+            return;
+        }
+        resetHeartbeatTrigger();
+        Timestamp sendTime = Timestamp.currentTime();
+        follower.updateLastRpcSendTime(entries.isEmpty());
+        AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
+        follower.updateLastRpcResponseTime();
+        follower.updateLastRespondedAppendEntriesSendTime(sendTime);
+        sentCommitIndex = request.getLeaderCommit();
+        switch (reply.getResult()) {
+            case SUCCESS -> {
+                if (!entries.isEmpty()) {
+                    follower.updateMatchIndex(entries.getLast().getIndex());
+                    follower.increaseNextIndex(entries.getLast().getIndex() + 1);
+                    getLeaderState().onFollowerSuccessAppendEntries(follower);
+                }
+                getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
+            }
+            case INCONSISTENCY -> {
+                if (reply.getNextIndex() <= follower.getMatchIndex()) {
+                    // The only public method that lowers matchIndex.
+                    follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+                }
+                follower.setNextIndex(
+                        Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+            }
+            case NOT_LEADER, UNRECOGNIZED -> rejectTerm(reply.getTerm());
+        }
+    }
+
+    private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
+        for (InstallSnapshotRequestProto request :
+                newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+            if (!isRunning()) {
+                return;
+            }
+            getFollower().updateLastRpcSendTime(false);
+            InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(request);
+            getFollower().updateLastRpcResponseTime();
+            if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+                rejectTerm(reply.getTerm());
+            } else if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+                break;
+            } else if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+                throw new IOException("Snapshot " + snapshot + " was refused with " + reply.getResult());
+            }
+        }
+        getFollower().setSnapshotIndex(snapshot.getIndex());
+    }
+
+    private void rejectTerm(long followerTerm) throws IOException {
+        onFollowerTerm(followerTerm);
+        throw new IOException("The follower has moved on to term " + followerTerm);
+    }
+}

@@ -1,0 +1,113 @@
+package io.tidemark.raft;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.raft.proto.ExcludeMemberRequest;
+import io.tidemark.raft.proto.ExcludeMemberResponse;
+import io.tidemark.raft.proto.MemberStatus;
+import io.tidemark.raft.proto.MemberStatusRequest;
+import io.tidemark.raft.proto.RaftServiceGrpc;
+import io.tidemark.raft.proto.RatisMessage;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Routes inbound Raft messages to this process's members. */
+final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
+    private final Map<String, RatisMember> members;
+
+    RaftRpcService(Map<String, RatisMember> members) {
+        this.members = members;
+    }
+
+    @Override
+    public void requestVote(RatisMessage request, StreamObserver<RatisMessage> observer) {
+        dispatchCall(
+                request.getGroupName(),
+                observer,
+                member -> CompletableFuture.completedFuture(wrapReply(member.handleVote(
+                        RequestVoteRequestProto.parseFrom(request.getPayload().toByteArray())))));
+    }
+
+    @Override
+    public void appendEntries(RatisMessage request, StreamObserver<RatisMessage> observer) {
+        dispatchCall(
+                request.getGroupName(),
+                observer,
+                member -> member.handleAppend(AppendEntriesRequestProto.parseFrom(
+                                request.getPayload().asReadOnlyByteBuffer()))
+                        .thenApply(RaftRpcService::wrapReply));
+    }
+
+    @Override
+    public void installSnapshot(RatisMessage request, StreamObserver<RatisMessage> observer) {
+        dispatchCall(
+                request.getGroupName(),
+                observer,
+                member -> CompletableFuture.completedFuture(
+                        wrapReply(member.handleSnapshot(InstallSnapshotRequestProto.parseFrom(
+                                request.getPayload().toByteArray())))));
+    }
+
+    @Override
+    public void getMemberStatus(MemberStatusRequest request, StreamObserver<MemberStatus> observer) {
+        dispatchCall(request.getGroupName(), observer, member -> CompletableFuture.completedFuture(member.getStatus()));
+    }
+
+    @Override
+    public void excludeMember(ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
+        ExcludeMemberResponse.Builder response = ExcludeMemberResponse.newBuilder();
+        members.forEach((groupName, member) -> {
+            if (member.getGuard().excludeMember(request.getAddress())) {
+                response.addGroupNames(groupName);
+            }
+        });
+        observer.onNext(response.build());
+        observer.onCompleted();
+    }
+
+    private static RatisMessage wrapReply(MessageLite reply) {
+        return RatisMessage.newBuilder()
+                .setPayload(GuardedTransport.serializeMessage(reply))
+                .build();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback reports both outcomes.
+    private <T> void dispatchCall(String groupName, StreamObserver<T> observer, Handler<T> handler) {
+        RatisMember member = members.get(groupName);
+        if (member == null || member.getInboundExecutor().isShutdown()) {
+            observer.onError(Status.UNAVAILABLE
+                    .withDescription(groupName + " is not running")
+                    .asException());
+            return;
+        }
+        CompletableFuture.completedFuture(member)
+                .thenComposeAsync(handler::handleSafely, member.getInboundExecutor())
+                .whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        observer.onNext(reply);
+                        observer.onCompleted();
+                    } else {
+                        observer.onError(Status.UNAVAILABLE
+                                .withDescription(failure.getMessage())
+                                .asException());
+                    }
+                });
+    }
+
+    private interface Handler<T> {
+        CompletableFuture<T> handleCall(RatisMember member) throws IOException;
+
+        default CompletableFuture<T> handleSafely(RatisMember member) {
+            try {
+                return handleCall(member);
+            } catch (IOException failure) {
+                return CompletableFuture.failedFuture(failure);
+            }
+        }
+    }
+}

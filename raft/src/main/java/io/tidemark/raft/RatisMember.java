@@ -1,0 +1,211 @@
+package io.tidemark.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.raft.proto.MemberStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** A Ratis server with one group. Every inbound message passes the {@link RecoveryGuard}. */
+final class RatisMember implements RaftMember {
+    private static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong nextCallId = new AtomicLong();
+    private final RaftGroupId groupId;
+    private final RecoveryGuard guard;
+    private final GuardedTransport transport;
+    private final StateMachineAdapter stateMachine;
+    private final ExecutorService inboundExecutor;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private volatile boolean isRunning;
+
+    RatisMember(
+            NodeContext context,
+            String groupName,
+            List<String> members,
+            Path directory,
+            ReplicatedStateMachine delegate,
+            Consumer<Throwable> failureHandler)
+            throws IOException {
+        String address = context.getConfig().getAddress();
+        if (!members.contains(address)) {
+            throw new IllegalArgumentException(
+                    "This node's address " + address + " is not among the members of " + groupName + ": " + members);
+        }
+        groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
+        guard = new RecoveryGuard(
+                members.stream().filter(member -> !member.equals(address)).toList());
+        transport = new GuardedTransport(context, groupName, members, guard);
+        stateMachine = new StateMachineAdapter(delegate, failure -> {
+            if (isRunning) {
+                failureHandler.accept(failure);
+            }
+        });
+        Parameters parameters = new Parameters();
+        parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
+        List<RaftPeer> peers = IntStream.range(0, members.size())
+                .mapToObj(index -> RaftPeer.newBuilder()
+                        .setId(GuardedTransport.toPeerId(index))
+                        .build())
+                .toList();
+        server = RaftServer.newBuilder()
+                .setServerId(GuardedTransport.toPeerId(members.indexOf(address)))
+                .setGroup(RaftGroup.valueOf(groupId, peers))
+                .setProperties(RatisProperties.createProperties(directory))
+                .setParameters(parameters)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(stateMachine)
+                .build();
+        try {
+            server.start();
+        } catch (IOException | RuntimeException failure) {
+            server.close();
+            throw failure;
+        }
+        stateMachine.restoreLoadedState();
+        // Nothing commits before the guard opens, so no entry is applied before the snapshot.
+        transport.startRecovery();
+        division = server.getDivision(groupId);
+        inboundExecutor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name(groupName + "-inbound").factory());
+        isRunning = true;
+    }
+
+    /** The log of Ratis fails if two threads append at once, so all inbound messages run on this executor. */
+    ExecutorService getInboundExecutor() {
+        return inboundExecutor;
+    }
+
+    RecoveryGuard getGuard() {
+        return guard;
+    }
+
+    MemberStatus getStatus() {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        if (snapshot != null && (lastEntry == null || lastEntry.getIndex() < snapshot.getIndex())) {
+            lastEntry = snapshot.getTermIndex();
+        }
+        return MemberStatus.newBuilder()
+                .setTerm(division.getInfo().getCurrentTerm())
+                .setLastEntryTerm(lastEntry == null ? -1 : lastEntry.getTerm())
+                .setLastEntryIndex(lastEntry == null ? -1 : lastEntry.getIndex())
+                .build();
+    }
+
+    RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException {
+        transport.checkVote(request);
+        return server.requestVote(request);
+    }
+
+    CompletableFuture<AppendEntriesReplyProto> handleAppend(AppendEntriesRequestProto request) throws IOException {
+        checkLeader(request.getLeaderTerm());
+        return server.appendEntriesAsync(request).thenApply(reply -> {
+            // Ratis acknowledges a retried entry as soon as it is in memory, even if its first fsync is still running.
+            if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
+                throw new IllegalStateException("Entry " + reply.getMatchIndex() + " is not yet on disk");
+            }
+            return reply;
+        });
+    }
+
+    InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        checkLeader(request.getLeaderTerm());
+        return server.installSnapshot(request);
+    }
+
+    private void checkLeader(long leaderTerm) throws IOException {
+        if (!guard.isLeaderAllowed(leaderTerm)) {
+            throw new IOException("A recovering member cannot follow the leader of term " + leaderTerm);
+        }
+    }
+
+    @Override
+    public CompletableFuture<ByteString> proposeEntry(ByteString command) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(division.getId())
+                .setGroupId(groupId)
+                .setCallId(nextCallId.getAndIncrement())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(StateMachineAdapter.toMessage(command))
+                .build();
+        try {
+            return server.submitClientRequestAsync(request)
+                    .thenCompose(reply -> reply.isSuccess()
+                            ? CompletableFuture.completedFuture(ByteString.copyFrom(
+                                    reply.getMessage().getContent().asReadOnlyByteBuffer()))
+                            : CompletableFuture.<ByteString>failedFuture(reply.getException()))
+                    .orTimeout(PROPOSAL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        } catch (IOException | RuntimeException failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    @Override
+    public boolean isLeader() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    @Override
+    public @Nullable String findLeader() {
+        RaftPeerId leaderId = division.getInfo().getLeaderId();
+        return leaderId == null ? null : transport.getAddress(leaderId);
+    }
+
+    @Override
+    public ByteString readCommand(long index) throws IOException {
+        LogEntryProto entry = division.getRaftLog().get(index);
+        if (entry == null) {
+            throw new IOException("Entry " + index + " is not in the log of " + division.getMemberId());
+        }
+        return StateMachineAdapter.getCommand(entry);
+    }
+
+    @Override
+    public void compactLog(long term, long index, ByteString state) throws IOException {
+        if (stateMachine.writeSnapshot(TermIndex.valueOf(term, index), state)) {
+            division.getRaftLog().purge(index).join();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        isRunning = false;
+        inboundExecutor.shutdown();
+        server.close();
+    }
+}

@@ -1,0 +1,52 @@
+package io.tidemark.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.ThreadPool;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The settings in which a member differs from the defaults of Ratis; see {@code journal/raft.md}. */
+final class RatisProperties {
+    private RatisProperties() {}
+
+    static RaftProperties createProperties(Path directory) {
+        RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new GuardedRpcType());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
+        Rpc.setTimeoutMin(properties, toTimeDuration(300));
+        Rpc.setTimeoutMax(properties, toTimeDuration(500));
+        // By default a leader that lost its majority stands again only after 10 s, and a 60 s pause stops the server.
+        LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(500));
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+
+        // Metadata entries would double the fsync count.
+        Log.setLogMetadataEnabled(properties, false);
+        Log.setAppendEntriesComposeEnabled(properties, false);
+        Log.setPurgeGap(properties, 1);
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        Log.setSegmentCacheNumMax(properties, 2);
+        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("33MB"));
+        Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf("34MB"));
+        RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("128MB"));
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toTimeDuration(1000));
+
+        // One client thread keeps proposals in call order.
+        ThreadPool.setClientCached(properties, false);
+        ThreadPool.setClientSize(properties, 1);
+        return properties;
+    }
+
+    private static TimeDuration toTimeDuration(long milliseconds) {
+        return TimeDuration.valueOf(milliseconds, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,184 @@
+package io.tidemark.raft;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Presents a {@link ReplicatedStateMachine} to Ratis and stores its snapshots: format version, CRC-32C, state. */
+final class StateMachineAdapter extends BaseStateMachine {
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 8;
+    private static final SnapshotRetentionPolicy KEEP_LATEST = new SnapshotRetentionPolicy() {
+        @Override
+        public int getNumSnapshotsRetained() {
+            return 1;
+        }
+    };
+
+    private final ReplicatedStateMachine delegate;
+    private final Consumer<Throwable> failureHandler;
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private volatile boolean isPaused;
+    private @Nullable Runnable pendingRestore;
+
+    StateMachineAdapter(ReplicatedStateMachine delegate, Consumer<Throwable> failureHandler) {
+        this.delegate = delegate;
+        this.failureHandler = failureHandler;
+    }
+
+    static ByteString getCommand(LogEntryProto entry) {
+        return UnsafeByteOperations.unsafeWrap(
+                entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+    }
+
+    static Message toMessage(ByteString bytes) {
+        return Message.valueOf(
+                org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap(bytes.toByteArray()));
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage.init(raftStorage);
+        loadSnapshot();
+    }
+
+    /**
+     * Passes a loaded snapshot to the delegate. At start-up this waits until the log has opened too, so that a corrupt
+     * log leaves the delegate empty.
+     */
+    synchronized void restoreLoadedState() {
+        if (pendingRestore != null) {
+            pendingRestore.run();
+            pendingRestore = null;
+        }
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    /** Ratis pauses the state machine before it replaces the snapshot directory with the leader's. */
+    @Override
+    public synchronized void pause() {
+        isPaused = true;
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+        return isPaused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        loadSnapshot();
+        restoreLoadedState();
+        isPaused = false;
+    }
+
+    private synchronized void loadSnapshot() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        if (snapshot != null) {
+            ByteString state = readSnapshot(snapshot.getFile().getPath());
+            pendingRestore = () -> delegate.restoreState(snapshot.getTerm(), snapshot.getIndex(), state);
+            setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        ByteString result;
+        try {
+            result = delegate.applyEntry(entry.getTerm(), entry.getIndex(), getCommand(entry));
+        } catch (RuntimeException | Error failure) {
+            failureHandler.accept(failure);
+            throw failure;
+        }
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(toMessage(result));
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        failureHandler.accept(cause);
+    }
+
+    @Override
+    public void close() {
+        failureHandler.accept(new IOException("Ratis stopped the state machine"));
+    }
+
+    /** Returns false if a snapshot at or above {@code entry} exists or is being installed. */
+    synchronized boolean writeSnapshot(TermIndex entry, ByteString state) throws IOException {
+        SingleFileSnapshotInfo latest = storage.getLatestSnapshot();
+        if (isPaused || (latest != null && latest.getIndex() >= entry.getIndex())) {
+            return false;
+        }
+        Path path = storage.getSnapshotFile(entry.getTerm(), entry.getIndex()).toPath();
+        try (OutputStream output = new AtomicFileOutputStream(
+                path.toFile(), path.resolveSibling("pending").toFile())) {
+            output.write(ByteBuffer.allocate(HEADER_BYTES)
+                    .putInt(FORMAT_VERSION)
+                    .putInt(computeChecksum(state))
+                    .array());
+            output.write(state.toByteArray());
+        }
+        // The rename must be durable before the log that it replaces is deleted.
+        try (FileChannel directory = FileChannel.open(path.getParent())) {
+            directory.force(true);
+        }
+        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(path, null), entry));
+        storage.cleanupOldSnapshots(KEEP_LATEST);
+        return true;
+    }
+
+    private static ByteString readSnapshot(Path path) throws IOException {
+        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
+        if (content.remaining() < HEADER_BYTES) {
+            throw new CorruptedFileException(path.toFile(), "the header is truncated");
+        }
+        int version = content.getInt();
+        int checksum = content.getInt();
+        ByteString state = UnsafeByteOperations.unsafeWrap(content.array(), HEADER_BYTES, content.remaining());
+        if (checksum != computeChecksum(state)) {
+            throw new CorruptedFileException(path.toFile(), "the checksum does not match");
+        }
+        if (version != FORMAT_VERSION) {
+            throw new IOException(path + " has format version " + version + "; expected " + FORMAT_VERSION);
+        }
+        return state;
+    }
+
+    private static int computeChecksum(ByteString state) {
+        CRC32C checksum = new CRC32C();
+        state.asReadOnlyByteBufferList().forEach(checksum::update);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,152 @@
+package io.tidemark.raft;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.node.Settings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+
+/** Three members on loopback sockets that replicate a list of strings. */
+final class RaftGroupFixture implements AutoCloseable {
+    final List<String> addresses = new ArrayList<>();
+    final Node[] nodes = new Node[3];
+    final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final Path root;
+
+    record Node(NodeContext context, RaftMember member, ListState state) {}
+
+    static final class ListState implements ReplicatedStateMachine {
+        final List<String> values = new CopyOnWriteArrayList<>();
+        volatile long term;
+        volatile long index;
+
+        @Override
+        public ByteString applyEntry(long term, long index, ByteString command) {
+            this.term = term;
+            this.index = index;
+            values.add(command.toStringUtf8());
+            return command;
+        }
+
+        @Override
+        public void restoreState(long term, long index, ByteString state) {
+            this.term = term;
+            this.index = index;
+            values.clear();
+            values.addAll(Arrays.asList(state.toStringUtf8().split(",", -1)));
+        }
+    }
+
+    RaftGroupFixture(Path root) throws IOException {
+        this.root = root;
+        // Below the ephemeral range, so that no outgoing connection takes the port of a stopped member.
+        for (int port = 10_000 + (int) (ProcessHandle.current().pid() % 1000) * 10; addresses.size() < 3; port++) {
+            if (isPortFree(port)) {
+                addresses.add("127.0.0.1:" + port);
+            }
+        }
+        for (int index = 0; index < 3; index++) {
+            startNode(index);
+        }
+    }
+
+    private static boolean isPortFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+        for (int attempt = 0; !condition.getAsBoolean(); attempt++) {
+            if (attempt == 3000) {
+                throw new AssertionError("Timed out waiting for " + description);
+            }
+            Thread.sleep(20);
+        }
+    }
+
+    Path getDirectory(int index) {
+        return root.resolve("node-" + index);
+    }
+
+    void startNode(int index) throws IOException {
+        int port = Integer.parseInt(addresses.get(index).substring("127.0.0.1:".length()));
+        NodeContext context = new NodeContext(new NodeConfig(
+                "node-" + index,
+                Set.of(Role.LOG),
+                "",
+                "127.0.0.1",
+                port,
+                0,
+                getDirectory(index),
+                addresses,
+                "",
+                1,
+                Settings.parseOverrides(Map.of())));
+        ListState state = new ListState();
+        nodes[index] =
+                new Node(context, new RatisHost(context, failures::add).startMember("test", addresses, state), state);
+    }
+
+    void stopNode(int index) throws IOException {
+        if (nodes[index] != null) {
+            nodes[index].context().close();
+            nodes[index].member().close();
+            nodes[index] = null;
+        }
+    }
+
+    int findLeader() {
+        for (int index = 0; index < 3; index++) {
+            if (nodes[index] != null && nodes[index].member().isLeader()) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    int waitForLeader() throws InterruptedException {
+        int[] leader = {-1};
+        waitUntil("a leader", () -> (leader[0] = findLeader()) >= 0);
+        return leader[0];
+    }
+
+    /** Retries through elections, so a value can be appended more than once. */
+    void appendValue(String value) throws InterruptedException {
+        waitUntil("the commit of " + value, () -> {
+            int leader = findLeader();
+            return leader >= 0
+                    && nodes[leader]
+                            .member()
+                            .proposeEntry(ByteString.copyFromUtf8(value))
+                            .handle((result, failure) -> failure == null)
+                            .join();
+        });
+    }
+
+    void waitForValues(int index, String... expected) throws InterruptedException {
+        waitUntil(
+                "node " + index + " to apply " + List.of(expected),
+                () -> nodes[index].state().values.stream().distinct().toList().equals(List.of(expected)));
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (int index = 0; index < 3; index++) {
+            stopNode(index);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.tidemark.raft.proto.ExcludeMemberRequest;
+import io.tidemark.raft.proto.RaftServiceGrpc;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryTest {
+    @TempDir
+    Path root;
+
+    RaftGroupFixture group;
+
+    @BeforeEach
+    void startGroup() throws Exception {
+        group = new RaftGroupFixture(root);
+        group.appendValue("first");
+        for (int index = 0; index < 3; index++) {
+            group.waitForValues(index, "first");
+        }
+    }
+
+    @AfterEach
+    void stopGroup() throws IOException {
+        group.close();
+        assertThat(group.failures).isEmpty();
+    }
+
+    @Test
+    void oldDiskAndLaggingMemberCannotElectALeader() throws Exception {
+        group.stopNode(1);
+        Path oldDisk = root.resolve("old-disk");
+        for (Path path : listPaths(group.getDirectory(1))) {
+            Files.copy(path, oldDisk.resolve(group.getDirectory(1).relativize(path)));
+        }
+        group.startNode(1);
+        group.appendValue("second");
+        group.waitForValues(1, "first", "second");
+        group.stopNode(2);
+        group.appendValue("third");
+        group.stopNode(0);
+        group.stopNode(1);
+        deleteDisk(1);
+        Files.move(oldDisk, group.getDirectory(1));
+
+        group.startNode(1);
+        group.startNode(2);
+        Thread.sleep(2000);
+        assertThat(group.findLeader()).isEqualTo(-1);
+
+        group.startNode(0);
+        for (int index = 0; index < 3; index++) {
+            group.waitForValues(index, "first", "second", "third");
+        }
+    }
+
+    @Test
+    void emptyFollowerCatchesUpUnderAnIdleLeader() throws Exception {
+        int follower = (group.waitForLeader() + 1) % 3;
+        group.stopNode(follower);
+        deleteDisk(follower);
+        group.startNode(follower);
+        group.waitForValues(follower, "first");
+    }
+
+    @Test
+    void emptyMemberInstallsASnapshotAndRestartsFromIt() throws Exception {
+        String largeValue = "x".repeat(9 << 20);
+        group.appendValue(largeValue);
+        group.appendValue("third");
+        group.appendValue("fourth");
+        for (int index = 0; index < 3; index++) {
+            group.waitForValues(index, "first", largeValue, "third", "fourth");
+            var state = group.nodes[index].state();
+            group.nodes[index].member().compactLog(state.term, state.index, ByteString.copyFromUtf8("compacted"));
+        }
+        group.appendValue("fifth");
+        group.stopNode(0);
+        deleteDisk(0);
+        group.startNode(0);
+        group.waitForValues(0, "compacted", "fifth");
+
+        group.close();
+        for (int index = 0; index < 3; index++) {
+            group.startNode(index);
+        }
+        group.appendValue("sixth");
+        for (int index = 0; index < 3; index++) {
+            group.waitForValues(index, "compacted", "fifth", "sixth");
+        }
+    }
+
+    @Test
+    void corruptLogIsMovedAsideAndCopiedFromTheLeader() throws Exception {
+        group.stopNode(0);
+        for (Path path : listPaths(group.getDirectory(0))) {
+            if (path.getFileName().toString().startsWith("log_")) {
+                String content = Files.readString(path, StandardCharsets.ISO_8859_1);
+                Files.writeString(path, content.replace("first", "wrong"), StandardCharsets.ISO_8859_1);
+            }
+        }
+        group.startNode(0);
+        group.waitForValues(0, "first");
+        assertThat(group.getDirectory(0).resolve("raft/test.corrupt")).exists();
+    }
+
+    @Test
+    void operatorEndsTheWaitForALostMember() throws Exception {
+        group.stopNode(2);
+        group.stopNode(1);
+        group.startNode(1);
+        var response = RaftServiceGrpc.newBlockingStub(group.nodes[0].context().getChannel(group.addresses.get(1)))
+                .withWaitForReady()
+                .excludeMember(ExcludeMemberRequest.newBuilder()
+                        .setAddress(group.addresses.get(2))
+                        .build());
+        assertThat(response.getGroupNamesList()).containsExactly("test");
+        group.appendValue("second");
+        group.waitForValues(1, "first", "second");
+    }
+
+    private void deleteDisk(int index) throws IOException {
+        MoreFiles.deleteRecursively(group.getDirectory(index), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private static List<Path> listPaths(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.toList();
+        }
+    }
+}

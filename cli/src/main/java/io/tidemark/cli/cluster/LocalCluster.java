@@ -31,7 +31,7 @@ public final class LocalCluster implements AutoCloseable {
             checkRange("--replicas", replicaCount, 1, 16);
             checkRange("--port", port, 0, 65_536 - replicaCount);
             checkRange("--partitions", partitionCount, 1, 4096);
-            Settings unused = Settings.parseOverrides(settings);
+            Settings _ = Settings.parseOverrides(settings);
         }
 
         private static void checkRange(String name, int value, int minimum, int maximum) {
@@ -84,7 +84,11 @@ public final class LocalCluster implements AutoCloseable {
         for (int index = 0; index < plans.size(); index++) {
             NodePlan plan = plans.get(index);
             nodes.add(new Node(
-                    plan.name(), plan.roles(), processes.get(index).pid(), plan.command(), plan.dataDirectory().toString()));
+                    plan.name(),
+                    plan.roles(),
+                    processes.get(index).pid(),
+                    plan.command(),
+                    plan.dataDirectory().toString()));
         }
         return new Descriptor(getBrokers(), nodes);
     }
@@ -97,7 +101,8 @@ public final class LocalCluster implements AutoCloseable {
         for (NodePlan plan : nodePlans) {
             processes.add(new ProcessBuilder(plan.command())
                     .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogPath(plan).toFile()))
+                    .redirectOutput(
+                            ProcessBuilder.Redirect.appendTo(getLogPath(plan).toFile()))
                     .start());
             plans.add(plan);
         }
@@ -127,7 +132,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private static boolean isReady(HttpClient client, URI broker) throws InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(broker.resolve("/readyz")).timeout(PROBE_TIMEOUT).build();
+        HttpRequest request = HttpRequest.newBuilder(broker.resolve("/readyz"))
+                .timeout(PROBE_TIMEOUT)
+                .build();
         try {
             return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
         } catch (IOException notListening) {

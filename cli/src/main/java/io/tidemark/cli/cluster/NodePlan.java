@@ -14,7 +14,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The command line of one node of a local cluster. {@code url} is set for a broker. */
-record NodePlan(String name, List<String> roles, Path dataDirectory, List<String> command, @Nullable URI url) {
+record NodePlan(
+        String name,
+        List<String> roles,
+        Path dataDirectory,
+        List<String> command,
+        @Nullable URI url) {
     private static final String HOST = "127.0.0.1";
     private static final int LOG_NODE_COUNT = 3;
 
@@ -76,7 +81,8 @@ record NodePlan(String name, List<String> roles, Path dataDirectory, List<String
 
     /** The nodes share one machine, and the page cache needs the rest of its memory for segments. */
     private static long computeHeapMebibytes(Role role) {
-        long memoryMebibytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize() >> 20;
+        long memoryMebibytes =
+                ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize() >> 20;
         return role == Role.INDEXER
                 ? Math.clamp(memoryMebibytes / 8, 768, 8192)
                 : Math.clamp(memoryMebibytes / 20, 448, 2048);

@@ -1,0 +1,74 @@
+package io.tidemark.index.keyword;
+
+import io.tidemark.index.spi.Rows;
+import java.util.function.IntConsumer;
+
+/**
+ * A self-contained index of some rows of one collection. Its methods number rows from 0 within the block; a <i>source
+ * row</i> is the number in {@link Rows}.
+ */
+abstract sealed class Block permits HeadBlock, SegmentBlock {
+    /** Rows and document frequencies fit in 16 bits. */
+    static final int MAX_ROW_COUNT = 65_535;
+
+    /**
+     * A block accepts no more rows once its term vector entries and dictionary words reach this number. That bounds the
+     * writer's heap, and leaves 24-bit ordinals enough room for the largest permitted text.
+     */
+    static final int MAX_SIZE = 1 << 22;
+
+    final Rows rows;
+    final LiveCounts liveCounts = new LiveCounts();
+
+    Block(Rows rows) {
+        this.rows = rows;
+    }
+
+    abstract int getRowCount();
+
+    abstract int getTermCount();
+
+    /** Returns the sum of the lengths of all rows, visible or not. */
+    abstract long getTotalLength();
+
+    abstract int toSourceRow(int row);
+
+    abstract int fromSourceRow(int sourceRow);
+
+    abstract void readTerm(int ordinal, TermKey key);
+
+    abstract void readTermVector(int row, TermVector vector);
+
+    /** Returns a non-negative key. Rows with equal keys have equal term vectors. */
+    abstract int getTermVectorKey(int row);
+
+    abstract BlockTerms findTerms(TermKey[] keys, long snapshotTs);
+
+    /** Returns the number of rows, visible or not, with a query term that is present. The caller holds the monitor. */
+    abstract int getPostingCount(BlockTerms terms, int term);
+
+    /** Visits the rows that were committed after the snapshot of {@code terms}. The caller holds the monitor. */
+    abstract void visitUncommittedRows(BlockTerms terms, IntConsumer visitor);
+
+    /** Returns the average length that this block's impacts assume, for a query with {@code averageLength}. */
+    abstract double getReferenceLength(double averageLength);
+
+    /** Adds the weighted impacts of a query term that is present and not dense to {@code sums}. */
+    abstract void addImpacts(BlockTerms terms, int term, int weight, double averageLength, short[] sums);
+
+    /** Adds {@code corrections} to {@code counts}. */
+    void applyCorrections(BlockTerms terms, RowCorrections corrections, CollectionCounts counts) {
+        TermVector vector = new TermVector();
+        for (int i = 0; i < corrections.getCount(); i++) {
+            readTermVector(corrections.getRow(i), vector);
+            int sign = corrections.getSign(i);
+            counts.totalLength += (long) sign * vector.computeLength();
+            for (int j = 0; j < vector.entryCount; j++) {
+                int term = terms.findQueryTerm(TermVector.getOrdinal(vector.entries[j]));
+                if (term >= 0 && TermVector.isFinal(vector.entries[j])) {
+                    counts.documentFrequencies[term] += sign;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package io.tidemark.index.keyword;
+
+import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
+import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds the rows whose upper bound reaches the collector's threshold, one block at a time. It adds all sparse terms to
+ * an array of sums, then dense terms by descending idf until few rows can still reach the threshold, and probes the
+ * remaining dense terms for those rows only.
+ */
+final class BlockScanner {
+    /** Covers float32 rounding in impacts and scores, so that a tie is never skipped. */
+    private static final double ROUNDING_MARGIN = 1 + 1e-5;
+    /** Adding a dense term to this many rows costs about as much as extracting and probing one candidate. */
+    private static final int ROWS_PER_CANDIDATE = 64;
+    /** Comparing this many sums costs about as much as visiting one posting again. */
+    private static final int ROWS_PER_POSTING = 64;
+
+    private static final int SAMPLE_ROWS = 2048;
+    /** Without a threshold every match is a candidate, so the scan starts with a short range. */
+    private static final int FIRST_RANGE_ROWS = 256;
+
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    private static final class Scratch {
+        /** All 0 between blocks. */
+        final short[] sums = new short[Block.MAX_ROW_COUNT + 1];
+
+        final int[] candidates = new int[Block.MAX_ROW_COUNT + 1];
+        final long[] rowMask = new long[(Block.MAX_ROW_COUNT + 1) / Long.SIZE];
+    }
+
+    private final Scratch scratch = SCRATCH.get();
+    private final List<QueryBlock> blocks;
+    private final Bm25 scorer;
+    private final HitCollector collector;
+    private final int[] termsByIdf;
+    private double totalRows;
+    private double scannedRows;
+
+    // The remaining fields describe the current block. Dense terms are listed by descending idf.
+    private int blockIndex;
+    private MemorySegment data = MemorySegment.NULL;
+    private final int[] denseOffsets;
+    private final int[] denseWeights;
+    /** The most that the dense terms from each index on can add to a sum. */
+    private final int[] remainingSums;
+
+    private int denseCount;
+    private double boundPerSum;
+    private double scorePerSum;
+
+    BlockScanner(List<QueryBlock> blocks, Bm25 scorer, HitCollector collector) {
+        this.blocks = blocks;
+        this.scorer = scorer;
+        this.collector = collector;
+        termsByIdf = scorer.sortTermsByIdf();
+        denseOffsets = new int[termsByIdf.length];
+        denseWeights = new int[termsByIdf.length];
+        remainingSums = new int[termsByIdf.length + 1];
+    }
+
+    void scanBlocks() {
+        for (QueryBlock block : blocks) {
+            totalRows += block.estimateRows(block.terms().rowCount);
+        }
+        try {
+            for (blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
+                QueryBlock block = blocks.get(blockIndex);
+                scanBlock(block);
+                scannedRows += block.estimateRows(block.terms().rowCount);
+            }
+        } catch (RuntimeException | Error e) {
+            SCRATCH.remove(); // Its sums may not be 0.
+            throw e;
+        }
+        collector.scoreDeferred();
+    }
+
+    private void scanBlock(QueryBlock block) {
+        BlockTerms terms = block.terms();
+        double maxScore = 0;
+        for (int term = 0; term < termsByIdf.length; term++) {
+            maxScore += scorer.getIdf(term) * terms.maxImpacts[term];
+        }
+        maxScore /= Bm25.MAX_IMPACT;
+        // An average length above the reference raises the frequency factor by at most their ratio.
+        double lengthRatio = scorer.getAverageLength() / terms.block.getReferenceLength(scorer.getAverageLength());
+        double boundFactor = ROUNDING_MARGIN * Math.max(1, lengthRatio);
+        if (maxScore == 0 || maxScore * boundFactor < collector.getThreshold()) {
+            return;
+        }
+        double sumPerScore = (MAX_SUM - 2 * termsByIdf.length) / (1.01 * maxScore);
+        boundPerSum = boundFactor / sumPerScore;
+        scorePerSum = Math.min(1, Math.sqrt(lengthRatio)) / sumPerScore;
+        int postingCount = addSparseTerms(terms, sumPerScore);
+        if (terms.block instanceof SegmentBlock
+                && computeCutoff(0) > 0
+                && postingCount * (long) ROWS_PER_POSTING < terms.rowCount
+                && (postingCount < FIRST_RANGE_ROWS || collector.getThreshold() > 0)) {
+            collectFromPostings(block);
+        } else {
+            collectFromSums(block);
+        }
+    }
+
+    /** Also lists the dense terms. Returns the number of postings added. */
+    private int addSparseTerms(BlockTerms terms, double sumPerScore) {
+        int postingCount = 0;
+        denseCount = 0;
+        for (int term : termsByIdf) {
+            if (terms.ordinals[term] < 0) {
+                continue;
+            }
+            int weight = ImpactKernels.createWeight(scorer.getIdf(term) * sumPerScore / Bm25.MAX_IMPACT);
+            if (terms.block instanceof SegmentBlock
+                    && SegmentBlock.isDense(terms.postingCounts[term], terms.rowCount)) {
+                denseOffsets[denseCount] = terms.postingOffsets[term];
+                denseWeights[denseCount] = weight;
+                remainingSums[denseCount++] = ImpactKernels.weighImpact(terms.maxImpacts[term], weight);
+            } else {
+                terms.block.addImpacts(terms, term, weight, scorer.getAverageLength(), scratch.sums);
+                postingCount += terms.postingCounts[term];
+            }
+        }
+        remainingSums[denseCount] = 0;
+        for (int dense = denseCount - 1; dense >= 0; dense--) {
+            remainingSums[dense] += remainingSums[dense + 1];
+        }
+        data = terms.block instanceof SegmentBlock segmentBlock ? segmentBlock.data : MemorySegment.NULL;
+        return postingCount;
+    }
+
+    /** Returns the sum that a row needs before the dense terms from {@code firstDense} on are added. */
+    private int computeCutoff(int firstDense) {
+        int minimumSum = Math.clamp((long) (collector.getThreshold() / boundPerSum), 1, MAX_SUM);
+        return Math.max(0, minimumSum - remainingSums[firstDense]);
+    }
+
+    /** For a few postings in a large block: every candidate has a sparse term, so the other sums are never read. */
+    private void collectFromPostings(QueryBlock block) {
+        BlockTerms terms = block.terms();
+        int cutoff = computeCutoff(0);
+        int count = 0;
+        for (int term : termsByIdf) {
+            int postingCount = terms.postingCounts[term];
+            if (!SegmentBlock.isDense(postingCount, terms.rowCount)) {
+                count = ImpactKernels.drainPostings(
+                        data,
+                        terms.postingOffsets[term],
+                        postingCount,
+                        cutoff,
+                        scratch.sums,
+                        scratch.candidates,
+                        count);
+            }
+        }
+        count = probeDenseTerms(0, count);
+        Arrays.sort(scratch.candidates, 0, count);
+        collectCandidates(count, block.estimateRows(terms.rowCount));
+    }
+
+    private void collectFromSums(QueryBlock block) {
+        int rowCount = block.terms().rowCount;
+        block.filter().fillRowMask(block.terms(), scratch.rowMask);
+        int sampleRows = Math.min(rowCount, SAMPLE_ROWS);
+        int dense = 0;
+        while (dense < denseCount
+                && ImpactKernels.countCandidates(scratch.sums, sampleRows, computeCutoff(dense), scratch.rowMask)
+                        > sampleRows / ROWS_PER_CANDIDATE) {
+            ImpactKernels.addDenseImpacts(data, denseOffsets[dense], rowCount, denseWeights[dense], scratch.sums);
+            dense++;
+        }
+        for (int startRow = 0; startRow < rowCount; ) {
+            int endRow = scannedRows < rowCount ? Math.min(rowCount, 4 * startRow + FIRST_RANGE_ROWS) : rowCount;
+            int count = ImpactKernels.listCandidates(
+                    scratch.sums, startRow, endRow, computeCutoff(dense), scratch.rowMask, scratch.candidates);
+            collectCandidates(probeDenseTerms(dense, count), block.estimateRows(endRow));
+            startRow = endRow;
+        }
+        Arrays.fill(scratch.sums, 0, rowCount, (short) 0);
+    }
+
+    private int probeDenseTerms(int firstDense, int candidateCount) {
+        int count = candidateCount;
+        for (int dense = firstDense; dense < denseCount && count > 0; dense++) {
+            count = ImpactKernels.probeDenseImpacts(
+                    data,
+                    denseOffsets[dense],
+                    denseWeights[dense],
+                    computeCutoff(dense + 1),
+                    scratch.candidates,
+                    count);
+        }
+        return count;
+    }
+
+    private void collectCandidates(int count, double scannedBlockRows) {
+        if (count == 0) {
+            return;
+        }
+        collector.setScannedShare((scannedRows + scannedBlockRows) / totalRows);
+        for (int i = 0; i < count; i++) {
+            int sum = scratch.candidates[i] & MAX_SUM;
+            collector.collectCandidate(
+                    blockIndex, scratch.candidates[i] >>> SUM_BITS, (float) (sum * boundPerSum), (float)
+                            (sum * scorePerSum));
+        }
+        collector.updateThreshold();
+    }
+}

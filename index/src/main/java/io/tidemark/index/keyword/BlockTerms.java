@@ -1,0 +1,58 @@
+package io.tidemark.index.keyword;
+
+/** The terms of one query, looked up in one block. The arrays are in query order. Not thread-safe. */
+final class BlockTerms {
+    private static final int[] NO_SLOTS = {};
+
+    final Block block;
+    final long snapshotTs;
+    /** No row at or above this one is visible at the snapshot. */
+    final int rowCount;
+    /** -1 for a term that is absent. */
+    final int[] ordinals;
+
+    final int[] postingCounts;
+    /** 0 for a term that is absent. */
+    final int[] maxImpacts;
+    /** Set only by a segment. */
+    final int[] postingOffsets;
+
+    /** A hash table from ordinal to query term plus 1, built on first use and sparse enough to rarely collide. */
+    private int[] slots = NO_SLOTS;
+
+    BlockTerms(Block block, long snapshotTs, int rowCount, int termCount) {
+        this.block = block;
+        this.snapshotTs = snapshotTs;
+        this.rowCount = rowCount;
+        ordinals = new int[termCount];
+        postingCounts = new int[termCount];
+        maxImpacts = new int[termCount];
+        postingOffsets = new int[termCount];
+    }
+
+    /** Returns the index in the query of the term with {@code ordinal}, or -1. */
+    int findQueryTerm(int ordinal) {
+        if (slots.length == 0) {
+            buildSlots();
+        }
+        return slots[findSlot(ordinal)] - 1;
+    }
+
+    private void buildSlots() {
+        slots = new int[Integer.highestOneBit(16 * ordinals.length + 64)];
+        for (int term = 0; term < ordinals.length; term++) {
+            if (ordinals[term] >= 0) {
+                slots[findSlot(ordinals[term])] = term + 1;
+            }
+        }
+    }
+
+    private int findSlot(int ordinal) {
+        int mask = slots.length - 1;
+        int slot = ((ordinal * 0x9E3779B1) >>> 16) & mask;
+        while (slots[slot] != 0 && ordinals[slots[slot] - 1] != ordinal) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+}

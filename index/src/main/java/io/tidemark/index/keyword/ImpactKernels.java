@@ -1,0 +1,157 @@
+package io.tidemark.index.keyword;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The inner loops, over one 15-bit sum of weighted impacts for each row. All rounding is upwards.
+ *
+ * <p>A dense term is stored in groups of 64 rows, as 32 shorts: rows 0 to 31 in the low bytes and rows 32 to 63 in the
+ * high bytes. A mask and a shift then widen it with any vector size. A <i>candidate</i> is {@code row << 15 | sum}, and
+ * a <i>weight</i> is {@code multiplier << 4 | shift}.
+ */
+final class ImpactKernels {
+    static final int GROUP_ROWS = 64;
+    static final int SUM_BITS = 15;
+    static final int MAX_SUM = (1 << SUM_BITS) - 1;
+
+    private static final int HALF_GROUP_ROWS = GROUP_ROWS / 2;
+    private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED.length() > HALF_GROUP_ROWS
+            ? ShortVector.SPECIES_512
+            : ShortVector.SPECIES_PREFERRED;
+    private static final int LANES = SHORTS.length();
+
+    private ImpactKernels() {}
+
+    static int roundUpToGroup(int rowCount) {
+        return (rowCount + GROUP_ROWS - 1) & -GROUP_ROWS;
+    }
+
+    static int getDenseIndex(int row) {
+        return (row & -GROUP_ROWS) | ((row & (HALF_GROUP_ROWS - 1)) << 1) | ((row / HALF_GROUP_ROWS) & 1);
+    }
+
+    /**
+     * Returns a weight that multiplies by {@code factor}. It overestimates by less than 1% plus 2, and its
+     * intermediate products fit in 16 bits if the result fits in 15.
+     */
+    static int createWeight(double factor) {
+        int shift = Math.clamp(7L - Math.getExponent(factor), 0, 8);
+        return ((int) Math.ceil(factor * (1 << shift)) << 4) | shift;
+    }
+
+    static int weighImpact(int impact, int weight) {
+        int shift = weight & 15;
+        return (impact * (weight >>> 4) + (1 << shift) - 1) >>> shift;
+    }
+
+    /** Returns the row in bits 0 to 15 and the impact in bits 16 to 23. */
+    static int readPosting(MemorySegment data, long offset, int index) {
+        return data.get(SegmentBlock.INT, offset + (long) SegmentBlock.POSTING_BYTES * index);
+    }
+
+    static int readDenseImpact(MemorySegment data, long offset, int row) {
+        return data.get(ValueLayout.JAVA_BYTE, offset + getDenseIndex(row)) & 0xFF;
+    }
+
+    static void addSparseImpacts(MemorySegment data, long offset, int postingCount, int weight, short[] sums) {
+        for (int i = 0; i < postingCount; i++) {
+            int posting = readPosting(data, offset, i);
+            int row = posting & 0xFFFF;
+            sums[row] = (short) (sums[row] + weighImpact((posting >>> Character.SIZE) & 0xFF, weight));
+        }
+    }
+
+    static void addDenseImpacts(MemorySegment data, long offset, int rowCount, int weight, short[] sums) {
+        int shift = weight & 15;
+        ShortVector multiplier = ShortVector.broadcast(SHORTS, (short) (weight >>> 4));
+        ShortVector rounding = ShortVector.broadcast(SHORTS, (short) ((1 << shift) - 1));
+        for (int group = 0; group < rowCount; group += GROUP_ROWS) {
+            for (int lane = 0; lane < HALF_GROUP_ROWS; lane += LANES) {
+                ShortVector pairs =
+                        ShortVector.fromMemorySegment(SHORTS, data, offset + group + 2L * lane, LITTLE_ENDIAN);
+                int low = group + lane;
+                int high = low + HALF_GROUP_ROWS;
+                pairs.and((short) 0xFF)
+                        .mul(multiplier)
+                        .add(rounding)
+                        .lanewise(LSHR, shift)
+                        .add(ShortVector.fromArray(SHORTS, sums, low))
+                        .intoArray(sums, low);
+                pairs.lanewise(LSHR, Byte.SIZE)
+                        .mul(multiplier)
+                        .add(rounding)
+                        .lanewise(LSHR, shift)
+                        .add(ShortVector.fromArray(SHORTS, sums, high))
+                        .intoArray(sums, high);
+            }
+        }
+    }
+
+    /** Counts the rows below {@code endRow} that are set in {@code rowMask} and whose sum reaches {@code cutoff}. */
+    static int countCandidates(short[] sums, int endRow, int cutoff, long[] rowMask) {
+        int count = 0;
+        for (int group = 0; group < endRow; group += GROUP_ROWS) {
+            count += Long.bitCount(compareGroup(sums, group, (short) cutoff) & rowMask[group / GROUP_ROWS]);
+        }
+        return count;
+    }
+
+    /** Lists the rows of a range that {@link #countCandidates} counts, and returns their number. */
+    static int listCandidates(short[] sums, int startRow, int endRow, int cutoff, long[] rowMask, int[] candidates) {
+        int count = 0;
+        for (int group = startRow; group < endRow; group += GROUP_ROWS) {
+            long bits = compareGroup(sums, group, (short) cutoff) & rowMask[group / GROUP_ROWS];
+            for (; bits != 0; bits &= bits - 1) {
+                int row = group + Long.numberOfTrailingZeros(bits);
+                candidates[count++] = (row << SUM_BITS) | sums[row];
+            }
+        }
+        return count;
+    }
+
+    /** Clears the sums of a term's rows and appends those that reach a positive {@code cutoff}. Returns the new count. */
+    static int drainPostings(
+            MemorySegment data, long offset, int postingCount, int cutoff, short[] sums, int[] candidates, int count) {
+        int newCount = count;
+        for (int i = 0; i < postingCount; i++) {
+            int row = readPosting(data, offset, i) & 0xFFFF;
+            int sum = sums[row];
+            sums[row] = 0;
+            candidates[newCount] = (row << SUM_BITS) | sum;
+            newCount += (cutoff - 1 - sum) >>> 31;
+        }
+        return newCount;
+    }
+
+    /** Adds a dense term to each candidate, retains those that reach {@code cutoff}, and returns their number. */
+    static int probeDenseImpacts(MemorySegment data, long offset, int weight, int cutoff, int[] candidates, int count) {
+        for (int i = 0; i < count; i++) {
+            candidates[i] += weighImpact(readDenseImpact(data, offset, candidates[i] >>> SUM_BITS), weight);
+        }
+        int retainedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int candidate = candidates[i];
+            candidates[retainedCount] = candidate;
+            retainedCount += (cutoff - 1 - (candidate & MAX_SUM)) >>> 31;
+        }
+        return retainedCount;
+    }
+
+    private static long compareGroup(short[] sums, int group, short cutoff) {
+        long bits = 0;
+        for (int lane = 0; lane < GROUP_ROWS; lane += LANES) {
+            bits |= ShortVector.fromArray(SHORTS, sums, group + lane)
+                            .compare(GE, cutoff)
+                            .toLong()
+                    << lane;
+        }
+        return bits;
+    }
+}

@@ -1,0 +1,118 @@
+package io.tidemark.index.keyword;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Statistics;
+import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.spi.PartitionSources.Source;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Exact BM25 statistics and top-k over any number of partitions. Both methods run on the calling thread. */
+public final class KeywordSearch {
+    private KeywordSearch() {}
+
+    /** Counts the collection's documents that are visible at {@code snapshotTs}. {@code terms} must be distinct. */
+    public static Statistics computeStatistics(
+            List<PartitionSources<KeywordIndex>> partitions,
+            long collectionId,
+            long snapshotTs,
+            List<ByteString> terms) {
+        return countVisibleRows(findTerms(partitions, collectionId, snapshotTs, terms), snapshotTs, terms.size());
+    }
+
+    /** Returns the best hits of all partitions, scored with the request's statistics or else with their own. */
+    public static Hits searchHits(
+            List<PartitionSources<KeywordIndex>> partitions,
+            long collectionId,
+            long snapshotTs,
+            KeywordRequest request) {
+        int termCount = request.getTermsCount();
+        checkArgument(
+                termCount <= Limits.MAX_QUERY_TOKEN_COUNT,
+                "The request has %s terms; the limit is %s",
+                termCount,
+                Limits.MAX_QUERY_TOKEN_COUNT);
+        List<SourceTerms> sources = findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
+        Statistics statistics =
+                request.hasStatistics() ? request.getStatistics() : countVisibleRows(sources, snapshotTs, termCount);
+        checkArgument(
+                statistics.getDocumentFrequenciesCount() == termCount,
+                "The request has %s terms but %s document frequencies",
+                termCount,
+                statistics.getDocumentFrequenciesCount());
+        if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
+            return Hits.getDefaultInstance();
+        }
+        List<QueryBlock> blocks = listQueryBlocks(sources, collectionId, request);
+        Bm25 scorer = new Bm25(statistics);
+        HitCollector firstPass = new HitCollector(blocks, scorer, request);
+        new BlockScanner(blocks, scorer, firstPass).scanBlocks();
+        if (firstPass.isExact()) {
+            return firstPass.toHits();
+        }
+        HitCollector secondPass = new HitCollector(blocks, scorer, request);
+        secondPass.disablePrediction(firstPass);
+        new BlockScanner(blocks, scorer, secondPass).scanBlocks();
+        return secondPass.toHits();
+    }
+
+    private record SourceTerms(KeywordIndex index, List<BlockTerms> blocks) {}
+
+    private static List<SourceTerms> findTerms(
+            List<PartitionSources<KeywordIndex>> partitions,
+            long collectionId,
+            long snapshotTs,
+            List<ByteString> terms) {
+        TermKey[] keys = terms.stream().map(TermKey::copyOf).toArray(TermKey[]::new);
+        List<SourceTerms> sources = new ArrayList<>();
+        for (PartitionSources<KeywordIndex> partition : partitions) {
+            for (Source<KeywordIndex> source : partition.sources()) {
+                List<BlockTerms> blocks = new ArrayList<>();
+                for (Block block : source.index().listBlocks(collectionId)) {
+                    blocks.add(block.findTerms(keys, snapshotTs));
+                }
+                if (!blocks.isEmpty()) {
+                    sources.add(new SourceTerms(source.index(), blocks));
+                }
+            }
+        }
+        return sources;
+    }
+
+    private static Statistics countVisibleRows(List<SourceTerms> sources, long snapshotTs, int termCount) {
+        CollectionCounts counts = new CollectionCounts(termCount);
+        for (SourceTerms source : sources) {
+            int endedCount = source.index().rows.countEndedRows(snapshotTs);
+            source.index().distributeEndedRows(endedCount);
+            for (BlockTerms terms : source.blocks()) {
+                synchronized (terms.block) {
+                    terms.block.liveCounts.countVisibleRows(terms, endedCount, counts);
+                }
+            }
+        }
+        return counts.toStatistics();
+    }
+
+    /** Returns the blocks that can have a hit, largest first. */
+    private static List<QueryBlock> listQueryBlocks(
+            List<SourceTerms> sources, long collectionId, KeywordRequest request) {
+        List<QueryBlock> blocks = new ArrayList<>();
+        for (SourceTerms source : sources) {
+            SourceFilter filter = new SourceFilter(
+                    source.index().rows, collectionId, request.hasFilter() ? request.getFilter() : null);
+            for (BlockTerms terms : source.blocks()) {
+                if (terms.rowCount > 0 && filter.getSelectivity() > 0) {
+                    blocks.add(new QueryBlock(terms, filter));
+                }
+            }
+        }
+        blocks.sort(Comparator.comparingInt(block -> -block.terms().rowCount));
+        return blocks;
+    }
+}

@@ -1,0 +1,92 @@
+package io.tidemark.index.keyword;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Exact statistics of one block at any snapshot. Each ended row is subtracted once, through its term vector, when the
+ * first query sees it ended. A query at an older snapshot corrects the result by the rows whose visibility differs.
+ * The block's monitor guards this object.
+ */
+final class LiveCounts {
+    /** The block's part of the end log: the index in the whole log in the high half, the row in the low half. */
+    private long[] endLog = {};
+
+    private int endLogSize;
+    /** The fields below sum this many entries of endLog. */
+    private int subtractedCount;
+
+    private final BitSet subtractedRows = new BitSet(0);
+    private char[] subtractedFrequencies = {};
+    private long subtractedLength;
+
+    void addEndedRow(int endLogIndex, int row) {
+        endLog = Buffers.ensureCapacity(endLog, endLogSize + 1);
+        endLog[endLogSize++] = ((long) endLogIndex << Integer.SIZE) | row;
+    }
+
+    /** Subtracts the block's rows among the first {@code endedCount} entries of the whole end log. */
+    void subtractEndedRows(Block block, int endedCount) {
+        if (!hasEntryBelow(subtractedCount, endedCount)) {
+            return;
+        }
+        if (subtractedFrequencies.length < block.getTermCount()) {
+            subtractedFrequencies = Arrays.copyOf(subtractedFrequencies, block.getTermCount());
+        }
+        TermVector vector = new TermVector();
+        for (; hasEntryBelow(subtractedCount, endedCount); subtractedCount++) {
+            int row = (int) endLog[subtractedCount];
+            block.readTermVector(row, vector);
+            subtractedRows.set(row);
+            subtractedLength += vector.computeLength();
+            for (int i = 0; i < vector.entryCount; i++) {
+                if (TermVector.isFinal(vector.entries[i])) {
+                    subtractedFrequencies[TermVector.getOrdinal(vector.entries[i])]++;
+                }
+            }
+        }
+    }
+
+    /** Adds the rows that are visible at the snapshot of {@code terms}, at which the end log has {@code endedCount}. */
+    void countVisibleRows(BlockTerms terms, int endedCount, CollectionCounts counts) {
+        Block block = terms.block;
+        subtractEndedRows(block, endedCount);
+        counts.documentCount += block.getRowCount() - subtractedCount;
+        counts.totalLength += block.getTotalLength() - subtractedLength;
+        for (int term = 0; term < terms.ordinals.length; term++) {
+            int ordinal = terms.ordinals[term];
+            if (ordinal >= 0) {
+                counts.documentFrequencies[term] += block.getPostingCount(terms, term)
+                        - (ordinal < subtractedFrequencies.length ? subtractedFrequencies[ordinal] : 0);
+            }
+        }
+        RowCorrections corrections = listCorrections(terms, endedCount);
+        if (corrections.getCount() > 0) {
+            for (int i = 0; i < corrections.getCount(); i++) {
+                counts.documentCount += corrections.getSign(i);
+            }
+            block.applyCorrections(terms, corrections, counts);
+        }
+    }
+
+    private RowCorrections listCorrections(BlockTerms terms, int endedCount) {
+        Block block = terms.block;
+        RowCorrections corrections = new RowCorrections();
+        for (int i = subtractedCount - 1; i >= 0 && !hasEntryBelow(i, endedCount); i--) {
+            int row = (int) endLog[i];
+            if (block.rows.getCommitTs(block.toSourceRow(row)) <= terms.snapshotTs) {
+                corrections.addRow(row, 1);
+            }
+        }
+        block.visitUncommittedRows(terms, row -> {
+            if (!subtractedRows.get(row)) {
+                corrections.addRow(row, -1);
+            }
+        });
+        return corrections;
+    }
+
+    private boolean hasEntryBelow(int index, int endedCount) {
+        return index < endLogSize && endLog[index] >>> Integer.SIZE < endedCount;
+    }
+}

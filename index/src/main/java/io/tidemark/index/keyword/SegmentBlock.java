@@ -1,0 +1,238 @@
+package io.tidemark.index.keyword;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.tidemark.index.spi.Rows;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * An immutable off-heap block of consecutive rows, in id order. {@link BlockWriter} writes it, little-endian:
+ *
+ * <pre>
+ * header          int rowCount, termCount, slotCount, vectorIntCount; long totalLength
+ * slots           long[slotCount]: a linear-probing table of (record offset: 32, ordinal: 24, low hash bits: 8), or 0
+ * record offsets  int[termCount], by ordinal; relative to the block
+ * rows            (int vector index, int length)[rowCount]; rows with equal term vectors share one
+ * term vectors    int[vectorIntCount]: for each, its entry count and its entries
+ * records         int byteCount, char postingCount, char maxImpact, the term's words, then either sparse postings
+ *                 (char row, byte impact)[postingCount], or one impact for each row (see ImpactKernels)
+ * padding         8 bytes, so that the last posting can be read as an int
+ * </pre>
+ *
+ * The order of ordinals is arbitrary, so a writer may sort them by term without a change of this format.
+ */
+final class SegmentBlock extends Block {
+    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    static final int HEADER_BYTES = 24;
+    static final int RECORD_HEADER_BYTES = 8;
+    static final int POSTING_BYTES = 3;
+
+    /** Reading one term vector costs about as much as reading this many postings. */
+    private static final int POSTINGS_PER_TERM_VECTOR = 128;
+
+    final MemorySegment data;
+    private final int startRow;
+    private final int rowCount;
+    private final int termCount;
+    private final int slotCount;
+    private final long totalLength;
+    private final long recordOffsetsStart;
+    private final long rowsStart;
+    private final long vectorsStart;
+
+    /** The rows committed after recentRowsTs, the oldest snapshot so far. The monitor guards both. */
+    private int[] recentRows = {};
+
+    private long recentRowsTs = Long.MAX_VALUE;
+
+    SegmentBlock(Rows rows, int startRow, MemorySegment data) {
+        super(rows);
+        this.data = data;
+        this.startRow = startRow;
+        rowCount = data.get(INT, 0);
+        termCount = data.get(INT, 4);
+        slotCount = data.get(INT, 8);
+        totalLength = data.get(LONG, 16);
+        recordOffsetsStart = HEADER_BYTES + (long) Long.BYTES * slotCount;
+        rowsStart = recordOffsetsStart + (long) Integer.BYTES * termCount;
+        vectorsStart = rowsStart + (long) Long.BYTES * rowCount;
+    }
+
+    /** A dense term stores one byte for each row: it is added with SIMD, or probed for single rows. */
+    static boolean isDense(int postingCount, int rowCount) {
+        return rowCount >= 256 && postingCount * 16 >= rowCount;
+    }
+
+    static int getFirstSlot(int hash, int slotCount) {
+        return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+    }
+
+    static double computeReferenceLength(long totalLength, int rowCount) {
+        return (double) Math.max(1, totalLength) / rowCount;
+    }
+
+    @Override
+    int getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    int getTermCount() {
+        return termCount;
+    }
+
+    @Override
+    long getTotalLength() {
+        return totalLength;
+    }
+
+    @Override
+    int toSourceRow(int row) {
+        return startRow + row;
+    }
+
+    @Override
+    int fromSourceRow(int sourceRow) {
+        return sourceRow - startRow;
+    }
+
+    @Override
+    void readTerm(int ordinal, TermKey key) {
+        long record = data.get(INT, recordOffsetsStart + (long) Integer.BYTES * ordinal);
+        for (int i = 0, wordCount = key.resize(data.get(INT, record)); i < wordCount; i++) {
+            key.words[i] = data.get(LONG, record + RECORD_HEADER_BYTES + (long) Long.BYTES * i);
+        }
+        key.updateHash();
+    }
+
+    @Override
+    void readTermVector(int row, TermVector vector) {
+        long offset = vectorsStart + (long) Integer.BYTES * getTermVectorKey(row);
+        vector.resize(data.get(INT, offset));
+        MemorySegment.copy(data, INT, offset + Integer.BYTES, vector.entries, 0, vector.entryCount);
+    }
+
+    @Override
+    int getTermVectorKey(int row) {
+        return data.get(INT, rowsStart + (long) Long.BYTES * row);
+    }
+
+    /** Runs each step for all terms before the next step, so that their cache misses overlap. */
+    @Override
+    BlockTerms findTerms(TermKey[] keys, long snapshotTs) {
+        BlockTerms terms = new BlockTerms(this, snapshotTs, rowCount, keys.length);
+        for (int term = 0; term < keys.length; term++) {
+            terms.postingOffsets[term] = (int) (readSlot(getFirstSlot(keys[term].hash, slotCount)) >>> Integer.SIZE);
+        }
+        for (int term = 0; term < keys.length; term++) {
+            terms.ordinals[term] = data.get(INT, terms.postingOffsets[term]);
+        }
+        for (int term = 0; term < keys.length; term++) {
+            findTerm(keys[term], terms, term);
+        }
+        return terms;
+    }
+
+    private void findTerm(TermKey key, BlockTerms terms, int term) {
+        terms.ordinals[term] = -1;
+        int slot = getFirstSlot(key.hash, slotCount);
+        for (long value = readSlot(slot); value != 0; value = readSlot(slot)) {
+            int record = (int) (value >>> Integer.SIZE);
+            if ((byte) value == (byte) key.hash && hasBytes(record, key)) {
+                int counts = data.get(INT, record + (long) Integer.BYTES);
+                terms.ordinals[term] = (int) value >>> Byte.SIZE;
+                terms.postingCounts[term] = counts & 0xFFFF;
+                terms.maxImpacts[term] = counts >>> Character.SIZE;
+                terms.postingOffsets[term] =
+                        record + RECORD_HEADER_BYTES + Long.BYTES * TermKey.countWords(key.byteCount);
+                return;
+            }
+            slot = slot + 1 == slotCount ? 0 : slot + 1;
+        }
+    }
+
+    private long readSlot(int slot) {
+        return data.get(LONG, HEADER_BYTES + (long) Long.BYTES * slot);
+    }
+
+    private boolean hasBytes(long record, TermKey key) {
+        boolean isEqual = data.get(INT, record) == key.byteCount;
+        for (int i = 0, wordCount = TermKey.countWords(key.byteCount); isEqual && i < wordCount; i++) {
+            isEqual = data.get(LONG, record + RECORD_HEADER_BYTES + (long) Long.BYTES * i) == key.words[i];
+        }
+        return isEqual;
+    }
+
+    @Override
+    int getPostingCount(BlockTerms terms, int term) {
+        return terms.postingCounts[term];
+    }
+
+    @Override
+    void visitUncommittedRows(BlockTerms terms, IntConsumer visitor) {
+        long snapshotTs = terms.snapshotTs;
+        if (snapshotTs >= rows.getMaxCommitTs()) {
+            return;
+        }
+        if (snapshotTs < recentRowsTs) {
+            recentRows = IntStream.range(0, rowCount)
+                    .filter(row -> rows.getCommitTs(startRow + row) > snapshotTs)
+                    .toArray();
+            recentRowsTs = snapshotTs;
+        }
+        for (int row : recentRows) {
+            if (rows.getCommitTs(startRow + row) > snapshotTs) {
+                visitor.accept(row);
+            }
+        }
+    }
+
+    /** Intersects the postings with the corrections if that is cheaper, as it is for an old snapshot. */
+    @Override
+    void applyCorrections(BlockTerms terms, RowCorrections corrections, CollectionCounts counts) {
+        long cost = rowCount / 16;
+        for (int postingCount : terms.postingCounts) {
+            cost += isDense(postingCount, rowCount) ? corrections.getCount() : postingCount;
+        }
+        if (cost > (long) POSTINGS_PER_TERM_VECTOR * corrections.getCount()) {
+            super.applyCorrections(terms, corrections, counts);
+            return;
+        }
+        byte[] signs = new byte[rowCount];
+        for (int i = 0; i < corrections.getCount(); i++) {
+            int row = corrections.getRow(i);
+            signs[row] = (byte) corrections.getSign(i);
+            counts.totalLength +=
+                    (long) signs[row] * data.get(INT, rowsStart + (long) Long.BYTES * row + Integer.BYTES);
+        }
+        for (int term = 0; term < terms.ordinals.length; term++) {
+            int offset = terms.postingOffsets[term];
+            int sum = 0;
+            if (isDense(terms.postingCounts[term], rowCount)) {
+                for (int i = 0; i < corrections.getCount(); i++) {
+                    int impact = ImpactKernels.readDenseImpact(data, offset, corrections.getRow(i));
+                    sum += corrections.getSign(i) * Integer.signum(impact);
+                }
+            } else {
+                for (int i = 0; i < terms.postingCounts[term]; i++) {
+                    sum += signs[ImpactKernels.readPosting(data, offset, i) & 0xFFFF];
+                }
+            }
+            counts.documentFrequencies[term] += sum;
+        }
+    }
+
+    @Override
+    double getReferenceLength(double averageLength) {
+        return computeReferenceLength(totalLength, rowCount);
+    }
+
+    @Override
+    void addImpacts(BlockTerms terms, int term, int weight, double averageLength, short[] sums) {
+        ImpactKernels.addSparseImpacts(data, terms.postingOffsets[term], terms.postingCounts[term], weight, sums);
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.index.keyword;
+
+import io.tidemark.index.spi.Rows;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The keyword index of a segment. Its body is a sequence of blocks in row order, each after its size as a long. */
+final class SegmentIndex extends KeywordIndex {
+    private final List<SegmentBlock> blocks = new ArrayList<>();
+    private final int[] startRows;
+
+    SegmentIndex(Rows rows, MemorySegment body) {
+        super(rows);
+        long offset = 0;
+        for (int row = 0; row < rows.getRowCount(); row += blocks.getLast().getRowCount()) {
+            long size = body.get(SegmentBlock.LONG, offset);
+            blocks.add(new SegmentBlock(rows, row, body.asSlice(offset + Long.BYTES, size)));
+            offset += Long.BYTES + size;
+        }
+        startRows = blocks.stream().mapToInt(block -> block.toSourceRow(0)).toArray();
+    }
+
+    /** Does the work for the rows that have already ended, which the first query would otherwise wait for. */
+    void subtractEndedRows() {
+        int endedCount = rows.countEndedRows();
+        distributeEndedRows(endedCount);
+        for (SegmentBlock block : blocks) {
+            synchronized (block) {
+                block.liveCounts.subtractEndedRows(block, endedCount);
+            }
+        }
+    }
+
+    @Override
+    List<SegmentBlock> listBlocks(long collectionId) {
+        Rows.RowRange range = rows.getRange(collectionId);
+        return range.getRowCount() == 0
+                ? List.of()
+                : blocks.subList(findBlockIndex(range.startRow()), findBlockIndex(range.endRow() - 1) + 1);
+    }
+
+    @Override
+    Block findBlock(int sourceRow) {
+        return blocks.get(findBlockIndex(sourceRow));
+    }
+
+    private int findBlockIndex(int sourceRow) {
+        int index = Arrays.binarySearch(startRows, sourceRow);
+        return index >= 0 ? index : -index - 2;
+    }
+}

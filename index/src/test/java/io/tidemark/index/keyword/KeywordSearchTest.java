@@ -1,0 +1,157 @@
+package io.tidemark.index.keyword;
+
+import static io.tidemark.index.keyword.NaiveScorer.createRequest;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.spi.PartitionSources.Source;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class KeywordSearchTest {
+    private static final int MAX_TS = 1000;
+    private static final int GC_HORIZON_TS = 100;
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("keyword.seedCount", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalsNaiveScorerOnAnyLayoutAndSnapshot(int seed) throws IOException {
+        Random random = new Random(seed * 7919L);
+        int vocabularySize = 5 << random.nextInt(12);
+        List<Version> versions = new ArrayList<>();
+        List<Source<KeywordIndex>> sources = new ArrayList<>();
+        for (int step = 0; step < 6; step++) {
+            List<Version> batch = generateVersions(random, versions.size(), vocabularySize);
+            versions.addAll(batch);
+            sources.add(FakeRows.createHead(batch));
+            if (random.nextInt(4) > 0) {
+                List<Source<KeywordIndex>> inputs = sources.subList(
+                        sources.size() - Math.min(sources.size(), 1 + random.nextInt(2)), sources.size());
+                Source<KeywordIndex> segment =
+                        FakeRows.writeSegment(inputs, version -> version.endTs() > GC_HORIZON_TS);
+                inputs.clear();
+                sources.add(segment);
+            }
+        }
+        List<PartitionSources<KeywordIndex>> partitions = sources.stream()
+                .map(source -> new PartitionSources<>(List.of(source)))
+                .toList();
+        NaiveScorer scorer = new NaiveScorer(versions);
+        long snapshotTs = MAX_TS / 2;
+        for (int query = 0; query < 40; query++) {
+            snapshotTs = random.nextBoolean()
+                    ? Math.max(GC_HORIZON_TS, snapshotTs + random.nextInt(-3, 4))
+                    : random.nextInt(GC_HORIZON_TS, 2 * MAX_TS);
+            int termCount = 1 + random.nextInt(random.nextInt(4) == 0 ? 200 : 4);
+            KeywordRequest.Builder request = createRequest(
+                    1 + random.nextInt(1 << random.nextInt(9)), generateTokens(random, termCount, 2 * vocabularySize));
+            if (random.nextInt(3) == 0) {
+                request.setFilter(Version.createFilter(1, random.nextInt(1 << random.nextInt(8))));
+            }
+            scorer.assertSearchIsExact(
+                    partitions, random.nextInt(5) > 0 ? 2 : 1 + random.nextInt(4), snapshotTs, request);
+        }
+    }
+
+    @Test
+    void ranksTiedDuplicatesByIdAcrossBlocks() throws IOException {
+        assertExactInHeadAndSegment(
+                70_000,
+                row -> row % 1000 == 0 ? "thanks thanks" + row : row % 7 == 0 ? "reply thanks" : "thanks for writing",
+                List.of(List.of("thanks"), List.of("writing", "thanks69000", "reply")));
+    }
+
+    @Test
+    void repeatsSearchIfBestRowsComeFirst() throws IOException {
+        assertExactInHeadAndSegment(
+                20_000,
+                row -> row < 60 ? "refund refund" : "refund" + " other".repeat(5 + row % 9),
+                List.of(List.of("refund")));
+    }
+
+    @Test
+    void supportsAnyFrequencyAndTermLength() throws IOException {
+        int[] frequencies = {0, 1, 254, 255, 256, 510, 65_534, 65_535, 65_536, 200_000};
+        String longTerm = "x".repeat(70_000);
+        assertExactInHeadAndSegment(
+                frequencies.length,
+                row -> "a ".repeat(frequencies[row]) + (row % 2 == 0 ? "" : longTerm + row % 4),
+                List.of(List.of("a"), List.of(longTerm, longTerm + 1, "a"), List.of("a\0", "")));
+    }
+
+    @Test
+    void splitsBlocksOfLongRows() throws IOException {
+        String longTerm = "x".repeat(1_000_000);
+        assertExactInHeadAndSegment(40, row -> longTerm + row + " a".repeat(row), List.of(List.of("a", longTerm + 39)));
+    }
+
+    @Test
+    void supportsMaximumQueryLengthAndEmptyTexts() throws IOException {
+        List<String> terms =
+                IntStream.range(0, 1024).mapToObj(term -> "t" + term).toList();
+        assertExactInHeadAndSegment(
+                300, row -> String.join(" ", terms.subList(0, Math.min(1024, 4 * row))), List.of(terms));
+        assertExactInHeadAndSegment(300, row -> "", List.of(terms, List.of()));
+    }
+
+    private static void assertExactInHeadAndSegment(int rowCount, IntFunction<String> texts, List<List<String>> queries)
+            throws IOException {
+        List<Version> versions = IntStream.range(0, rowCount)
+                .mapToObj(row -> new Version(
+                        1,
+                        ByteString.copyFromUtf8("%06d".formatted(row)),
+                        texts.apply(row),
+                        row % 100,
+                        rowCount - row,
+                        row % 5 == 3 ? rowCount + 1 : Long.MAX_VALUE))
+                .toList();
+        NaiveScorer scorer = new NaiveScorer(versions);
+        Source<KeywordIndex> head = FakeRows.createHead(versions);
+        for (Source<KeywordIndex> source : List.of(head, FakeRows.writeSegment(List.of(head), version -> true))) {
+            List<PartitionSources<KeywordIndex>> partitions = List.of(new PartitionSources<>(List.of(source)));
+            for (List<String> terms : queries) {
+                scorer.assertSearchIsExact(partitions, 1, rowCount + 1, createRequest(100, terms));
+                scorer.assertSearchIsExact(
+                        partitions, 1, rowCount, createRequest(3, terms).setFilter(Version.createFilter(7, 8)));
+            }
+        }
+    }
+
+    /** Each batch has its own mean length, so that a block's reference length differs from the collection's. */
+    private static List<Version> generateVersions(Random random, int firstId, int vocabularySize) {
+        int maxLength = 4 << random.nextInt(5);
+        String duplicateText = String.join(" ", generateTokens(random, 3, vocabularySize));
+        List<Version> versions = new ArrayList<>();
+        for (int i = random.nextInt(random.nextBoolean() ? 6000 : 300); i > 0; i--) {
+            versions.add(new Version(
+                    random.nextInt(10) > 0 ? 2 : 1 + random.nextInt(3),
+                    ByteString.copyFromUtf8(random.nextInt(1000) + "-" + (firstId + versions.size())),
+                    random.nextInt(5) == 0
+                            ? duplicateText
+                            : String.join(" ", generateTokens(random, random.nextInt(maxLength), vocabularySize)),
+                    random.nextInt(100),
+                    1 + random.nextInt(random.nextInt(10) == 0 ? MAX_TS : MAX_TS / 3),
+                    random.nextInt(3) == 0 ? 1 + random.nextInt(2 * MAX_TS) : Long.MAX_VALUE));
+        }
+        return versions;
+    }
+
+    private static List<String> generateTokens(Random random, int count, int vocabularySize) {
+        return Stream.generate(() -> (int) Math.pow(vocabularySize, random.nextDouble()))
+                .limit(count)
+                .map(rank -> "term".repeat(rank % 5) + rank)
+                .toList();
+    }
+}

@@ -1,0 +1,187 @@
+package io.tidemark.controller;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.controller.leader.ControllerMember;
+import io.tidemark.controller.leader.MemberEnvironment;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.state.StoredFormat;
+import io.tidemark.raft.RaftHost;
+import io.tidemark.raft.RaftMember;
+import io.tidemark.raft.ReplicatedStateMachine;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs this node's member of the controller group. */
+public final class ControllerServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerServer.class);
+    private static final String GROUP_NAME = "controller";
+    /** Bounds the replay after a restart; about 80 s of cuts under load. */
+    private static final int SNAPSHOT_INTERVAL_ENTRY_COUNT = 4096;
+
+    private static final long PROPOSAL_TIMEOUT_SECONDS = 10;
+
+    private final EventLoop loop = new EventLoop("controller");
+    // Raft calls can block, and the Raft apply thread waits for `loop`, so they need threads of their own.
+    private final EventLoop proposer = new EventLoop("controller-proposer");
+    private final EventLoop compactor = new EventLoop("controller-compactor");
+    private final AtomicBoolean isCompacting = new AtomicBoolean();
+    private final ControllerMember member;
+    private volatile @Nullable RaftMember raft;
+    /** The earliest pending wake-up; confined to {@code loop}. */
+    private long timerMicros = Long.MAX_VALUE;
+
+    private ControllerServer(NodeConfig config) {
+        member = new ControllerMember(config, new SystemEnvironment(), SNAPSHOT_INTERVAL_ENTRY_COUNT);
+    }
+
+    /** Returns without waiting for a leader. */
+    public static ControllerServer start(NodeContext context, RaftHost raftHost) throws IOException {
+        ControllerServer server = new ControllerServer(context.getConfig());
+        try {
+            server.raft =
+                    raftHost.startMember(GROUP_NAME, context.getConfig().controllers(), server.new StateMachine());
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+        context.addService(new WatchService(server::dispatchAction));
+        server.loop.submitTask(server::runTimers);
+        return server;
+    }
+
+    @Override
+    public void close() throws IOException {
+        RaftMember current = raft;
+        raft = null;
+        proposer.close();
+        compactor.close();
+        try (loop) {
+            if (current != null) {
+                current.close();
+            }
+        }
+    }
+
+    private void dispatchAction(Consumer<ControllerMember> action) {
+        loop.submitTask(() -> {
+            action.accept(member);
+            runTimers();
+        });
+    }
+
+    private void runTimers() {
+        long dueMicros = member.runTimers();
+        if (dueMicros < timerMicros) {
+            timerMicros = dueMicros;
+            loop.scheduleTask(
+                    () -> {
+                        if (timerMicros == dueMicros) {
+                            timerMicros = Long.MAX_VALUE;
+                            runTimers();
+                        }
+                    },
+                    dueMicros - EventLoop.readMonotonicMicros());
+        }
+    }
+
+    private final class StateMachine implements ReplicatedStateMachine {
+        @Override
+        public ByteString applyEntry(long term, long index, ByteString command) {
+            Entry entry = StoredFormat.parseEntry(command);
+            awaitTransition(() -> member.applyEntry(term, index, entry));
+            return ByteString.EMPTY;
+        }
+
+        @Override
+        public void restoreState(long term, long index, ByteString state) {
+            StateSnapshot snapshot = StoredFormat.parseSnapshot(state);
+            awaitTransition(() -> member.restoreState(snapshot));
+        }
+
+        /** Waits, so that a replay is throttled and a failure reaches Raft, which stops the process. */
+        private void awaitTransition(Runnable transition) {
+            CompletableFuture.runAsync(transition, task -> {
+                        boolean isAccepted = loop.submitTask(() -> {
+                            task.run();
+                            runTimers();
+                        });
+                        if (!isAccepted) {
+                            throw new RejectedExecutionException("The controller is closed");
+                        }
+                    })
+                    .join();
+        }
+    }
+
+    private final class SystemEnvironment implements MemberEnvironment {
+        private final SecureRandom random = new SecureRandom();
+
+        @Override
+        public long readMonotonicMicros() {
+            return EventLoop.readMonotonicMicros();
+        }
+
+        @Override
+        public long readWallClockMicros() {
+            return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        }
+
+        @Override
+        public RandomGenerator getRandom() {
+            return random;
+        }
+
+        @Override
+        public boolean isLeader() {
+            RaftMember current = raft;
+            return current != null && current.isLeader();
+        }
+
+        @Override
+        public void proposeEntry(Entry entry) {
+            RaftMember current = raft;
+            if (current == null) {
+                return;
+            }
+            CompletableFuture.completedFuture(entry)
+                    .thenComposeAsync(_ -> current.proposeEntry(entry.toByteString()), proposer::submitTask)
+                    .orTimeout(PROPOSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .exceptionally(failure -> {
+                        LOG.debug("The outcome of the cut at {} is unknown", entry.getClockTs(), failure);
+                        dispatchAction(target -> target.handleProposalFailure(entry.getProposalId()));
+                        return ByteString.EMPTY;
+                    });
+        }
+
+        @Override
+        public void compactLog(long term, long index, StateSnapshot snapshot) {
+            RaftMember current = raft;
+            if (current == null || !isCompacting.compareAndSet(false, true)) {
+                return;
+            }
+            compactor.submitTask(() -> {
+                try {
+                    current.compactLog(term, index, snapshot.toByteString());
+                } catch (IOException e) {
+                    LOG.warn("Cannot store the controller snapshot at index {}; the log is kept", index, e);
+                } finally {
+                    isCompacting.set(false);
+                }
+            });
+        }
+    }
+}

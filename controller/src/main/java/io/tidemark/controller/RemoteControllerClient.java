@@ -1,0 +1,211 @@
+package io.tidemark.controller;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.Garbage;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.controller.client.ClientProtocol;
+import io.tidemark.controller.proto.ClientMessage;
+import io.tidemark.controller.proto.IdentifiedCommand;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.state.StoredFormat;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A process's connection to the controller group. Futures complete on the cut listeners' thread; never block it. */
+public final class RemoteControllerClient implements ControllerClient, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RemoteControllerClient.class);
+    private static final long RECONNECT_INTERVAL_MICROS = 200_000;
+    private static final long CONNECT_WARNING_INTERVAL_SECONDS = 10;
+    private static final String CLOSED_MESSAGE = "The node is shutting down";
+
+    private final NodeContext context;
+    private final EventLoop loop = new EventLoop("controller-client");
+    /** Separate from {@code loop}, so that a slow contributor cannot delay cuts. */
+    private final EventLoop reporter = new EventLoop("controller-heartbeat");
+
+    private final List<Consumer<Cut>> cutListeners = new CopyOnWriteArrayList<>();
+    private final List<Consumer<NodeReport.Builder>> reportContributors = new CopyOnWriteArrayList<>();
+    private final CountDownLatch firstView = new CountDownLatch(1);
+    private final ClientProtocol protocol =
+            new ClientProtocol(new SecureRandom().nextLong(), EventLoop::readMonotonicMicros, this::publishCut);
+    // Confined to `loop`.
+    private final Map<String, WatchCall> callsByAddress = new HashMap<>();
+    private NodeReport latestReport;
+    private boolean isClosed;
+
+    private RemoteControllerClient(NodeContext context) {
+        this.context = context;
+        this.latestReport = NodeReport.newBuilder()
+                .setNode(context.getConfig().toNodeInfo())
+                .build();
+    }
+
+    /** Blocks until the first view has arrived or the thread is interrupted: nodes may start in any order. */
+    public static RemoteControllerClient connect(NodeContext context) throws IOException {
+        RemoteControllerClient client = new RemoteControllerClient(context);
+        client.loop.repeatTask(client::maintainCalls, RECONNECT_INTERVAL_MICROS);
+        client.reporter.repeatTask(client::sendHeartbeats, ClientProtocol.HEARTBEAT_INTERVAL_MICROS);
+        try {
+            while (!client.firstView.await(CONNECT_WARNING_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
+                LOG.warn(
+                        "Waiting for a leader among the controllers {}",
+                        context.getConfig().controllers());
+            }
+        } catch (InterruptedException e) {
+            client.close();
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while waiting for the controller");
+        }
+        return client;
+    }
+
+    @Override
+    public ClusterView getView() {
+        return protocol.getView();
+    }
+
+    @Override
+    public void addCutListener(Consumer<Cut> listener) {
+        cutListeners.add(listener);
+    }
+
+    @Override
+    public CompletableFuture<CutPage> readCuts(long afterTs) {
+        return sendRequest(
+                Request.newBuilder().setReadCuts(Request.ReadCuts.newBuilder().setAfterTs(afterTs)),
+                reply -> new CutPage(
+                        reply.getCuts().getCutsList().stream()
+                                .map(StoredFormat::parseCut)
+                                .toList(),
+                        reply.getCuts().getThroughTs()));
+    }
+
+    @Override
+    public CompletableFuture<Long> requestFreshCut() {
+        return sendRequest(
+                Request.newBuilder().setFreshCut(Request.FreshCut.newBuilder().setIsUrgent(true)), Reply::getFreshTs);
+    }
+
+    @Override
+    public CompletableFuture<Long> awaitFreshCut() {
+        return sendRequest(Request.newBuilder().setFreshCut(Request.FreshCut.getDefaultInstance()), Reply::getFreshTs);
+    }
+
+    @Override
+    public CompletableFuture<CommandResult> submitCommand(Command command) {
+        return sendRequest(
+                Request.newBuilder().setCommand(IdentifiedCommand.newBuilder().setCommand(command)),
+                Reply::getCommandResult);
+    }
+
+    @Override
+    public void reportShard(ShardReport report) {
+        loop.submitTask(() -> protocol.reportShard(report));
+    }
+
+    @Override
+    public void addReportContributor(Consumer<NodeReport.Builder> contributor) {
+        reportContributors.add(contributor);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatus() {
+        return sendRequest(Request.newBuilder().setGetStatus(Request.GetStatus.getDefaultInstance()), Reply::getStatus);
+    }
+
+    @Override
+    public CompletableFuture<Garbage> getGarbage(boolean includeReferences) {
+        return sendRequest(
+                Request.newBuilder()
+                        .setGetGarbage(Request.GetGarbage.newBuilder().setIncludeReferences(includeReferences)),
+                Reply::getGarbage);
+    }
+
+    @Override
+    public void close() {
+        reporter.close();
+        loop.submitTask(() -> {
+            isClosed = true;
+            callsByAddress.values().forEach(call -> call.closeCall(CLOSED_MESSAGE));
+            protocol.failAllRequests(CLOSED_MESSAGE);
+        });
+        loop.close();
+    }
+
+    private <T> CompletableFuture<T> sendRequest(Request.Builder request, Function<Reply, T> extractor) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        boolean isAccepted = loop.submitTask(() -> {
+            protocol.submitRequest(request, reply);
+            if (isClosed) {
+                protocol.failAllRequests(CLOSED_MESSAGE);
+            }
+        });
+        if (!isAccepted) {
+            reply.completeExceptionally(new TidemarkException(ErrorCode.UNAVAILABLE, CLOSED_MESSAGE));
+        }
+        // Unlike thenApply, this gives callbacks the TidemarkException without a CompletionException around it.
+        CompletableFuture<T> result = new CompletableFuture<>();
+        var _ = reply.thenApply(extractor).thenAccept(result::complete).exceptionally(failure -> {
+            result.completeExceptionally(Objects.requireNonNullElse(failure.getCause(), failure));
+            return null;
+        });
+        return result;
+    }
+
+    private void maintainCalls() {
+        protocol.expireRequests();
+        for (String address : context.getConfig().controllers()) {
+            WatchCall call = callsByAddress.get(address);
+            if (!isClosed && (call == null || call.isClosed())) {
+                call = WatchCall.openCall(context, address, loop, protocol);
+                callsByAddress.put(address, call);
+                call.sendMessage(protocol.buildHeartbeat(latestReport));
+            }
+        }
+    }
+
+    private void sendHeartbeats() {
+        NodeReport.Builder report =
+                NodeReport.newBuilder().setNode(context.getConfig().toNodeInfo());
+        reportContributors.forEach(contributor -> contributor.accept(report));
+        loop.submitTask(() -> {
+            latestReport = report.build();
+            ClientMessage heartbeat = protocol.buildHeartbeat(latestReport);
+            callsByAddress.values().forEach(call -> call.sendMessage(heartbeat));
+        });
+    }
+
+    private void publishCut(Cut cut) {
+        firstView.countDown();
+        for (Consumer<Cut> listener : cutListeners) {
+            try {
+                listener.accept(cut);
+            } catch (RuntimeException e) {
+                LOG.error("A listener failed on cut {}", cut.getTs(), e);
+            }
+        }
+    }
+}

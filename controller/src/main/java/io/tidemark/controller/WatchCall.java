@@ -1,0 +1,93 @@
+package io.tidemark.controller;
+
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.controller.client.ClientProtocol;
+import io.tidemark.controller.client.MemberStream;
+import io.tidemark.controller.proto.ClientMessage;
+import io.tidemark.controller.proto.ControllerGrpc;
+import io.tidemark.controller.proto.ServerMessage;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's stream to one controller member. All methods except the gRPC callbacks run on the client's loop. */
+final class WatchCall implements MemberStream, ClientResponseObserver<ClientMessage, ServerMessage> {
+    private static final Logger LOG = LoggerFactory.getLogger(WatchCall.class);
+
+    private final String address;
+    private final EventLoop loop;
+    private final ClientProtocol protocol;
+    private final SendBudget budget = new SendBudget(() -> getRequests().isReady());
+    private @Nullable ClientCallStreamObserver<ClientMessage> requests;
+    private boolean isClosed;
+
+    private WatchCall(String address, EventLoop loop, ClientProtocol protocol) {
+        this.address = address;
+        this.loop = loop;
+        this.protocol = protocol;
+    }
+
+    static WatchCall openCall(NodeContext context, String address, EventLoop loop, ClientProtocol protocol) {
+        WatchCall call = new WatchCall(address, loop, protocol);
+        ControllerGrpc.newStub(context.getChannel(address)).watch(call);
+        return call;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void closeCall(String reason) {
+        if (!isClosed) {
+            isClosed = true;
+            LOG.debug("Closing the stream to controller {}: {}", address, reason);
+            getRequests().cancel(reason, null);
+        }
+    }
+
+    @Override
+    public void sendMessage(ClientMessage message) {
+        if (isClosed) {
+            return;
+        }
+        if (budget.tryReserveBytes(message.getSerializedSize())) {
+            getRequests().onNext(message);
+        } else {
+            closeCall("the member does not read its stream");
+        }
+    }
+
+    @Override
+    public void beforeStart(ClientCallStreamObserver<ClientMessage> stream) {
+        requests = stream;
+        // One message at a time, so that a busy loop pushes back on the leader instead of queueing without bound.
+        stream.disableAutoRequestWithInitial(1);
+    }
+
+    @Override
+    public void onNext(ServerMessage message) {
+        loop.submitTask(() -> {
+            if (!isClosed) {
+                protocol.handleMessage(this, message);
+                getRequests().request(1);
+            }
+        });
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+        loop.submitTask(() -> closeCall(String.valueOf(failure.getMessage())));
+    }
+
+    @Override
+    public void onCompleted() {
+        loop.submitTask(() -> closeCall("the member ended it"));
+    }
+
+    private ClientCallStreamObserver<ClientMessage> getRequests() {
+        return Objects.requireNonNull(requests);
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.controller;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.tidemark.controller.leader.ControllerMember;
+import io.tidemark.controller.leader.Session;
+import io.tidemark.controller.proto.ClientMessage;
+import io.tidemark.controller.proto.ControllerGrpc;
+import io.tidemark.controller.proto.ServerMessage;
+import java.util.function.Consumer;
+
+/** Adapts gRPC streams to the sessions of a {@link ControllerMember}. */
+final class WatchService extends ControllerGrpc.ControllerImplBase {
+    /** Runs an action on the member's thread. */
+    private final Consumer<Consumer<ControllerMember>> dispatcher;
+
+    WatchService(Consumer<Consumer<ControllerMember>> dispatcher) {
+        this.dispatcher = dispatcher;
+    }
+
+    @Override
+    public StreamObserver<ClientMessage> watch(StreamObserver<ServerMessage> responses) {
+        return new GrpcSession((ServerCallStreamObserver<ServerMessage>) responses);
+    }
+
+    /** {@code isClosed} and the outbound stream are confined to the member's thread. */
+    private final class GrpcSession implements Session, StreamObserver<ClientMessage> {
+        private final ServerCallStreamObserver<ServerMessage> responses;
+        private final SendBudget budget;
+        private boolean isClosed;
+
+        GrpcSession(ServerCallStreamObserver<ServerMessage> responses) {
+            this.responses = responses;
+            this.budget = new SendBudget(responses::isReady);
+            // With a cancel handler, sending on a cancelled call is a no-op instead of an exception.
+            responses.setOnCancelHandler(this::onCompleted);
+        }
+
+        @Override
+        public void sendMessage(ServerMessage message) {
+            if (isClosed) {
+                return;
+            }
+            if (budget.tryReserveBytes(message.getSerializedSize())) {
+                responses.onNext(message);
+            } else {
+                closeStream(Status.RESOURCE_EXHAUSTED.withDescription("The subscriber does not read its stream"));
+            }
+        }
+
+        @Override
+        public void onNext(ClientMessage message) {
+            dispatcher.accept(member -> {
+                if (!isClosed) {
+                    member.handleMessage(this, message);
+                }
+            });
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            onCompleted();
+        }
+
+        @Override
+        public void onCompleted() {
+            dispatcher.accept(_ -> closeStream(Status.CANCELLED));
+        }
+
+        private void closeStream(Status status) {
+            if (!isClosed) {
+                isClosed = true;
+                responses.onError(status.asRuntimeException());
+                dispatcher.accept(member -> member.closeSession(this));
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.tidemark.controller.client;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.controller.proto.ClientMessage;
+import io.tidemark.controller.proto.CommandId;
+import io.tidemark.controller.proto.Heartbeat;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.proto.ServerMessage;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the controller's leader without a failure detector. The node has a stream to every member, and a member
+ * sends a full view when it starts to lead. The sender with the highest term then gets all unanswered requests again.
+ * Updates and replies are accepted from any member, because members send only committed state.
+ */
+public final class ClientProtocol {
+    public static final long HEARTBEAT_INTERVAL_MICROS = 500_000;
+    static final long REQUEST_TIMEOUT_MICROS = 5_000_000;
+
+    private final long clientId;
+    private final LongSupplier monotonicMicros;
+    private final Consumer<Cut> cutListener;
+    /** In order of deadline. */
+    private final LinkedHashMap<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+
+    private final Map<Integer, ShardReport> latestShardReports = new TreeMap<>();
+    private volatile @Nullable LocalView view;
+    private @Nullable MemberStream leader;
+    private long leaderTerm;
+    private long nextRequestId;
+
+    private record PendingRequest(ClientMessage message, long deadlineMicros, CompletableFuture<Reply> reply) {}
+
+    /** {@code clientId} is random for each process start; it makes command ids unique. */
+    public ClientProtocol(long clientId, LongSupplier monotonicMicros, Consumer<Cut> cutListener) {
+        this.clientId = clientId;
+        this.monotonicMicros = monotonicMicros;
+        this.cutListener = cutListener;
+    }
+
+    /** Thread-safe once the cut listener has been called. */
+    public ClusterView getView() {
+        return Objects.requireNonNull(view, "No view has arrived from the controller");
+    }
+
+    /** A member ignores a stream until its first heartbeat. */
+    public ClientMessage buildHeartbeat(NodeReport report) {
+        return ClientMessage.newBuilder()
+                .setHeartbeat(Heartbeat.newBuilder().setReport(report).setKnownTs(getKnownTs()))
+                .build();
+    }
+
+    /** Completes {@code reply} with the answer or a {@link TidemarkException}. Assigns the request and command ids. */
+    public void submitRequest(Request.Builder request, CompletableFuture<Reply> reply) {
+        long requestId = nextRequestId++;
+        if (request.hasCommand()) {
+            request.getCommandBuilder()
+                    .setId(CommandId.newBuilder().setClientId(clientId).setRequestId(requestId))
+                    .setIssuedTs(getKnownTs());
+        }
+        ClientMessage message =
+                ClientMessage.newBuilder().setRequest(request.setId(requestId)).build();
+        pendingRequests.put(
+                requestId, new PendingRequest(message, monotonicMicros.getAsLong() + REQUEST_TIMEOUT_MICROS, reply));
+        sendToLeader(message);
+    }
+
+    public void reportShard(ShardReport report) {
+        latestShardReports.put(report.getShardId(), report);
+        sendToLeader(ClientMessage.newBuilder().setShardReport(report).build());
+    }
+
+    public void handleMessage(MemberStream stream, ServerMessage message) {
+        if (message.hasUpdate()) {
+            handleUpdate(stream, message.getUpdate());
+        }
+        for (Reply reply : message.getRepliesList()) {
+            PendingRequest request = pendingRequests.remove(reply.getRequestId());
+            if (request != null && reply.hasFailure()) {
+                request.reply().completeExceptionally(TidemarkException.fromFailure(reply.getFailure()));
+            } else if (request != null) {
+                request.reply().complete(reply);
+            }
+        }
+    }
+
+    public void expireRequests() {
+        failRequests(
+                monotonicMicros.getAsLong(),
+                "No controller leader answered within " + REQUEST_TIMEOUT_MICROS / 1000
+                        + " ms; check that a majority of the controller nodes is reachable");
+    }
+
+    public void failAllRequests(String message) {
+        failRequests(Long.MAX_VALUE, message);
+    }
+
+    private void failRequests(long deadlineMicros, String message) {
+        while (!pendingRequests.isEmpty()
+                && pendingRequests.firstEntry().getValue().deadlineMicros() <= deadlineMicros) {
+            pendingRequests
+                    .pollFirstEntry()
+                    .getValue()
+                    .reply()
+                    .completeExceptionally(new TidemarkException(ErrorCode.UNAVAILABLE, message));
+        }
+    }
+
+    private void handleUpdate(MemberStream stream, ViewUpdate update) {
+        LocalView current = view == null ? new LocalView(update.getGenesis()) : view;
+        boolean isNewCut = current.applyUpdate(update);
+        view = current;
+        if (update.hasGenesis() && update.getTerm() >= leaderTerm) {
+            leader = stream;
+            leaderTerm = update.getTerm();
+            List.copyOf(latestShardReports.values()).forEach(this::reportShard);
+            pendingRequests.values().forEach(request -> sendToLeader(request.message()));
+        }
+        if (isNewCut) {
+            cutListener.accept(update.getCut());
+        }
+    }
+
+    private void sendToLeader(ClientMessage message) {
+        if (leader != null) {
+            leader.sendMessage(message);
+        }
+    }
+
+    private long getKnownTs() {
+        LocalView current = view;
+        return current == null ? 0 : current.getLatestCut().getTs();
+    }
+}

@@ -1,0 +1,156 @@
+package io.tidemark.controller.client;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.controller.proto.Genesis;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The view of one process. One thread writes and readers take no lock, so the order of the writes matters: horizons
+ * precede the manifests and expired drops that rely on them, and the cut comes last.
+ */
+final class LocalView implements ClusterView {
+    private final Genesis genesis;
+    private final Map<String, Collection> collectionsByName = new ConcurrentHashMap<>();
+    private final Map<Long, Collection> collectionsById = new ConcurrentHashMap<>();
+    private final Map<Long, Long> droppedTsById = new ConcurrentHashMap<>();
+    private final Map<Integer, PartitionManifest> manifests = new ConcurrentHashMap<>();
+    private long dropsExpiredTs;
+    private volatile long gcHorizonTs;
+    private volatile long logTruncatedTs;
+    private volatile long nextCollectionId;
+    private volatile boolean isIndexingPaused;
+    private volatile List<LogShard> logShards = List.of();
+    private volatile List<Assignment> assignments = List.of();
+    private volatile Cut latestCut = Cut.getDefaultInstance();
+
+    LocalView(Genesis genesis) {
+        this.genesis = genesis;
+    }
+
+    /** Returns false, and changes nothing, if the view already includes the update's cut. */
+    boolean applyUpdate(ViewUpdate update) {
+        if (update.getCut().getTs() <= latestCut.getTs()) {
+            return false;
+        }
+        if (update.hasGenesis()
+                ? !update.getGenesis().equals(genesis)
+                : update.getCut().getPreviousTs() != latestCut.getTs()) {
+            throw new IllegalStateException("Cut " + update.getCut().getTs() + " does not continue the view at "
+                    + latestCut.getTs() + "; if the controllers now host another cluster, restart this node");
+        }
+        gcHorizonTs = update.getGcHorizonTs();
+        logTruncatedTs = update.getLogTruncatedTs();
+        isIndexingPaused = update.getIsIndexingPaused();
+        updateCatalog(update);
+        update.getManifestsList().forEach(manifest -> manifests.put(manifest.getPartition(), manifest));
+        if (update.getLogShardsCount() > 0) {
+            logShards = update.getLogShardsList();
+        }
+        if (update.hasPlacement() && !update.getPlacement().getAssignmentsList().equals(assignments)) {
+            assignments = update.getPlacement().getAssignmentsList();
+        }
+        latestCut = update.getCut();
+        return true;
+    }
+
+    private void updateCatalog(ViewUpdate update) {
+        update.getDropsList().forEach(drop -> droppedTsById.put(drop.getCollectionId(), drop.getTs()));
+        for (Collection collection : update.getCollectionsList()) {
+            collectionsById.put(collection.getId(), collection);
+            collectionsByName.put(collection.getName(), collection);
+        }
+        update.getDropsList().forEach(drop -> removeCollection(drop.getCollectionId()));
+        if (update.getIsCatalogComplete()) {
+            Set<Long> liveIds =
+                    update.getCollectionsList().stream().map(Collection::getId).collect(Collectors.toSet());
+            collectionsById.keySet().stream()
+                    .filter(id -> !liveIds.contains(id))
+                    .forEach(this::removeCollection);
+        }
+        nextCollectionId = update.getNextCollectionId();
+        if (dropsExpiredTs != update.getDropsExpiredTs()) {
+            dropsExpiredTs = update.getDropsExpiredTs();
+            droppedTsById.values().removeIf(droppedTs -> droppedTs <= dropsExpiredTs);
+        }
+    }
+
+    private void removeCollection(long collectionId) {
+        Collection collection = collectionsById.remove(collectionId);
+        if (collection != null) {
+            collectionsByName.remove(collection.getName(), collection);
+        }
+    }
+
+    @Override
+    public Cut getLatestCut() {
+        return latestCut;
+    }
+
+    @Override
+    public int getPartitionCount() {
+        return genesis.getPartitionCount();
+    }
+
+    @Override
+    public ByteString getCursorKey() {
+        return genesis.getCursorKey();
+    }
+
+    @Override
+    public @Nullable Collection findCollection(String name) {
+        return collectionsByName.get(name);
+    }
+
+    @Override
+    public boolean isCollectionDropped(long collectionId) {
+        return collectionId > 0 && collectionId < nextCollectionId && !collectionsById.containsKey(collectionId);
+    }
+
+    @Override
+    public long getDroppedTs(long collectionId) {
+        return droppedTsById.getOrDefault(collectionId, 0L);
+    }
+
+    @Override
+    public PartitionManifest getManifest(int partition) {
+        return Objects.requireNonNull(manifests.get(Objects.checkIndex(partition, getPartitionCount())));
+    }
+
+    @Override
+    public long getGcHorizonTs() {
+        return gcHorizonTs;
+    }
+
+    @Override
+    public long getLogTruncatedTs() {
+        return logTruncatedTs;
+    }
+
+    @Override
+    public List<LogShard> getLogShards() {
+        return logShards;
+    }
+
+    @Override
+    public List<Assignment> getAssignments() {
+        return assignments;
+    }
+
+    @Override
+    public boolean isIndexingPaused() {
+        return isIndexingPaused;
+    }
+}

@@ -1,0 +1,294 @@
+package io.tidemark.controller.leader;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.controller.proto.ClientMessage;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.Genesis;
+import io.tidemark.controller.proto.Heartbeat;
+import io.tidemark.controller.proto.Placement;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.proto.ServerMessage;
+import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.state.ControllerState;
+import io.tidemark.controller.state.StoredFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of the controller group. While it leads, it keeps one entry in flight and streams each cut to every
+ * session. The caller invokes {@link #runTimers} after every other call, and again at the time that it returns.
+ */
+public final class ControllerMember {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerMember.class);
+    private static final long LEADERSHIP_POLL_MICROS = 100_000;
+    private static final long PLACEMENT_INTERVAL_MICROS = 500_000;
+    /** Three heartbeat intervals, in which a process that survived would have shown that the cluster was not down. */
+    private static final long RESUME_DELAY_MICROS = 1_500_000;
+
+    private static final int CURSOR_KEY_BYTES = 32;
+
+    private final NodeConfig config;
+    private final MemberEnvironment environment;
+    private final int snapshotIntervalEntryCount;
+    private final ClusterClock clock;
+    private final NodeRegistry registry;
+    private final CutPacer pacer = new CutPacer();
+    /** The {@code known_ts} of each session that has sent a heartbeat. */
+    private final Map<Session, Long> sessions = new LinkedHashMap<>();
+
+    private @Nullable ControllerState state;
+    private @Nullable Leadership leadership;
+    private int entryCountSinceSnapshot;
+
+    /** What is discarded when leadership is lost or a proposal's outcome is unknown. */
+    private static final class Leadership {
+        final long startMicros;
+        final PendingWork pending = new PendingWork();
+        /** Sessions that were sent the full view and every cut since. The requests of other sessions are ignored. */
+        final Set<Session> subscribers = new LinkedHashSet<>();
+
+        PendingWork.@Nullable Proposal proposal;
+
+        @Nullable
+        Placement newPlacement;
+
+        List<LogShard> newLogShards = List.of();
+        long nextPlacementMicros = Long.MIN_VALUE;
+        /** True once an entry of this leadership is applied. */
+        boolean isConfirmed;
+
+        Leadership(long startMicros) {
+            this.startMicros = startMicros;
+        }
+    }
+
+    public ControllerMember(NodeConfig config, MemberEnvironment environment, int snapshotIntervalEntryCount) {
+        this.config = config;
+        this.environment = environment;
+        this.snapshotIntervalEntryCount = snapshotIntervalEntryCount;
+        this.clock = new ClusterClock(environment);
+        this.registry = new NodeRegistry(config.settings().replicaTimeout(), environment::readMonotonicMicros);
+    }
+
+    public void applyEntry(long term, long index, Entry entry) {
+        if (state == null) {
+            state = ControllerState.createCluster(entry.getGenesis());
+        }
+        ControllerState.Transition transition = state.applyEntry(term, entry);
+        clock.observeTimestamp(state.getLatestTs());
+        if (leadership != null) {
+            PendingWork.Proposal proposal = leadership.proposal;
+            if (proposal != null && proposal.id() == entry.getProposalId()) {
+                publishCut(leadership, state, proposal, transition);
+            } else {
+                // Another leader, or an abandoned proposal, intervened. Subscribers start again from a full view.
+                leadership = null;
+            }
+        }
+        if (++entryCountSinceSnapshot >= snapshotIntervalEntryCount) {
+            entryCountSinceSnapshot = 0;
+            environment.compactLog(term, index, state.buildSnapshot());
+        }
+    }
+
+    public void restoreState(StateSnapshot snapshot) {
+        state = new ControllerState(snapshot);
+        clock.observeTimestamp(state.getLatestTs());
+        leadership = null;
+        entryCountSinceSnapshot = 0;
+    }
+
+    public void handleProposalFailure(long proposalId) {
+        if (leadership != null && leadership.proposal != null && leadership.proposal.id() == proposalId) {
+            leadership = null;
+        }
+    }
+
+    public void handleMessage(Session session, ClientMessage message) {
+        if (message.hasHeartbeat()) {
+            handleHeartbeat(session, message.getHeartbeat());
+        } else if (leadership != null && state != null && leadership.subscribers.contains(session)) {
+            if (message.hasRequest()) {
+                handleRequest(leadership.pending, state, session, message.getRequest());
+            } else if (message.hasShardReport() && state.isUnsequenced(message.getShardReport())) {
+                leadership.pending.addReport(message.getShardReport());
+            }
+        }
+    }
+
+    public void closeSession(Session session) {
+        sessions.remove(session);
+        if (leadership != null) {
+            leadership.subscribers.remove(session);
+        }
+    }
+
+    /** Proposes a cut if one is due, and returns the monotonic time at which to call again. */
+    public long runTimers() {
+        long nowMicros = environment.readMonotonicMicros();
+        long pollMicros = nowMicros + LEADERSHIP_POLL_MICROS;
+        if (!environment.isLeader()) {
+            leadership = null;
+            return pollMicros;
+        }
+        if (leadership == null) {
+            leadership = new Leadership(nowMicros);
+            registry.startGracePeriod();
+        }
+        Leadership current = leadership;
+        long resumeTs = current.isConfirmed ? 0 : clock.findResumeTs();
+        if (current.proposal != null || (resumeTs != 0 && nowMicros - current.startMicros < RESUME_DELAY_MICROS)) {
+            return pollMicros;
+        }
+        if (state != null && nowMicros >= current.nextPlacementMicros) {
+            current.nextPlacementMicros = nowMicros + PLACEMENT_INTERVAL_MICROS;
+            planPlacement(current, state);
+        }
+        boolean hasDemand = !current.isConfirmed
+                || current.pending.hasDemand()
+                || current.newPlacement != null
+                || !current.newLogShards.isEmpty();
+        long dueMicros = hasDemand ? pacer.getNextDemandCutMicros() : pacer.getNextIdleCutMicros();
+        if (nowMicros < dueMicros) {
+            return dueMicros;
+        }
+        pacer.recordCut(nowMicros);
+        proposeCut(current, resumeTs);
+        return pollMicros;
+    }
+
+    private void planPlacement(Leadership current, ControllerState committed) {
+        Placement placement = PlacementPlanner.planPlacement(
+                committed.getPlacement(),
+                committed.getPartitionCount(),
+                config.settings().replicaCount(),
+                registry);
+        current.newPlacement = placement.equals(committed.getPlacement()) ? null : placement;
+        if (!committed.hasLogShards()) {
+            current.newLogShards = LogShardPlanner.planShards(
+                    registry.listSettledNodes(Role.LOG), config.settings().logShardCount());
+        }
+    }
+
+    private void proposeCut(Leadership current, long resumeTs) {
+        Entry.Builder entry = Entry.newBuilder()
+                .setFormatVersion(StoredFormat.VERSION)
+                .setProposalId(environment.getRandom().nextLong())
+                .setClockTs(clock.readTimestamp())
+                .setResumeTs(resumeTs)
+                .setSnapshotRetentionMicros(
+                        TimeUnit.MICROSECONDS.convert(config.settings().snapshotRetention()))
+                .setLogRetentionMicros(
+                        TimeUnit.MICROSECONDS.convert(config.settings().logRetention()))
+                .addAllNewLogShards(current.newLogShards);
+        if (state == null) {
+            byte[] cursorKey = new byte[CURSOR_KEY_BYTES];
+            environment.getRandom().nextBytes(cursorKey);
+            entry.setGenesis(Genesis.newBuilder()
+                    .setPartitionCount(config.partitionCount())
+                    .setCursorKey(ByteString.copyFrom(cursorKey)));
+        }
+        if (current.newPlacement != null) {
+            entry.setPlacement(current.newPlacement);
+        }
+        current.newPlacement = null;
+        current.newLogShards = List.of();
+        current.proposal = current.pending.drainInto(entry);
+        environment.proposeEntry(entry.build());
+    }
+
+    private void publishCut(
+            Leadership current,
+            ControllerState committed,
+            PendingWork.Proposal proposal,
+            ControllerState.Transition transition) {
+        current.proposal = null;
+        current.pending.retainReports(committed::isUnsequenced);
+        if (!current.isConfirmed) {
+            LOG.debug(
+                    "Sequencing in term {} from timestamp {}",
+                    transition.changes().getTerm(),
+                    committed.getLatestTs());
+            current.isConfirmed = true;
+            clock.markClusterRunning();
+            sessions.forEach((session, knownTs) -> subscribeSession(current, committed, session, knownTs));
+            return;
+        }
+        Map<Session, List<Reply>> replies = new HashMap<>();
+        for (int i = 0; i < proposal.commands().size(); i++) {
+            replies.computeIfAbsent(proposal.commands().get(i).session(), _ -> new ArrayList<>())
+                    .add(transition.replies().get(i));
+        }
+        for (PendingWork.Waiter waiter : proposal.freshCutRequests()) {
+            replies.computeIfAbsent(waiter.session(), _ -> new ArrayList<>())
+                    .add(Reply.newBuilder()
+                            .setRequestId(waiter.request().getId())
+                            .setFreshTs(committed.getLatestTs())
+                            .build());
+        }
+        for (Session session : current.subscribers) {
+            session.sendMessage(ServerMessage.newBuilder()
+                    .setUpdate(transition.changes())
+                    .addAllReplies(replies.getOrDefault(session, List.of()))
+                    .build());
+        }
+    }
+
+    private void handleHeartbeat(Session session, Heartbeat heartbeat) {
+        sessions.put(session, heartbeat.getKnownTs());
+        if (heartbeat.getKnownTs() != 0) {
+            clock.markClusterRunning();
+        }
+        boolean isNewNode = registry.recordHeartbeat(heartbeat.getReport(), state == null ? 0 : state.getLatestTs());
+        if (leadership != null && leadership.isConfirmed && state != null) {
+            subscribeSession(leadership, state, session, heartbeat.getKnownTs());
+            if (isNewNode) {
+                leadership.nextPlacementMicros = Long.MIN_VALUE;
+            }
+        }
+    }
+
+    private static void subscribeSession(Leadership current, ControllerState committed, Session session, long knownTs) {
+        if (current.subscribers.add(session)) {
+            session.sendMessage(ServerMessage.newBuilder()
+                    .setUpdate(committed.buildFullView(knownTs))
+                    .build());
+        }
+    }
+
+    private void handleRequest(PendingWork pending, ControllerState committed, Session session, Request request) {
+        Reply.Builder reply = Reply.newBuilder().setRequestId(request.getId());
+        try {
+            switch (request.getKindCase()) {
+                case FRESH_CUT -> pending.addFreshCutRequest(session, request);
+                case COMMAND -> pending.addCommand(session, request);
+                case READ_CUTS ->
+                    reply.setCuts(committed.readCuts(request.getReadCuts().getAfterTs()));
+                case GET_STATUS -> reply.setStatus(committed.buildStatus(registry.listNodes(committed.getPlacement())));
+                case GET_GARBAGE -> reply.setGarbage(committed.listGarbage(request.getGetGarbage()));
+                case KIND_NOT_SET ->
+                    throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The request's kind is missing or unknown");
+            }
+        } catch (TidemarkException e) {
+            reply.setFailure(e.toFailure());
+        }
+        if (reply.getKindCase() != Reply.KindCase.KIND_NOT_SET) {
+            session.sendMessage(ServerMessage.newBuilder().addReplies(reply).build());
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.tidemark.controller.leader;
+
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.StateSnapshot;
+import java.util.random.RandomGenerator;
+
+/** Everything nondeterministic that a {@link ControllerMember} uses. No method blocks or calls back synchronously. */
+public interface MemberEnvironment {
+    long readMonotonicMicros();
+
+    long readWallClockMicros();
+
+    RandomGenerator getRandom();
+
+    boolean isLeader();
+
+    /** Appends to the Raft log. A failure is reported to {@link ControllerMember#handleProposalFailure}. */
+    void proposeEntry(Entry entry);
+
+    void compactLog(long term, long index, StateSnapshot snapshot);
+}

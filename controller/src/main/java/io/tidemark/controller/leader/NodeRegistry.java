@@ -1,0 +1,154 @@
+package io.tidemark.controller.leader;
+
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.controller.proto.Placement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/** The latest heartbeat of each node. Every member receives heartbeats, so a new leader starts with a full registry. */
+final class NodeRegistry {
+    private static final long ALIVE_TIMEOUT_MICROS = 2_000_000;
+    private static final long MAX_LAG_MICROS = 2_000_000;
+    private static final long SETTLE_MICROS = 500_000;
+    /** Downloading a partition takes far longer than noticing a failure, and another replica would be no faster. */
+    private static final int LOADING_TIMEOUT_FACTOR = 30;
+
+    private final long replicaTimeoutMicros;
+    private final LongSupplier monotonicMicros;
+    private final Map<String, NodeRecord> nodes = new TreeMap<>();
+    private long graceStartMicros;
+
+    private record Replica(Role role, int partition) {}
+
+    private static final class NodeRecord {
+        final long registeredMicros;
+        NodeReport report = NodeReport.getDefaultInstance();
+        long heartbeatMicros;
+        /** The replicas that have finished loading, and whether each one is caught up. */
+        Map<Replica, Boolean> loadedReplicas = Map.of();
+        /** When the planner first saw each assigned replica behind. */
+        final Map<Replica, Long> behindSinceMicros = new HashMap<>();
+
+        NodeRecord(long registeredMicros) {
+            this.registeredMicros = registeredMicros;
+        }
+    }
+
+    NodeRegistry(Duration replicaTimeout, LongSupplier monotonicMicros) {
+        this.replicaTimeoutMicros = TimeUnit.MICROSECONDS.convert(replicaTimeout);
+        this.monotonicMicros = monotonicMicros;
+    }
+
+    /** Restarts every timeout: silence or lag before this leadership may have been this member's own fault. */
+    void startGracePeriod() {
+        graceStartMicros = monotonicMicros.getAsLong();
+        nodes.values().forEach(node -> node.behindSinceMicros.clear());
+    }
+
+    /** Returns true if this is the node's first heartbeat. */
+    boolean recordHeartbeat(NodeReport report, long latestTs) {
+        long nowMicros = monotonicMicros.getAsLong();
+        boolean isNewNode = !nodes.containsKey(report.getNode().getName());
+        NodeRecord node = nodes.computeIfAbsent(report.getNode().getName(), _ -> new NodeRecord(nowMicros));
+        Map<Replica, Boolean> loadedReplicas = new HashMap<>();
+        for (PartitionProgress progress : report.getProgressList()) {
+            Role role = progress.getLane() == Lane.KEYWORD ? Role.KEYWORD_READER : Role.VECTOR_READER;
+            for (int partition : progress.getPartitionsList()) {
+                Replica replica = new Replica(role, partition);
+                loadedReplicas.put(replica, latestTs - progress.getAppliedTs() <= MAX_LAG_MICROS);
+                if (!node.loadedReplicas.containsKey(replica)) {
+                    node.behindSinceMicros.remove(replica);
+                }
+            }
+        }
+        node.report = report;
+        node.heartbeatMicros = nowMicros;
+        node.loadedReplicas = loadedReplicas;
+        return isNewNode;
+    }
+
+    /** Returns the live nodes that have {@code role}, by name. */
+    List<NodeInfo> listLiveNodes(Role role) {
+        return streamLiveNodes(role).map(node -> node.report.getNode()).toList();
+    }
+
+    /** Like {@link #listLiveNodes}, but empty while nodes with {@code role} are still registering. */
+    List<NodeInfo> listSettledNodes(Role role) {
+        long settledMicros = monotonicMicros.getAsLong() - SETTLE_MICROS;
+        return streamLiveNodes(role).allMatch(node -> node.registeredMicros <= settledMicros)
+                ? listLiveNodes(role)
+                : List.of();
+    }
+
+    /** Returns every node that has sent a heartbeat or has an assignment. */
+    List<ClusterStatus.Node> listNodes(Placement placement) {
+        Map<String, ClusterStatus.Node> statuses = new TreeMap<>();
+        for (Assignment assignment : placement.getAssignmentsList()) {
+            statuses.put(
+                    assignment.getNode().getName(),
+                    ClusterStatus.Node.newBuilder()
+                            .setReport(NodeReport.newBuilder().setNode(assignment.getNode()))
+                            .build());
+        }
+        nodes.forEach((name, node) -> statuses.put(
+                name,
+                ClusterStatus.Node.newBuilder()
+                        .setReport(node.report)
+                        .setIsAlive(isAlive(node))
+                        .build()));
+        return List.copyOf(statuses.values());
+    }
+
+    /** Classifies an assigned replica. Its lag timeout starts at the first call that finds it behind. */
+    ReplicaHealth assessReplica(String nodeName, Role role, int partition) {
+        long nowMicros = monotonicMicros.getAsLong();
+        NodeRecord node = nodes.get(nodeName);
+        if (node == null || !isAlive(node) || !hasRole(node, role)) {
+            long heardMicros = node == null || !hasRole(node, role)
+                    ? graceStartMicros
+                    : Math.max(graceStartMicros, node.heartbeatMicros);
+            return nowMicros - heardMicros > replicaTimeoutMicros ? ReplicaHealth.DEAD : ReplicaHealth.PENDING;
+        }
+        Replica replica = new Replica(role, partition);
+        if (role == Role.INDEXER || node.loadedReplicas.getOrDefault(replica, false)) {
+            node.behindSinceMicros.remove(replica);
+            return ReplicaHealth.CAUGHT_UP;
+        }
+        long timeoutMicros =
+                replicaTimeoutMicros * (node.loadedReplicas.containsKey(replica) ? 1 : LOADING_TIMEOUT_FACTOR);
+        long behindSinceMicros = node.behindSinceMicros.computeIfAbsent(replica, _ -> nowMicros);
+        return nowMicros - behindSinceMicros > timeoutMicros ? ReplicaHealth.LAGGING : ReplicaHealth.PENDING;
+    }
+
+    /** Clears the lag timeout of an unassigned replica, so that a later assignment starts afresh. */
+    void removeReplica(String nodeName, Role role, int partition) {
+        NodeRecord node = nodes.get(nodeName);
+        if (node != null) {
+            node.behindSinceMicros.remove(new Replica(role, partition));
+        }
+    }
+
+    private Stream<NodeRecord> streamLiveNodes(Role role) {
+        return nodes.values().stream().filter(node -> isAlive(node) && hasRole(node, role));
+    }
+
+    private static boolean hasRole(NodeRecord node, Role role) {
+        return node.report.getNode().getRolesList().contains(role.getWireName());
+    }
+
+    private boolean isAlive(NodeRecord node) {
+        return monotonicMicros.getAsLong() - node.heartbeatMicros <= ALIVE_TIMEOUT_MICROS;
+    }
+}

@@ -1,0 +1,15 @@
+package io.tidemark.controller.leader;
+
+/** The condition of one partition on one node. */
+enum ReplicaHealth {
+    CAUGHT_UP,
+    /** Loading, silent or lagging, but still within its timeout. */
+    PENDING,
+    /** Alive, but behind for longer than its timeout. */
+    LAGGING,
+    DEAD;
+
+    boolean isFailed() {
+        return this == LAGGING || this == DEAD;
+    }
+}

@@ -1,0 +1,117 @@
+package io.tidemark.controller.state;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.controller.proto.CollectionDrop;
+import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Live collections and recent drops. */
+final class Catalog {
+    /** A write can be sequenced after the drop until its commit deadline, which this exceeds by a wide margin. */
+    private static final long DROP_RETENTION_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+    private final int clusterPartitionCount;
+    private final NavigableMap<Long, Collection> collectionsById = new TreeMap<>();
+    private final Map<String, Collection> collectionsByName = new HashMap<>();
+    private final Deque<CollectionDrop> drops;
+    private long nextCollectionId;
+    private int nextFirstPartition;
+    private long dropsExpiredTs;
+
+    Catalog(StateSnapshot snapshot) {
+        ViewUpdate view = snapshot.getView();
+        clusterPartitionCount = view.getGenesis().getPartitionCount();
+        view.getCollectionsList().forEach(this::addCollection);
+        drops = new ArrayDeque<>(view.getDropsList());
+        nextCollectionId = view.getNextCollectionId();
+        nextFirstPartition = snapshot.getNextFirstPartition();
+        dropsExpiredTs = view.getDropsExpiredTs();
+    }
+
+    Collection createCollection(CreateCollection command, long ts, ViewUpdate.Builder changes) {
+        int partitionCount = command.getPartitionCount() == 0 ? clusterPartitionCount : command.getPartitionCount();
+        if (partitionCount < 1 || partitionCount > clusterPartitionCount) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "partitions must be from 1 to " + clusterPartitionCount + ", but is " + partitionCount);
+        }
+        Collection existing = collectionsByName.get(command.getName());
+        if (existing != null) {
+            if (existing.getPartitionCount() != partitionCount) {
+                throw new TidemarkException(
+                        ErrorCode.COLLECTION_EXISTS,
+                        "Collection '" + command.getName() + "' exists with partitions=" + existing.getPartitionCount()
+                                + "; repeat that setting, or delete the collection first");
+            }
+            return existing;
+        }
+        Collection collection = Collection.newBuilder()
+                .setId(nextCollectionId++)
+                .setName(command.getName())
+                .setFirstPartition(nextFirstPartition)
+                .setPartitionCount(partitionCount)
+                .setCreatedTs(ts)
+                .build();
+        nextFirstPartition = (nextFirstPartition + partitionCount) % clusterPartitionCount;
+        addCollection(collection);
+        changes.addCollections(collection);
+        return collection;
+    }
+
+    Collection dropCollection(long collectionId, long ts, ViewUpdate.Builder changes) {
+        Collection collection = collectionsById.remove(collectionId);
+        if (collection == null) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_NOT_FOUND, "The collection with id " + collectionId + " does not exist");
+        }
+        collectionsByName.remove(collection.getName());
+        CollectionDrop drop = CollectionDrop.newBuilder()
+                .setCollectionId(collectionId)
+                .setTs(ts)
+                .build();
+        drops.add(drop);
+        changes.addDrops(drop);
+        return collection;
+    }
+
+    /** Removes the drops that cannot void a record above {@code truncationLimitTs}. */
+    void expireDrops(long truncationLimitTs) {
+        while (!drops.isEmpty() && drops.getFirst().getTs() + DROP_RETENTION_MICROS <= truncationLimitTs) {
+            dropsExpiredTs = drops.removeFirst().getTs();
+        }
+    }
+
+    void writeScalars(ViewUpdate.Builder update) {
+        update.setNextCollectionId(nextCollectionId).setDropsExpiredTs(dropsExpiredTs);
+    }
+
+    /** Writes what a client at {@code knownTs} lacks, so that a leader change does not resend the whole catalog. */
+    void writeView(ViewUpdate.Builder update, long knownTs) {
+        boolean isComplete = knownTs == 0 || knownTs < dropsExpiredTs;
+        long afterTs = isComplete ? 0 : knownTs;
+        update.setIsCatalogComplete(isComplete);
+        collectionsById.descendingMap().values().stream()
+                .takeWhile(collection -> collection.getCreatedTs() > afterTs)
+                .forEach(update::addCollections);
+        drops.stream().filter(drop -> drop.getTs() > afterTs).forEach(update::addDrops);
+    }
+
+    void writeSnapshot(StateSnapshot.Builder snapshot) {
+        snapshot.setNextFirstPartition(nextFirstPartition);
+    }
+
+    private void addCollection(Collection collection) {
+        collectionsById.put(collection.getId(), collection);
+        collectionsByName.put(collection.getName(), collection);
+    }
+}

@@ -1,0 +1,237 @@
+package io.tidemark.controller.state;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.Garbage;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.Genesis;
+import io.tidemark.controller.proto.IdentifiedCommand;
+import io.tidemark.controller.proto.Placement;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** The state of an existing cluster. Each entry advances it by one cut. */
+public final class ControllerState {
+    private final Genesis genesis;
+    private final Catalog catalog;
+    private final CutLog cutLog;
+    private final ObjectLedger ledger;
+    private final Manifests manifests;
+    private final Retention retention;
+    private final CommandOutcomes outcomes;
+    private long term;
+    private Cut latestCut;
+    private Placement placement;
+    private boolean isIndexingPaused;
+
+    /** The effect of one entry. {@code replies} has one element for each of its commands. */
+    public record Transition(ViewUpdate changes, List<Reply> replies) {}
+
+    public ControllerState(StateSnapshot snapshot) {
+        ViewUpdate view = snapshot.getView();
+        genesis = view.getGenesis();
+        catalog = new Catalog(snapshot);
+        cutLog = new CutLog(snapshot);
+        ledger = new ObjectLedger(snapshot);
+        manifests = new Manifests(snapshot, ledger);
+        retention = new Retention(snapshot);
+        outcomes = new CommandOutcomes(snapshot);
+        term = view.getTerm();
+        latestCut = view.getCut();
+        placement = view.getPlacement();
+        isIndexingPaused = view.getIsIndexingPaused();
+    }
+
+    public static ControllerState createCluster(Genesis genesis) {
+        ViewUpdate.Builder view = ViewUpdate.newBuilder().setGenesis(genesis).setNextCollectionId(1);
+        for (int partition = 0; partition < genesis.getPartitionCount(); partition++) {
+            view.addManifests(PartitionManifest.newBuilder().setPartition(partition));
+        }
+        return new ControllerState(
+                StateSnapshot.newBuilder().setView(view).setNextAttemptId(1).build());
+    }
+
+    public Transition applyEntry(long entryTerm, Entry entry) {
+        ViewUpdate.Builder changes = ViewUpdate.newBuilder();
+        List<LogShard> previousShards = cutLog.listShards();
+        cutLog.createShards(entry.getNewLogShardsList());
+        Cut cut = cutLog.appendCut(latestCut.getTs(), advanceClock(entry), entry.getShardReportsList());
+        long ts = cut.getTs();
+        if (entry.hasPlacement()) {
+            replacePlacement(entry.getPlacement());
+            changes.setPlacement(placement);
+        }
+        List<Reply> replies = new ArrayList<>();
+        for (IdentifiedCommand identified : entry.getCommandsList()) {
+            replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, ts, changes)));
+        }
+        expireState(entry, ts, changes);
+        term = entryTerm;
+        latestCut = cut.toBuilder().setManifestVersion(manifests.getVersion()).build();
+        cutLog.retainCut(latestCut);
+        List<LogShard> shards = cutLog.listShards();
+        if (!shards.equals(previousShards)) {
+            changes.addAllLogShards(shards);
+        }
+        return new Transition(buildUpdate(changes), replies);
+    }
+
+    /** Returns the update that brings a client at {@code knownTs} or later, or a new one if it is 0, up to date. */
+    public ViewUpdate buildFullView(long knownTs) {
+        ViewUpdate.Builder view = ViewUpdate.newBuilder()
+                .setGenesis(genesis)
+                .addAllManifests(manifests.listManifests())
+                .addAllLogShards(cutLog.listShards())
+                .setPlacement(placement);
+        catalog.writeView(view, knownTs);
+        return buildUpdate(view);
+    }
+
+    /** Copies references only, so that another thread can do the serialization. */
+    public StateSnapshot buildSnapshot() {
+        StateSnapshot.Builder snapshot = StateSnapshot.newBuilder()
+                .setFormatVersion(StoredFormat.VERSION)
+                .setView(buildFullView(0))
+                .setMergeCount(manifests.getMergeCount());
+        catalog.writeSnapshot(snapshot);
+        cutLog.writeSnapshot(snapshot);
+        ledger.writeSnapshot(snapshot);
+        retention.writeSnapshot(snapshot);
+        outcomes.writeSnapshot(snapshot);
+        return snapshot.build();
+    }
+
+    public Reply.Cuts readCuts(long afterTs) {
+        return cutLog.readCuts(afterTs, latestCut.getTs());
+    }
+
+    /** Safe on a stale member too: garbage and orphans never become referenced again. */
+    public Garbage listGarbage(Request.GetGarbage request) {
+        Garbage.Builder garbage =
+                Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(retention.getGcHorizonTs()));
+        if (request.getIncludeReferences()) {
+            ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));
+        }
+        return garbage.build();
+    }
+
+    public ClusterStatus buildStatus(List<ClusterStatus.Node> nodes) {
+        return ClusterStatus.newBuilder()
+                .setLatestTs(latestCut.getTs())
+                .setManifestVersion(manifests.getVersion())
+                .setSegmentCount(manifests.listSegmentNames().size())
+                .setMergeCount(manifests.getMergeCount())
+                .setDeletedFileCount(ledger.getDeletedFileCount())
+                .addAllNodes(nodes)
+                .addAllPins(retention.listPins())
+                .build();
+    }
+
+    public long getLatestTs() {
+        return latestCut.getTs();
+    }
+
+    public int getPartitionCount() {
+        return genesis.getPartitionCount();
+    }
+
+    public Placement getPlacement() {
+        return placement;
+    }
+
+    public boolean hasLogShards() {
+        return !cutLog.listShards().isEmpty();
+    }
+
+    public boolean isUnsequenced(ShardReport report) {
+        return cutLog.isUnsequenced(report);
+    }
+
+    private long advanceClock(Entry entry) {
+        long clockTs = Math.max(entry.getClockTs(), latestCut.getTs());
+        if (entry.getResumeTs() <= clockTs) {
+            return clockTs;
+        }
+        retention.skipDowntime(
+                clockTs,
+                entry.getResumeTs(),
+                Math.max(entry.getSnapshotRetentionMicros(), entry.getLogRetentionMicros()));
+        return entry.getResumeTs();
+    }
+
+    /** Aborts the attempts of replaced indexers, which fences them and turns their unused uploads into orphans. */
+    private void replacePlacement(Placement newPlacement) {
+        Set<String> replacedIndexers = listIndexers(placement);
+        replacedIndexers.removeAll(listIndexers(newPlacement));
+        replacedIndexers.forEach(ledger::abortAttempt);
+        placement = newPlacement;
+    }
+
+    private static Set<String> listIndexers(Placement placement) {
+        return placement.getAssignmentsList().stream()
+                .filter(assignment -> assignment.getRole().equals(Role.INDEXER.getWireName()))
+                .map(assignment -> assignment.getNode().getName())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private CommandResult executeCommand(Command command, long ts, ViewUpdate.Builder changes) {
+        CommandResult.Builder result = CommandResult.newBuilder().setTs(ts);
+        switch (command.getKindCase()) {
+            case CREATE_COLLECTION ->
+                result.setCollection(catalog.createCollection(command.getCreateCollection(), ts, changes));
+            case DROP_COLLECTION ->
+                result.setCollection(
+                        catalog.dropCollection(command.getDropCollection().getCollectionId(), ts, changes));
+            case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
+            case BEGIN_ATTEMPT ->
+                result.setAttemptId(
+                        ledger.beginAttempt(command.getBeginAttempt().getNodeName()));
+            case EDIT_MANIFESTS ->
+                command.getEditManifests()
+                        .getEditsList()
+                        .forEach(edit -> result.addEditApplied(manifests.applyEdit(edit, ts, changes)));
+            case CONFIRM_DELETION ->
+                ledger.confirmDeletion(command.getConfirmDeletion().getObjectKeysList());
+            case SET_PIN -> result.setPin(retention.setPin(command.getSetPin(), ts));
+            case KIND_NOT_SET ->
+                throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The command's kind is missing or unknown");
+        }
+        return result.build();
+    }
+
+    private void expireState(Entry entry, long ts, ViewUpdate.Builder changes) {
+        outcomes.expireOutcomes(ts);
+        retention.advanceGcHorizon(ts, entry.getSnapshotRetentionMicros());
+        manifests.expireHistorySegments(retention.getGcHorizonTs(), ts, changes);
+        long truncationLimitTs = Math.min(
+                manifests.computeMinimumFlushedTs(),
+                retention.computeRetentionLimit(ts, entry.getLogRetentionMicros()));
+        cutLog.truncateCuts(truncationLimitTs);
+        catalog.expireDrops(truncationLimitTs);
+    }
+
+    private ViewUpdate buildUpdate(ViewUpdate.Builder update) {
+        catalog.writeScalars(update);
+        return update.setTerm(term)
+                .setCut(latestCut)
+                .setGcHorizonTs(retention.getGcHorizonTs())
+                .setLogTruncatedTs(cutLog.getTruncatedTs())
+                .setIsIndexingPaused(isIndexingPaused)
+                .build();
+    }
+}

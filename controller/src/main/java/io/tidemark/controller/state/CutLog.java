@@ -1,0 +1,145 @@
+package io.tidemark.controller.state;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ShardRange;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.StateSnapshot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The sequenced position of each log shard, and the retained cuts that have shard ranges. */
+final class CutLog {
+    private static final int MAX_PAGE_CUT_COUNT = 2_000;
+
+    private final ByteString allPartitions;
+    private final List<LogShard> shards;
+    private final List<Long> nextSequences;
+    /** Serialized, because the history grows for as long as indexing is paused. */
+    private final NavigableMap<Long, ByteString> cutsByTs = new TreeMap<>();
+
+    private long truncatedTs;
+
+    CutLog(StateSnapshot snapshot) {
+        BitSet partitions = new BitSet();
+        partitions.set(0, snapshot.getView().getGenesis().getPartitionCount());
+        allPartitions = ByteString.copyFrom(partitions.toByteArray());
+        shards = new ArrayList<>(snapshot.getView().getLogShardsList());
+        nextSequences = new ArrayList<>(snapshot.getNextSequencesList());
+        snapshot.getCutsList()
+                .forEach(cut -> cutsByTs.put(StoredFormat.parseCut(cut).getTs(), cut));
+        truncatedTs = snapshot.getView().getLogTruncatedTs();
+    }
+
+    List<LogShard> listShards() {
+        return List.copyOf(shards);
+    }
+
+    long getTruncatedTs() {
+        return truncatedTs;
+    }
+
+    void createShards(List<LogShard> newShards) {
+        if (shards.isEmpty()) {
+            shards.addAll(newShards);
+            nextSequences.addAll(Collections.nCopies(newShards.size(), 0L));
+        }
+    }
+
+    boolean isUnsequenced(ShardReport report) {
+        int shardId = report.getShardId();
+        return shardId >= 0
+                && shardId < shards.size()
+                && report.getLastIndex() > shards.get(shardId).getSequencedIndex()
+                && report.getNextSequence() >= nextSequences.get(shardId);
+    }
+
+    /** Sequences the new records directly below the cut's own timestamp, which commands take. */
+    Cut appendCut(long previousTs, long clockTs, List<ShardReport> reports) {
+        List<ShardRange.Builder> ranges = new ArrayList<>();
+        for (ShardReport report : reports) {
+            if (isUnsequenced(report)) {
+                ranges.add(advanceShard(report));
+            }
+        }
+        long recordCount =
+                ranges.stream().mapToLong(ShardRange.Builder::getRecordCount).sum();
+        long ts = Math.max(clockTs, previousTs + recordCount + 1);
+        Cut.Builder cut = Cut.newBuilder().setPreviousTs(previousTs).setTs(ts);
+        long commitTs = ts - recordCount;
+        for (ShardRange.Builder range : ranges) {
+            cut.addRanges(range.setFirstCommitTs(commitTs));
+            commitTs += range.getRecordCount();
+        }
+        return cut.build();
+    }
+
+    void retainCut(Cut cut) {
+        if (cut.getRangesCount() > 0) {
+            cutsByTs.put(cut.getTs(), cut.toByteString());
+        }
+    }
+
+    void truncateCuts(long limitTs) {
+        NavigableMap<Long, ByteString> expiredCuts = cutsByTs.headMap(limitTs, true);
+        for (ByteString bytes : expiredCuts.values()) {
+            Cut cut = StoredFormat.parseCut(bytes);
+            for (ShardRange range : cut.getRangesList()) {
+                LogShard shard = shards.get(range.getShardId());
+                shards.set(
+                        range.getShardId(),
+                        shard.toBuilder()
+                                .setTruncatedIndex(range.getLastIndex())
+                                .build());
+            }
+            truncatedTs = cut.getTs();
+        }
+        expiredCuts.clear();
+    }
+
+    Reply.Cuts readCuts(long afterTs, long latestTs) {
+        if (afterTs < truncatedTs) {
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    "after_ts " + afterTs + " has left the log, which is truncated through " + truncatedTs);
+        }
+        Reply.Cuts.Builder page = Reply.Cuts.newBuilder();
+        for (Map.Entry<Long, ByteString> cut : cutsByTs.tailMap(afterTs, false).entrySet()) {
+            if (page.addCuts(cut.getValue()).getCutsCount() == MAX_PAGE_CUT_COUNT) {
+                return page.setThroughTs(cut.getKey()).build();
+            }
+        }
+        return page.setThroughTs(Math.max(afterTs, latestTs)).build();
+    }
+
+    void writeSnapshot(StateSnapshot.Builder snapshot) {
+        snapshot.addAllNextSequences(nextSequences).addAllCuts(cutsByTs.values());
+    }
+
+    private ShardRange.Builder advanceShard(ShardReport report) {
+        int shardId = report.getShardId();
+        LogShard shard = shards.get(shardId);
+        long firstSequence = nextSequences.set(shardId, report.getNextSequence());
+        shards.set(
+                shardId,
+                shard.toBuilder().setSequencedIndex(report.getLastIndex()).build());
+        return ShardRange.newBuilder()
+                .setShardId(shardId)
+                .setAfterIndex(shard.getSequencedIndex())
+                .setLastIndex(report.getLastIndex())
+                .setLastTerm(report.getLastTerm())
+                .setFirstSequence(firstSequence)
+                .setRecordCount(report.getNextSequence() - firstSequence)
+                .setPartitions(
+                        report.getAfterIndex() > shard.getSequencedIndex() ? allPartitions : report.getPartitions());
+    }
+}

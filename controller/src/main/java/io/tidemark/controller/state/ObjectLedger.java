@@ -1,0 +1,99 @@
+package io.tidemark.controller.state;
+
+import io.tidemark.api.proto.Garbage;
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.controller.proto.StateSnapshot;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Upload attempts, and the objects that have left the manifests but are not yet deleted. */
+final class ObjectLedger {
+    private static final int MAX_GARBAGE_KEY_COUNT = 10_000;
+
+    private final Map<String, Long> attemptIdsByNode = new TreeMap<>();
+    private final Map<String, StateSnapshot.RetiredObject> retiredObjects = new LinkedHashMap<>();
+    private long nextAttemptId;
+    private long deletedFileCount;
+
+    ObjectLedger(StateSnapshot snapshot) {
+        snapshot.getAttemptsList().forEach(attempt -> attemptIdsByNode.put(attempt.getNodeName(), attempt.getId()));
+        snapshot.getRetiredObjectsList().forEach(object -> retiredObjects.put(object.getKey(), object));
+        nextAttemptId = snapshot.getNextAttemptId();
+        deletedFileCount = snapshot.getDeletedFileCount();
+    }
+
+    long beginAttempt(String nodeName) {
+        attemptIdsByNode.put(nodeName, nextAttemptId);
+        return nextAttemptId++;
+    }
+
+    void abortAttempt(String nodeName) {
+        attemptIdsByNode.remove(nodeName);
+    }
+
+    boolean isAttemptActive(long attemptId) {
+        return attemptIdsByNode.containsValue(attemptId);
+    }
+
+    /** Makes the segment's objects garbage once the GC horizon reaches {@code retiredTs}; the first call decides. */
+    void retireSegment(SegmentInfo segment, long retiredTs) {
+        for (SegmentFile file : segment.getFilesList()) {
+            String key = getObjectKey(segment, file);
+            retiredObjects.putIfAbsent(
+                    key,
+                    StateSnapshot.RetiredObject.newBuilder()
+                            .setKey(key)
+                            .setSegmentName(segment.getName())
+                            .setRetiredTs(retiredTs)
+                            .build());
+        }
+    }
+
+    boolean isRetired(SegmentInfo segment) {
+        return segment.getFilesList().stream()
+                .anyMatch(file -> retiredObjects.containsKey(getObjectKey(segment, file)));
+    }
+
+    void confirmDeletion(List<String> objectKeys) {
+        for (String key : objectKeys) {
+            if (retiredObjects.remove(key) != null) {
+                deletedFileCount++;
+            }
+        }
+    }
+
+    long getDeletedFileCount() {
+        return deletedFileCount;
+    }
+
+    List<String> listGarbageKeys(long gcHorizonTs) {
+        return retiredObjects.values().stream()
+                .filter(object -> object.getRetiredTs() <= gcHorizonTs)
+                .limit(MAX_GARBAGE_KEY_COUNT)
+                .map(StateSnapshot.RetiredObject::getKey)
+                .toList();
+    }
+
+    void writeReferences(Garbage.Builder garbage) {
+        garbage.setNextAttemptId(nextAttemptId).addAllActiveAttemptIds(attemptIdsByNode.values());
+        retiredObjects.values().stream()
+                .map(StateSnapshot.RetiredObject::getSegmentName)
+                .distinct()
+                .forEach(garbage::addReferencedSegments);
+    }
+
+    void writeSnapshot(StateSnapshot.Builder snapshot) {
+        attemptIdsByNode.forEach((nodeName, id) -> snapshot.addAttempts(
+                StateSnapshot.Attempt.newBuilder().setId(id).setNodeName(nodeName)));
+        snapshot.addAllRetiredObjects(retiredObjects.values())
+                .setNextAttemptId(nextAttemptId)
+                .setDeletedFileCount(deletedFileCount);
+    }
+
+    private static String getObjectKey(SegmentInfo segment, SegmentFile file) {
+        return segment.getName() + "." + file.getExtension();
+    }
+}

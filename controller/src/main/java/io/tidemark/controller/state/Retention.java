@@ -1,0 +1,104 @@
+package io.tidemark.controller.state;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Pin;
+import io.tidemark.api.proto.SetPin;
+import io.tidemark.controller.proto.StateSnapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Pins and the GC horizon. Downtime that the timestamps skipped does not count against any retention period. */
+final class Retention {
+    private static final int MAX_PIN_COUNT = 10_000;
+    private static final long MAX_PIN_TTL_MS = TimeUnit.HOURS.toMillis(24);
+
+    private final Map<String, Pin> pins = new TreeMap<>();
+    private long gcHorizonTs;
+    private long resumedTs;
+    private long skippedMicros;
+
+    Retention(StateSnapshot snapshot) {
+        snapshot.getPinsList().forEach(pin -> pins.put(pin.getPinId(), pin));
+        gcHorizonTs = snapshot.getView().getGcHorizonTs();
+        resumedTs = snapshot.getResumedTs();
+        skippedMicros = snapshot.getSkippedMicros();
+    }
+
+    /** Records that timestamps jump from {@code fromTs} to {@code toTs}. */
+    void skipDowntime(long fromTs, long toTs, long longestRetentionMicros) {
+        boolean isEarlierSkipRetained = fromTs - longestRetentionMicros < resumedTs;
+        skippedMicros = toTs - fromTs + (isEarlierSkipRetained ? skippedMicros : 0);
+        resumedTs = toTs;
+        pins.replaceAll((id, pin) ->
+                pin.toBuilder().setExpiresTs(pin.getExpiresTs() + toTs - fromTs).build());
+    }
+
+    /** Returns a timestamp that lies at least {@code retentionMicros} of running time before {@code ts}. */
+    long computeRetentionLimit(long ts, long retentionMicros) {
+        long limitTs = ts - retentionMicros;
+        return limitTs < resumedTs ? limitTs - skippedMicros : limitTs;
+    }
+
+    Pin setPin(SetPin command, long ts) {
+        if (command.getTtlMs() < 0 || command.getTtlMs() > MAX_PIN_TTL_MS) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "ttl_ms must be from 0 to " + MAX_PIN_TTL_MS + ", but is " + command.getTtlMs());
+        }
+        Pin existing = pins.get(command.getPinId());
+        Pin pin = Pin.newBuilder()
+                .setPinId(command.getPinId())
+                .setSnapshotTs(
+                        command.getSnapshotTs() == 0 && existing != null
+                                ? existing.getSnapshotTs()
+                                : command.getSnapshotTs())
+                .setExpiresTs(ts + TimeUnit.MILLISECONDS.toMicros(command.getTtlMs()))
+                .build();
+        if (command.getTtlMs() == 0) {
+            pins.remove(pin.getPinId());
+            return pin;
+        }
+        if (pin.getSnapshotTs() < gcHorizonTs) {
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    "Cannot pin snapshot_ts " + pin.getSnapshotTs() + ": the oldest readable snapshot is "
+                            + gcHorizonTs);
+        }
+        if (pin.getSnapshotTs() > ts) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Cannot pin snapshot_ts " + pin.getSnapshotTs() + ": the latest timestamp is " + ts);
+        }
+        if (existing == null && pins.size() >= MAX_PIN_COUNT) {
+            throw new TidemarkException(
+                    ErrorCode.OVERLOADED,
+                    "The cluster has its maximum of " + MAX_PIN_COUNT + " pins; release one first");
+        }
+        pins.put(pin.getPinId(), pin);
+        return pin;
+    }
+
+    void advanceGcHorizon(long ts, long snapshotRetentionMicros) {
+        pins.values().removeIf(pin -> pin.getExpiresTs() <= ts);
+        long limitTs = computeRetentionLimit(ts, snapshotRetentionMicros);
+        for (Pin pin : pins.values()) {
+            limitTs = Math.min(limitTs, pin.getSnapshotTs());
+        }
+        gcHorizonTs = Math.max(gcHorizonTs, limitTs);
+    }
+
+    long getGcHorizonTs() {
+        return gcHorizonTs;
+    }
+
+    List<Pin> listPins() {
+        return List.copyOf(pins.values());
+    }
+
+    void writeSnapshot(StateSnapshot.Builder snapshot) {
+        snapshot.addAllPins(pins.values()).setResumedTs(resumedTs).setSkippedMicros(skippedMicros);
+    }
+}

@@ -1,0 +1,205 @@
+package io.tidemark.verifier.reference;
+
+import io.tidemark.client.Hit;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.StoredDocument;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares search responses with the reference at the snapshot that they name.
+ *
+ * <p>Keyword and {@code exact} answers must equal the reference. Other answers may miss vector neighbours, but each hit
+ * must be the live version with exact scores and an exact keyword entry, in order, on a full page.
+ */
+public final class ResponseChecker {
+    private final ReferenceCollection collection;
+    private final SearchRequest request;
+    private final List<SearchResponse> pages;
+    private final long snapshotTs;
+    private final List<Hit> hits;
+    private final Set<String> hitIds;
+    private final boolean hasMorePages;
+    private final ReferenceSearch expected;
+    private final List<String> violations = new ArrayList<>();
+
+    private ResponseChecker(ReferenceCollection collection, SearchRequest request, List<SearchResponse> pages) {
+        this.collection = collection;
+        this.request = request;
+        this.pages = pages;
+        snapshotTs = pages.getFirst().snapshotTs();
+        hits = pages.stream().flatMap(page -> page.hits().stream()).toList();
+        hitIds = hits.stream().map(Hit::id).collect(Collectors.toSet());
+        hasMorePages = pages.getLast().nextCursor() != null;
+        expected = collection.search(request, snapshotTs);
+    }
+
+    /** Returns the violations in the first page of {@code request}; an empty list means a right answer. */
+    public static List<String> checkResponse(
+            ReferenceCollection collection, SearchRequest request, SearchResponse response) {
+        return checkPages(collection, request, List.of(response));
+    }
+
+    /** Returns the violations in consecutive {@code pages} of {@code request}, starting with its first page. */
+    public static List<String> checkPages(
+            ReferenceCollection collection, SearchRequest request, List<SearchResponse> pages) {
+        ResponseChecker checker = new ResponseChecker(collection, request, pages);
+        checker.checkPageStructure();
+        if (request.exact() || request.mode() == SearchMode.KEYWORD) {
+            checker.checkExactHits();
+        } else {
+            checker.checkApproximateHits();
+        }
+        return List.copyOf(checker.violations);
+    }
+
+    /** Returns the share of {@code exactHits} whose ids are in {@code hits}, or 1 if there are none. */
+    public static double computeRecall(List<Hit> exactHits, List<Hit> hits) {
+        Set<String> ids = hits.stream().map(Hit::id).collect(Collectors.toSet());
+        return exactHits.stream()
+                .mapToInt(hit -> ids.contains(hit.id()) ? 1 : 0)
+                .average()
+                .orElse(1);
+    }
+
+    private void checkPageStructure() {
+        if (request.minTs() != null && snapshotTs < request.minTs()) {
+            addViolation("snapshot is below min_ts " + request.minTs());
+        }
+        if (request.snapshotTs() != null && snapshotTs != request.snapshotTs()) {
+            addViolation("snapshot is not the requested " + request.snapshotTs());
+        }
+        for (SearchResponse page : pages) {
+            if (page.snapshotTs() != snapshotTs) {
+                addViolation("the cursor moved to snapshot " + page.snapshotTs());
+            }
+            if (page.hits().size() > request.limit()
+                    || (page.nextCursor() != null && page.hits().size() < request.limit())) {
+                addViolation("a page has " + page.hits().size() + " hits, but limit is " + request.limit());
+            }
+        }
+        if (hitIds.size() != hits.size()) {
+            addViolation("a hit is repeated");
+        }
+        if (!hasMorePages && !pages.getLast().windowExhausted() && expected.countMatches() > hits.size()) {
+            addViolation("the list ends after " + hits.size() + " of " + expected.countMatches()
+                    + " matches without window_exhausted");
+        }
+    }
+
+    private void checkExactHits() {
+        List<Hit> expectedHits = expected.listHits(hasMorePages ? hits.size() : hits.size() + 1);
+        for (int index = 0; index < Math.max(hits.size(), expectedHits.size()); index++) {
+            Hit hit = index < hits.size() ? hits.get(index) : null;
+            Hit expectedHit = index < expectedHits.size() ? expectedHits.get(index) : null;
+            if (!Objects.equals(hit, expectedHit)) {
+                addViolation("hit " + index + " is " + describeHit(hit) + ", expected " + describeHit(expectedHit));
+                return;
+            }
+        }
+    }
+
+    private void checkApproximateHits() {
+        boolean isHybrid = request.mode() == SearchMode.HYBRID;
+        if (!hits.equals(hits.stream().sorted(ReferenceSearch.HIT_ORDER).toList())) {
+            addViolation("hits are out of order");
+        }
+        int requiredCount = isHybrid ? Math.min(request.limit(), expected.getRankWindow()) : request.limit();
+        if (hits.size() < requiredCount && hits.size() < expected.countMatches()) {
+            addViolation(
+                    "the page has " + hits.size() + " hits although " + expected.countMatches() + " documents match");
+        }
+        List<Hit> keywordHits =
+                isHybrid ? expected.listLaneHits(SearchMode.KEYWORD, expected.getRankWindow()) : List.of();
+        checkHitContents(keywordHits);
+        checkVectorRanks(isHybrid ? expected.getRankWindow() : hits.size());
+        for (Hit keywordHit : keywordHits) {
+            // Its keyword rank alone is a lower bound on its fused score, whatever the vector lane missed.
+            Hit lowerBound = ReferenceSearch.fuseEntries(keywordHit, keywordHit.keyword(), null);
+            boolean isRequired = !hasMorePages
+                    || hits.isEmpty()
+                    || ReferenceSearch.HIT_ORDER.compare(lowerBound, hits.getLast()) < 0;
+            if (isRequired && !hitIds.contains(keywordHit.id())) {
+                addViolation("keyword hit " + describeHit(keywordHit) + " is missing");
+            }
+        }
+    }
+
+    private void checkHitContents(List<Hit> keywordHits) {
+        Map<String, Hit.@Nullable LaneEntry> keywordEntries = new HashMap<>();
+        keywordHits.forEach(hit -> keywordEntries.put(hit.id(), hit.keyword()));
+        Map<String, Float> vectorScores = expected.getLane(SearchMode.VECTOR).findScores(hitIds);
+        for (Hit hit : hits) {
+            StoredDocument liveVersion = collection.getDocument(hit.id(), snapshotTs);
+            Float vectorScore = vectorScores.get(hit.id());
+            Float expectedScore = request.mode() == SearchMode.HYBRID
+                    ? Float.valueOf(ReferenceSearch.fuseEntries(hit, hit.keyword(), hit.vector())
+                            .score())
+                    : vectorScore;
+            if (!new StoredDocument(hit.id(), hit.commitTs(), hit.text(), hit.attributes()).equals(liveVersion)) {
+                addViolation(describeHit(hit) + " is not the live version");
+            } else if (hit.keyword() == null && hit.vector() == null) {
+                addViolation(describeHit(hit) + " has no lane entry");
+            } else if (hit.vector() != null
+                    && !Float.valueOf(hit.vector().score()).equals(vectorScore)) {
+                addViolation(
+                        describeHit(hit) + " has a wrong vector score or fails the filter, expected " + vectorScore);
+            } else if (!Objects.equals(hit.keyword(), keywordEntries.get(hit.id()))) {
+                addViolation(describeHit(hit) + " has a wrong keyword entry, expected " + keywordEntries.get(hit.id()));
+            } else if (!Float.valueOf(hit.score()).equals(expectedScore)) {
+                addViolation(describeHit(hit) + " has a wrong score, expected " + expectedScore);
+            }
+        }
+    }
+
+    /** Vector ranks must follow the vector scores, and a lane that misses neighbours can only improve a rank. */
+    private void checkVectorRanks(int maxRank) {
+        List<Hit> exactHits = expected.listLaneHits(SearchMode.VECTOR, maxRank);
+        List<Hit> laneHits = hits.stream()
+                .<Hit>mapMulti((hit, output) -> {
+                    if (hit.vector() != null) {
+                        output.accept(new Hit(
+                                hit.id(), hit.commitTs(), hit.vector().score(), "", Map.of(), null, hit.vector()));
+                    }
+                })
+                .sorted(ReferenceSearch.HIT_ORDER)
+                .toList();
+        int previousRank = 0;
+        for (Hit hit : laneHits) {
+            int rank = Objects.requireNonNull(hit.vector()).rank();
+            if (rank <= previousRank
+                    || rank > exactHits.size()
+                    || ReferenceSearch.HIT_ORDER.compare(hit, exactHits.get(rank - 1)) < 0) {
+                addViolation(describeHit(hit) + " has an impossible vector rank");
+                return;
+            }
+            previousRank = rank;
+        }
+    }
+
+    private static String describeHit(@Nullable Hit hit) {
+        return hit == null
+                ? "absent"
+                : "{id %s, commit_ts %d, score %s, keyword %s, vector %s, text length %d, attributes %s}"
+                        .formatted(
+                                hit.id(),
+                                hit.commitTs(),
+                                hit.score(),
+                                hit.keyword(),
+                                hit.vector(),
+                                hit.text().length(),
+                                hit.attributes());
+    }
+
+    private void addViolation(String description) {
+        violations.add("at snapshot_ts " + snapshotTs + ": " + description);
+    }
+}

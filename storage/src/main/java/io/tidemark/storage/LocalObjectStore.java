@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -31,7 +32,14 @@ final class LocalObjectStore implements ObjectStore {
     }
 
     @Override
-    public void putObject(String key, Path source) throws IOException {
+    public void putObjects(Map<String, Path> sourceByKey) throws IOException {
+        for (Map.Entry<String, Path> entry : sourceByKey.entrySet()) {
+            writeObject(entry.getKey(), entry.getValue());
+        }
+        syncPath(directory);
+    }
+
+    private void writeObject(String key, Path source) throws IOException {
         Path object = resolveKey(key);
         Path upload = resolveUpload(key);
         try {
@@ -41,7 +49,6 @@ final class LocalObjectStore implements ObjectStore {
         } finally {
             Files.deleteIfExists(upload);
         }
-        syncPath(directory);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tidemark.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** A flat namespace of immutable objects. A key has no path separator and does not start with a dot. */
 public interface ObjectStore extends AutoCloseable {
@@ -14,8 +15,8 @@ public interface ObjectStore extends AutoCloseable {
         return new LocalObjectStore(Path.of(location));
     }
 
-    /** Returns once the object survives a power loss. After a failure the object is absent or complete. */
-    void putObject(String key, Path source) throws IOException;
+    /** Returns once every object survives a power loss. After a failure each one is absent or complete. */
+    void putObjects(Map<String, Path> sourceByKey) throws IOException;
 
     /** Writes the object to {@code target}. Throws {@code NoSuchFileException} if the object is absent. */
     void getObject(String key, Path target) throws IOException;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +29,7 @@ class LocalObjectStoreTest {
     @Test
     void objectIsIndependentOfLocalCopies() throws IOException {
         Path target = directory.resolve("target");
-        store.putObject("a1-0.rows", source);
+        store.putObjects(Map.of("a1-0.rows", source));
         store.getObject("a1-0.rows", target);
         Files.writeString(source, "damaged");
         Files.writeString(target, "damaged");
@@ -38,8 +39,8 @@ class LocalObjectStoreTest {
 
     @Test
     void listsAndDeletesObjectsAndUnfinishedUploads() throws IOException {
-        store.putObject("a1-0.rows", source);
-        store.putObject("b1-0.rows", source);
+        store.putObjects(Map.of("a1-0.rows", source));
+        store.putObjects(Map.of("b1-0.rows", source));
         Files.writeString(directory.resolve("store/.upload-a1-1.rows"), "con");
         assertThat(store.listKeys("a")).containsExactly("a1-0.rows", "a1-1.rows");
         assertThatThrownBy(() -> store.getObject("a1-1.rows", source)).isInstanceOf(NoSuchFileException.class);
@@ -50,7 +51,7 @@ class LocalObjectStoreTest {
 
     @Test
     void failedUploadLeavesNothing() throws IOException {
-        assertThatThrownBy(() -> store.putObject("key", directory.resolve("absent")))
+        assertThatThrownBy(() -> store.putObjects(Map.of("key", directory.resolve("absent"))))
                 .isInstanceOf(NoSuchFileException.class);
         assertThat(store.listKeys("")).isEmpty();
     }
@@ -59,11 +60,11 @@ class LocalObjectStoreTest {
     void missingDirectoryIsAnOutageNotADeletion() throws IOException {
         Files.move(directory.resolve("store"), directory.resolve("moved"));
         assertThatThrownBy(() -> store.deleteObjects(List.of("key"))).isInstanceOf(IOException.class);
-        assertThatThrownBy(() -> store.putObject("key", source)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> store.putObjects(Map.of("key", source))).isInstanceOf(IOException.class);
     }
 
     @Test
     void refusesKeysWithPathSeparators() {
-        assertThatThrownBy(() -> store.putObject("../key", source)).hasMessageContaining("'../key'");
+        assertThatThrownBy(() -> store.putObjects(Map.of("../key", source))).hasMessageContaining("'../key'");
     }
 }

@@ -1,0 +1,269 @@
+package io.tidemark.indexer;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.cluster.Assignments;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergePolicy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides which flushes and merges run, and follows each until its edit is committed or abandoned. */
+final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MAX_FLUSH_BYTES = 64 << 20;
+    /** Flushes start when this fraction of the buffer waits, so the subscription can continue while they run. */
+    private static final int FLUSH_THRESHOLD_DIVISOR = 3;
+
+    private static final long LARGE_MERGE_SIZE = 50_000;
+
+    private final String nodeName;
+    private final ClusterView view;
+    private final LogClient log;
+    private final SegmentBuilder builder;
+    private final long maxBufferBytes;
+    private final EventLoop loop = new EventLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
+    private final ExecutorService taskExecutor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("indexer-task-", 0).factory());
+    private final EditCommitter committer;
+    private final FlushSchedule schedule;
+    private final List<PartitionState> states;
+    private final Multiset<Task.Kind> runningTaskKinds = EnumMultiset.create(Task.Kind.class);
+    private final BitSet staleCachePartitions = new BitSet();
+    private BitSet assignedPartitions = new BitSet();
+    private @Nullable LogBuffer buffer;
+    private long segmentSequence;
+
+    Coordinator(
+            NodeConfig config,
+            ControllerClient controller,
+            LogClient log,
+            SegmentBuilder builder,
+            long maxBufferBytes,
+            Runnable attemptListener) {
+        this.nodeName = config.name();
+        this.view = controller.getView();
+        this.log = log;
+        this.builder = builder;
+        this.maxBufferBytes = maxBufferBytes;
+        this.committer = new EditCommitter(nodeName, controller, loop, this::finishTask, attemptListener);
+        this.schedule =
+                new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());
+        this.states = Stream.generate(PartitionState::new)
+                .limit(view.getPartitionCount())
+                .toList();
+    }
+
+    void start() {
+        loop.start();
+    }
+
+    private void runStep() {
+        BitSet assigned = Assignments.getPartitions(view, nodeName, Role.INDEXER);
+        if (!assigned.equals(assignedPartitions)) {
+            assignedPartitions = assigned;
+            staleCachePartitions.set(0, states.size());
+        }
+        boolean isActive =
+                !assigned.isEmpty() && !view.isIndexingPaused() && committer.getAttemptId() != EditCommitter.NO_ATTEMPT;
+        if (buffer != null && !(isActive && buffer.isFollowing(assigned))) {
+            closeBuffer();
+        }
+        if (isActive) {
+            long nowNanos = System.nanoTime();
+            schedule.advanceTime(nowNanos);
+            if (buffer != null) {
+                startFlushes(buffer, nowNanos);
+            } else if (states.stream().noneMatch(PartitionState::isFlushing)) {
+                // No edit can move flushed_ts now, so the view's value is the right place to start.
+                LogBuffer newBuffer = new LogBuffer(assigned, view, maxBufferBytes, loop::requestStep);
+                newBuffer.subscribe(log);
+                buffer = newBuffer;
+            }
+            startMerges(nowNanos);
+        }
+        if (!assigned.isEmpty() || committer.getAttemptId() != EditCommitter.NO_ATTEMPT) {
+            committer.submitCommand(!runningTaskKinds.isEmpty());
+        }
+        deleteStaleFiles();
+    }
+
+    private void startFlushes(LogBuffer source, long nowNanos) {
+        List<LogBuffer.Backlog> backlogs = source.listBacklogs().stream()
+                .filter(backlog -> !states.get(backlog.partition()).isFlushing())
+                .toList();
+        long waitingBytes =
+                backlogs.stream().mapToLong(LogBuffer.Backlog::sizeBytes).sum();
+        for (LogBuffer.Backlog backlog : backlogs) {
+            boolean isLarge =
+                    backlog.sizeBytes() >= MAX_FLUSH_BYTES || waitingBytes > maxBufferBytes / FLUSH_THRESHOLD_DIVISOR;
+            waitingBytes -= backlog.sizeBytes();
+            if ((isLarge || schedule.isDue(backlog.partition()))
+                    && (backlog.sizeBytes() == 0 || canStart(backlog.partition(), Task.Kind.FLUSH, nowNanos))) {
+                startFlush(source, source.getSlice(backlog.partition()));
+            }
+        }
+    }
+
+    private void startFlush(LogBuffer source, LogBuffer.Slice slice) {
+        schedule.setDue(slice.partition(), false);
+        String name = createSegmentName(slice.partition());
+        ManifestEdit.Builder edit = createEdit(slice.partition(), List.of())
+                .setExpectedFlushedTs(slice.afterTs())
+                .setFlushedTs(slice.throughTs());
+        Task task = addTask(new Task(Task.Kind.FLUSH, name, edit, () -> source.removeSlice(slice)));
+        if (slice.mutations().isEmpty()) {
+            committer.addTask(task);
+        } else {
+            runTask(task, () -> builder.flushSlice(name, slice));
+        }
+    }
+
+    /** The partitions with the most segments go first, because their queries gain the most. */
+    private void startMerges(long nowNanos) {
+        long gcHorizonTs = view.getGcHorizonTs();
+        assignedPartitions.stream()
+                .mapToObj(view::getManifest)
+                .filter(manifest -> manifest.getSegmentsCount() > 0)
+                .sorted(Comparator.comparingInt(manifest -> -manifest.getSegmentsCount()))
+                .forEachOrdered(manifest -> {
+                    int partition = manifest.getPartition();
+                    PartitionState state = states.get(partition);
+                    List<SegmentInfo> expired = state.listExpiredSegments(manifest.getSegmentsList(), gcHorizonTs);
+                    if (!expired.isEmpty()) {
+                        committer.addTask(
+                                addMergeTask(Task.Kind.SMALL_MERGE, createSegmentName(partition), partition, expired));
+                    }
+                    state.selectMerge(manifest.getSegmentsList(), gcHorizonTs)
+                            .ifPresent(merge -> startMerge(partition, merge, nowNanos));
+                });
+    }
+
+    private void startMerge(int partition, MergePolicy.Merge merge, long nowNanos) {
+        long size = merge.inputs().stream().mapToLong(MergePolicy::getSize).sum();
+        Task.Kind kind = size >= LARGE_MERGE_SIZE ? Task.Kind.LARGE_MERGE : Task.Kind.SMALL_MERGE;
+        if (canStart(partition, kind, nowNanos)) {
+            String name = createSegmentName(partition);
+            runTask(
+                    addMergeTask(kind, name, partition, merge.inputs()),
+                    () -> builder.mergeSegments(name, partition, merge));
+        }
+    }
+
+    private boolean canStart(int partition, Task.Kind kind, long nowNanos) {
+        return runningTaskKinds.count(kind) < kind.getThreadCount()
+                && states.get(partition).canStart(kind, nowNanos);
+    }
+
+    private String createSegmentName(int partition) {
+        return ObjectKeys.createSegmentName(committer.getAttemptId(), partition, segmentSequence++);
+    }
+
+    private ManifestEdit.Builder createEdit(int partition, List<SegmentInfo> removedSegments) {
+        return ManifestEdit.newBuilder()
+                .setPartition(partition)
+                .setAttemptId(committer.getAttemptId())
+                .addAllRemovedSegments(
+                        removedSegments.stream().map(SegmentInfo::getName).toList());
+    }
+
+    private Task addMergeTask(Task.Kind kind, String name, int partition, List<SegmentInfo> inputs) {
+        return addTask(new Task(kind, name, createEdit(partition, inputs), () -> {}));
+    }
+
+    private Task addTask(Task task) {
+        states.get(task.getPartition()).addTask(task);
+        return task;
+    }
+
+    private void runTask(Task task, IOSupplier<List<SegmentInfo>> work) {
+        runningTaskKinds.add(task.getKind());
+        taskExecutor.execute(() -> {
+            try {
+                List<SegmentInfo> segments = work.get();
+                loop.execute(() -> handleUpload(task, segments));
+            } catch (IOException | RuntimeException | Error e) {
+                loop.execute(() -> handleFailure(task, e));
+            }
+        });
+    }
+
+    private void handleUpload(Task task, List<SegmentInfo> segments) {
+        runningTaskKinds.remove(task.getKind());
+        states.get(task.getPartition()).recordSuccess(task.getKind());
+        task.getEdit().addAllAddedSegments(segments);
+        committer.addTask(task);
+    }
+
+    private void handleFailure(Task task, Throwable failure) {
+        runningTaskKinds.remove(task.getKind());
+        states.get(task.getPartition()).recordFailure(task.getKind(), System.nanoTime());
+        finishTask(task);
+        staleCachePartitions.set(task.getPartition());
+        if (task.getKind() == Task.Kind.FLUSH) {
+            schedule.setDue(task.getPartition(), true);
+        }
+        if (failure instanceof IOException) {
+            LOG.warn(
+                    "{} of partition {} failed; retrying: {}", task.getKind(), task.getPartition(), failure.toString());
+        } else {
+            LOG.error("{} of partition {} failed; retrying", task.getKind(), task.getPartition(), failure);
+        }
+    }
+
+    private void finishTask(Task task) {
+        states.get(task.getPartition()).removeTask(task);
+        if (task.getEdit().getAddedSegmentsCount() + task.getInputNames().size() > 0) {
+            staleCachePartitions.set(task.getPartition());
+        }
+    }
+
+    private void deleteStaleFiles() {
+        for (int partition : staleCachePartitions.stream().toArray()) {
+            staleCachePartitions.clear(partition);
+            Set<String> currentKeys = assignedPartitions.get(partition)
+                    ? Set.copyOf(ObjectKeys.listKeys(view.getManifest(partition).getSegmentsList()))
+                    : Set.of();
+            PartitionState state = states.get(partition);
+            try {
+                builder.retainFiles(partition, key -> currentKeys.contains(key) || state.usesFile(key));
+            } catch (IOException e) {
+                LOG.warn("Cannot clean the local cache of partition {}: {}", partition, e.toString());
+            }
+        }
+    }
+
+    private void closeBuffer() {
+        if (buffer != null) {
+            buffer.close();
+            buffer = null;
+        }
+    }
+
+    void close() {
+        loop.close();
+        closeBuffer();
+        taskExecutor.shutdownNow();
+        var _ = Uninterruptibles.awaitTerminationUninterruptibly(taskExecutor, CLOSE_TIMEOUT);
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.BeginAttempt;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
+import io.tidemark.api.proto.EditManifests;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns the upload attempt and commits the edits of many tasks in one command, with one command in flight. Any edit that is
+ * not known to be applied ends the attempt. Confined to the coordinator thread.
+ */
+final class EditCommitter {
+    static final long NO_ATTEMPT = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(EditCommitter.class);
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final String nodeName;
+    private final ControllerClient controller;
+    private final Executor coordinator;
+    private final Consumer<Task> finishListener;
+    private final Runnable attemptListener;
+    private final List<Task> readyTasks = new ArrayList<>();
+    private long attemptId = NO_ATTEMPT;
+    private boolean isCommandInFlight;
+    private long nextCommandNanos = System.nanoTime();
+
+    /** @param finishListener receives each added task once, whatever its outcome */
+    EditCommitter(
+            String nodeName,
+            ControllerClient controller,
+            Executor coordinator,
+            Consumer<Task> finishListener,
+            Runnable attemptListener) {
+        this.nodeName = nodeName;
+        this.controller = controller;
+        this.coordinator = coordinator;
+        this.finishListener = finishListener;
+        this.attemptListener = attemptListener;
+    }
+
+    long getAttemptId() {
+        return attemptId;
+    }
+
+    void addTask(Task task) {
+        if (task.getEdit().getAttemptId() == attemptId) {
+            readyTasks.add(task);
+        } else {
+            finishListener.accept(task);
+        }
+    }
+
+    /** @param areTasksRunning if false, no further edit is about to join the batch */
+    void submitCommand(boolean areTasksRunning) {
+        if (isCommandInFlight) {
+            return;
+        }
+        boolean isDue = System.nanoTime() - nextCommandNanos >= 0;
+        if (attemptId == NO_ATTEMPT) {
+            if (isDue) {
+                beginAttempt();
+            }
+        } else if (!readyTasks.isEmpty() && (isDue || !areTasksRunning)) {
+            submitEdits();
+        }
+    }
+
+    private void beginAttempt() {
+        nextCommandNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+        Command.Builder command =
+                Command.newBuilder().setBeginAttempt(BeginAttempt.newBuilder().setNodeName(nodeName));
+        sendCommand(command, result -> {
+            if (result != null) {
+                attemptId = result.getAttemptId();
+                attemptListener.run();
+            }
+        });
+    }
+
+    private void submitEdits() {
+        nextCommandNanos = System.nanoTime() + BATCH_INTERVAL_NANOS;
+        List<Task> tasks = List.copyOf(readyTasks);
+        readyTasks.clear();
+        EditManifests.Builder edits = EditManifests.newBuilder();
+        tasks.forEach(task -> edits.addEdits(task.getEdit()));
+        sendCommand(Command.newBuilder().setEditManifests(edits), result -> finishEdits(tasks, result));
+    }
+
+    private void finishEdits(List<Task> tasks, @Nullable CommandResult result) {
+        int appliedCount = 0;
+        for (int i = 0; i < tasks.size(); i++) {
+            if (result != null && result.getEditApplied(i)) {
+                tasks.get(i).handleCommit();
+                appliedCount++;
+            }
+            finishListener.accept(tasks.get(i));
+        }
+        if (appliedCount < tasks.size()) {
+            LOG.warn("{} of {} edits of attempt {} are confirmed; ending it", appliedCount, tasks.size(), attemptId);
+            attemptId = NO_ATTEMPT;
+            readyTasks.forEach(finishListener);
+            readyTasks.clear();
+        }
+    }
+
+    /** The consumer receives null if the outcome is unknown. */
+    private void sendCommand(Command.Builder command, Consumer<@Nullable CommandResult> resultConsumer) {
+        isCommandInFlight = true;
+        var _ = controller
+                .submitCommand(command.build())
+                .whenComplete((result, failure) -> coordinator.execute(() -> {
+                    isCommandInFlight = false;
+                    if (failure != null) {
+                        LOG.warn("The outcome of {} is unknown: {}", command.getKindCase(), failure.toString());
+                    }
+                    resultConsumer.accept(result);
+                }));
+    }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Operation;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One subscription and the mutations that it delivered above each partition's {@code flushed_ts}. A mutation stays until
+ * its flush is committed. The subscription blocks while the buffer is full, which leaves the backlog in the log.
+ */
+final class LogBuffer implements LogClient.LogConsumer {
+    private static final Logger LOG = LoggerFactory.getLogger(LogBuffer.class);
+    /** The headers of a mutation's objects and arrays. */
+    private static final int MUTATION_OVERHEAD_BYTES = 200;
+    /** A timed wait only rechecks; a committed flush or closing wakes the subscription at once. */
+    private static final long RECHECK_MILLIS = 1000;
+
+    private final BitSet partitions;
+    private final long maxBytes;
+    private final Runnable fullListener;
+    private final Map<Integer, PartitionBuffer> buffers = new HashMap<>();
+    private LogClient.@Nullable Subscription subscription;
+
+    // Guarded by this, as are the partition buffers.
+    private long throughTs = Long.MAX_VALUE;
+    private long totalBytes;
+    private boolean isEnded;
+
+    /** All mutations of a partition in (afterTs, throughTs]. */
+    record Slice(int partition, List<Mutation> mutations, long afterTs, long throughTs, long sizeBytes) {}
+
+    record Backlog(int partition, long sizeBytes) {}
+
+    private static final class PartitionBuffer {
+        List<Mutation> mutations = new ArrayList<>();
+        long flushedTs;
+        long sizeBytes;
+    }
+
+    LogBuffer(BitSet partitions, ClusterView view, long maxBytes, Runnable fullListener) {
+        this.partitions = partitions;
+        this.maxBytes = maxBytes;
+        this.fullListener = fullListener;
+        for (int partition : partitions.stream().toArray()) {
+            PartitionBuffer buffer = new PartitionBuffer();
+            buffer.flushedTs = view.getManifest(partition).getFlushedTs();
+            buffers.put(partition, buffer);
+            throughTs = Math.min(throughTs, buffer.flushedTs);
+        }
+    }
+
+    void subscribe(LogClient log) {
+        subscription = log.subscribe((BitSet) partitions.clone(), throughTs, this);
+    }
+
+    @Override
+    public synchronized void applyMutations(List<Mutation> mutations, long throughTs) {
+        if (isEnded) {
+            return;
+        }
+        for (Mutation mutation : mutations) {
+            Operation operation = mutation.operation();
+            PartitionBuffer buffer = getBuffer(operation.getPartition());
+            if (mutation.commitTs() > buffer.flushedTs) {
+                int sizeBytes = operation.getSerializedSize() + MUTATION_OVERHEAD_BYTES;
+                buffer.mutations.add(mutation);
+                buffer.sizeBytes += sizeBytes;
+                totalBytes += sizeBytes;
+            }
+        }
+        this.throughTs = Math.max(this.throughTs, throughTs);
+        try {
+            while (totalBytes > maxBytes && !isEnded) {
+                fullListener.run();
+                wait(RECHECK_MILLIS);
+            }
+        } catch (InterruptedException _) {
+            isEnded = true;
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    @Override
+    public synchronized void handleFailure(TidemarkException failure) {
+        LOG.warn("The indexer's log subscription ended: {}", failure.getMessage());
+        isEnded = true;
+    }
+
+    /** Returns false once the buffer must be replaced. */
+    synchronized boolean isFollowing(BitSet assignedPartitions) {
+        return !isEnded && partitions.equals(assignedPartitions);
+    }
+
+    /** Returns the partitions whose {@code flushed_ts} can advance, largest backlog first. */
+    synchronized List<Backlog> listBacklogs() {
+        return buffers.entrySet().stream()
+                .filter(entry -> entry.getValue().flushedTs < throughTs)
+                .map(entry -> new Backlog(entry.getKey(), entry.getValue().sizeBytes))
+                .sorted(Comparator.comparingLong(Backlog::sizeBytes).reversed())
+                .toList();
+    }
+
+    synchronized Slice getSlice(int partition) {
+        PartitionBuffer buffer = getBuffer(partition);
+        return new Slice(partition, List.copyOf(buffer.mutations), buffer.flushedTs, throughTs, buffer.sizeBytes);
+    }
+
+    /** Releases a slice whose flush is committed. */
+    synchronized void removeSlice(Slice slice) {
+        PartitionBuffer buffer = getBuffer(slice.partition());
+        buffer.mutations =
+                new ArrayList<>(buffer.mutations.subList(slice.mutations().size(), buffer.mutations.size()));
+        buffer.flushedTs = slice.throughTs();
+        buffer.sizeBytes -= slice.sizeBytes();
+        totalBytes -= slice.sizeBytes();
+        notifyAll();
+    }
+
+    private PartitionBuffer getBuffer(int partition) {
+        return Objects.requireNonNull(buffers.get(partition), () -> "Partition " + partition + " is not subscribed");
+    }
+
+    void close() {
+        synchronized (this) {
+            isEnded = true;
+            notifyAll();
+        }
+        if (subscription != null) {
+            subscription.close();
+        }
+    }
+}

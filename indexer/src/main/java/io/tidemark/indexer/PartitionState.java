@@ -1,0 +1,78 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergePolicy;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** The unfinished tasks and retry delays of one partition. Confined to the coordinator thread. */
+final class PartitionState {
+    private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+    private final List<Task> tasks = new ArrayList<>();
+    private final Map<Task.Kind, Backoff> backoffs = new EnumMap<>(Task.Kind.class);
+
+    private record Backoff(long failureNanos, long delayNanos) {}
+
+    void addTask(Task task) {
+        tasks.add(task);
+    }
+
+    void removeTask(Task task) {
+        tasks.remove(task);
+    }
+
+    boolean isFlushing() {
+        return tasks.stream().anyMatch(task -> task.getKind() == Task.Kind.FLUSH);
+    }
+
+    boolean usesFile(String key) {
+        return tasks.stream().anyMatch(task -> task.usesFile(key));
+    }
+
+    void recordFailure(Task.Kind kind, long nowNanos) {
+        Backoff previous = backoffs.get(kind);
+        long delayNanos = previous == null ? MIN_RETRY_DELAY_NANOS : 2 * previous.delayNanos();
+        backoffs.put(kind, new Backoff(nowNanos, Math.min(delayNanos, MAX_RETRY_DELAY_NANOS)));
+    }
+
+    void recordSuccess(Task.Kind kind) {
+        backoffs.remove(kind);
+    }
+
+    boolean canStart(Task.Kind kind, long nowNanos) {
+        Backoff backoff = backoffs.get(kind);
+        return backoff == null || nowNanos - backoff.failureNanos() >= backoff.delayNanos();
+    }
+
+    List<SegmentInfo> listExpiredSegments(List<SegmentInfo> segments, long gcHorizonTs) {
+        return MergePolicy.listExpiredSegments(segments, gcHorizonTs).stream()
+                .filter(segment -> !isMerging(segment))
+                .toList();
+    }
+
+    /** Segments that are newer than a running merge can be merged beside it, so they do not pile up during a long one. */
+    Optional<MergePolicy.Merge> selectMerge(List<SegmentInfo> segments, long gcHorizonTs) {
+        long mergingThroughTs = segments.stream()
+                .filter(segment -> segment.getExpiresTs() == 0 && isMerging(segment))
+                .mapToLong(SegmentInfo::getThroughTs)
+                .max()
+                .orElse(0);
+        List<SegmentInfo> candidates = segments.stream()
+                .filter(segment ->
+                        segment.getExpiresTs() == 0 ? segment.getThroughTs() > mergingThroughTs : !isMerging(segment))
+                .toList();
+        // Tombstones must be kept if an older segment was hidden from the policy.
+        return MergePolicy.selectMerge(candidates, gcHorizonTs)
+                .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs == 0));
+    }
+
+    private boolean isMerging(SegmentInfo segment) {
+        return tasks.stream().anyMatch(task -> task.getInputNames().contains(segment.getName()));
+    }
+}

@@ -1,0 +1,90 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.keyword.KeywordComponent;
+import io.tidemark.index.segment.CorruptSegmentException;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.stored.StoredTextComponent;
+import io.tidemark.index.vector.VectorComponent;
+import io.tidemark.storage.ObjectCache;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Writes and uploads segments, and keeps them in a local cache for later merges. Thread-safe; every method blocks. */
+final class SegmentBuilder {
+    private static final List<IndexComponent<?>> COMPONENTS =
+            List.of(KeywordComponent.INSTANCE, VectorComponent.INSTANCE, StoredTextComponent.INSTANCE);
+
+    private final Path directory;
+    private final ClusterView view;
+    private final ObjectStore store;
+    private final Consumer<List<String>> failedUploadConsumer;
+
+    SegmentBuilder(Path directory, ClusterView view, ObjectStore store, Consumer<List<String>> failedUploadConsumer) {
+        this.directory = directory;
+        this.view = view;
+        this.store = store;
+        this.failedUploadConsumer = failedUploadConsumer;
+    }
+
+    List<SegmentInfo> flushSlice(String name, LogBuffer.Slice slice) throws IOException {
+        List<SegmentInfo> segments = createWriter(slice.partition())
+                .flushMutations(name, slice.mutations(), slice.afterTs(), slice.throughTs(), getRetention());
+        return uploadSegments(slice.partition(), segments);
+    }
+
+    List<SegmentInfo> mergeSegments(String name, int partition, MergePolicy.Merge merge) throws IOException {
+        ObjectCache cache = getCache(partition);
+        for (String key : ObjectKeys.listKeys(merge.inputs())) {
+            cache.fetchObject(key);
+        }
+        try {
+            return uploadSegments(partition, createWriter(partition).mergeSegments(name, merge, getRetention()));
+        } catch (CorruptSegmentException e) {
+            // The retry of the merge downloads it again.
+            Files.deleteIfExists(e.getFile());
+            throw e;
+        }
+    }
+
+    void retainFiles(int partition, Predicate<String> isKeyRetained) throws IOException {
+        getCache(partition).retainObjects(isKeyRetained);
+    }
+
+    private List<SegmentInfo> uploadSegments(int partition, List<SegmentInfo> segments) throws IOException {
+        List<String> keys = ObjectKeys.listKeys(segments);
+        try {
+            store.putObjects(keys.stream().collect(Collectors.toMap(key -> key, getDirectory(partition)::resolve)));
+        } catch (IOException | RuntimeException e) {
+            failedUploadConsumer.accept(keys);
+            throw e;
+        }
+        return segments;
+    }
+
+    private SegmentWriter createWriter(int partition) throws IOException {
+        return new SegmentWriter(Files.createDirectories(getDirectory(partition)), COMPONENTS);
+    }
+
+    private ObjectCache getCache(int partition) {
+        return new ObjectCache(store, getDirectory(partition));
+    }
+
+    private Path getDirectory(int partition) {
+        return directory.resolve(Integer.toString(partition));
+    }
+
+    private Retention getRetention() {
+        return new Retention(view.getGcHorizonTs(), view::isCollectionDropped);
+    }
+}

@@ -1,0 +1,117 @@
+package io.tidemark.reader;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.reader.replica.ReplicaSet;
+import io.tidemark.reader.replica.ReplicaSupervisor;
+import io.tidemark.reader.rpc.ReaderRpcService;
+import io.tidemark.reader.schedule.SnapshotGate;
+import io.tidemark.reader.schedule.WorkerPool;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The keyword-reader and vector-reader roles. A call passes from the stream through the gate to a worker. */
+public final class ReaderServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReaderServer.class);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ReaderLane lane;
+    private final ReplicaSet replicas;
+    private final WorkerPool workers;
+    private final SnapshotGate gate;
+    private final ReaderRpcService service;
+    private final ReplicaSupervisor supervisor;
+    private final Thread progressThread;
+    private final Thread warmUpThread;
+    private volatile boolean isClosed;
+
+    private ReaderServer(
+            NodeConfig config, ControllerClient controller, LogClient log, ObjectStore store, Duration warmUpDuration)
+            throws IOException {
+        lane = ReaderLane.fromRoles(config.roles());
+        replicas = new ReplicaSet(lane.lane(), config.settings().maxDeltaRowCount());
+        supervisor = new ReplicaSupervisor(
+                config,
+                lane.role(),
+                lane.components(),
+                replicas,
+                controller.getView(),
+                log,
+                store,
+                this::publishProgress);
+        workers = new WorkerPool(
+                Runtime.getRuntime().availableProcessors(),
+                lane.maxBatchSize(),
+                replicas::isLagging,
+                new CallExecutor(lane, replicas::findIndex)::executeCalls);
+        gate = new SnapshotGate(replicas::isAwaitingSnapshot, workers::submitCalls);
+        service = new ReaderRpcService(gate::submitCalls, replicas::getProgress);
+        Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
+        progressThread = Thread.ofPlatform().daemon().name("reader-progress").unstarted(this::runProgressLoop);
+        warmUpThread = Thread.ofPlatform()
+                .daemon()
+                .name("reader-warm-up")
+                .unstarted(() -> runWarmUp(warmUpDirectory, warmUpDuration));
+    }
+
+    /** Returns at once. Partitions load during the warm-up, and each is advertised when both are finished. */
+    public static ReaderServer start(NodeContext context, ControllerClient controller, LogClient log, ObjectStore store)
+            throws IOException {
+        return start(context, controller, log, store, WARM_UP_DURATION);
+    }
+
+    static ReaderServer start(
+            NodeContext context, ControllerClient controller, LogClient log, ObjectStore store, Duration warmUpDuration)
+            throws IOException {
+        ReaderServer server = new ReaderServer(context.getConfig(), controller, log, store, warmUpDuration);
+        controller.addReportContributor(server.replicas::fillReport);
+        context.addService(server.service);
+        server.supervisor.start();
+        server.progressThread.start();
+        server.warmUpThread.start();
+        return server;
+    }
+
+    private void runWarmUp(Path directory, Duration duration) {
+        try {
+            new WarmUp(lane).run(directory, duration);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The warm-up failed; the first queries will be slow", e);
+        } finally {
+            replicas.startAdvertising();
+        }
+    }
+
+    private void runProgressLoop() {
+        while (!isClosed) {
+            try {
+                publishProgress();
+            } catch (RuntimeException | Error e) {
+                LOG.error("Cannot publish the reader's progress", e);
+            }
+            Uninterruptibles.sleepUninterruptibly(PROGRESS_INTERVAL);
+        }
+    }
+
+    private void publishProgress() {
+        gate.releaseCalls(System.nanoTime());
+        service.publishProgress();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        supervisor.close();
+        workers.close();
+        Uninterruptibles.joinUninterruptibly(warmUpThread, CLOSE_TIMEOUT);
+    }
+}

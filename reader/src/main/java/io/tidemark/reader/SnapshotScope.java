@@ -1,0 +1,64 @@
+package io.tidemark.reader;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.index.partition.PartitionSnapshot;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.spi.PartitionSources;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshots that one batch holds. Calls at the same timestamp share them. Confined to one thread. */
+final class SnapshotScope implements AutoCloseable {
+    private final IntFunction<@Nullable PartitionIndex> indexFinder;
+    private final Map<Key, PartitionSnapshot> snapshots = new HashMap<>();
+
+    private record Key(int partition, long snapshotTs) {}
+
+    SnapshotScope(IntFunction<@Nullable PartitionIndex> indexFinder) {
+        this.indexFinder = indexFinder;
+    }
+
+    /** Throws {@link TidemarkException} unless exactly {@code snapshotTs} can be served. */
+    PartitionSnapshot getSnapshot(int partition, long snapshotTs) {
+        return snapshots.computeIfAbsent(new Key(partition, snapshotTs), this::acquireSnapshot);
+    }
+
+    <I> List<PartitionSources<I>> listSources(ReaderRequest request, IndexComponent<I> component) {
+        List<PartitionSources<I>> sources = new ArrayList<>(request.getPartitionsCount());
+        for (int i = 0; i < request.getPartitionsCount(); i++) {
+            sources.add(getSnapshot(request.getPartitions(i), request.getSnapshotTs())
+                    .getSources(component));
+        }
+        return sources;
+    }
+
+    private PartitionSnapshot acquireSnapshot(Key key) {
+        PartitionIndex index = indexFinder.apply(key.partition());
+        if (index == null) {
+            throw refuseSnapshot(key, "is not loaded on this reader");
+        }
+        long appliedTs = index.getAppliedTs();
+        if (appliedTs < key.snapshotTs()) {
+            throw refuseSnapshot(key, "has applied only " + appliedTs);
+        }
+        return index.acquireSnapshot(key.snapshotTs());
+    }
+
+    private static TidemarkException refuseSnapshot(Key key, String reason) {
+        return new TidemarkException(
+                ErrorCode.UNAVAILABLE,
+                "Cannot serve snapshot " + key.snapshotTs() + ": partition " + key.partition() + " " + reason);
+    }
+
+    @Override
+    public void close() {
+        snapshots.values().forEach(PartitionSnapshot::close);
+    }
+}

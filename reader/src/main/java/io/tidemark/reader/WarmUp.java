@@ -1,0 +1,158 @@
+package io.tidemark.reader;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.FetchRequest;
+import io.tidemark.api.proto.Filter;
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.Value;
+import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.index.partition.PartitionOptions;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.reader.rpc.Call;
+import io.tidemark.reader.rpc.ResponseSink;
+import io.tidemark.text.Analyzer;
+import io.tidemark.text.Embedding;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Writes to and queries a synthetic partition, so that the JIT compiles the lane before brokers use it. Interpreted
+ * Vector API code is slow enough to miss every deadline.
+ */
+final class WarmUp implements ResponseSink {
+    private static final long COLLECTION_ID = 1;
+    private static final int DOCUMENT_COUNT = 8192;
+    private static final int VOCABULARY_SIZE = 20_000;
+    private static final int MUTATIONS_PER_ROUND = 32;
+    private static final int CALLS_PER_ROUND = 8;
+    private static final int ATTRIBUTE_VALUE_COUNT = 8;
+    private static final String ATTRIBUTE_NAME = "group";
+
+    private final ReaderLane lane;
+    private final Random random = new Random(1);
+    private long commitTs;
+
+    WarmUp(ReaderLane lane) {
+        this.lane = lane;
+    }
+
+    void run(Path directory, Duration duration) throws IOException {
+        long endNanos = System.nanoTime() + duration.toNanos();
+        PartitionOptions options = new PartitionOptions(
+                lane.components(),
+                () -> Retention.KEEP_ALL,
+                Runnable::run,
+                Runnable::run,
+                PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
+        try (PartitionIndex index = new PartitionIndex(directory, directory, options)) {
+            CallExecutor executor = new CallExecutor(lane, _ -> index);
+            while (System.nanoTime() - endNanos < 0) {
+                List<Mutation> mutations = new ArrayList<>();
+                for (int i = 0; i < MUTATIONS_PER_ROUND; i++) {
+                    mutations.add(createMutation());
+                }
+                index.applyMutations(mutations, commitTs);
+                List<Call> calls = new ArrayList<>();
+                for (int i = random.nextInt(CALLS_PER_ROUND); i >= 0; i--) {
+                    calls.add(new Call(createRequest(), this, System.nanoTime()));
+                }
+                executor.executeCalls(calls);
+            }
+        }
+    }
+
+    private Mutation createMutation() {
+        Operation.Builder operation = Operation.newBuilder().setId(createId());
+        if (random.nextInt(16) == 0) {
+            operation.setIsDelete(true);
+        } else {
+            Attribute.Builder attribute =
+                    Attribute.newBuilder().setName(ATTRIBUTE_NAME).setValue(createValue());
+            operation
+                    .setText(createText(60))
+                    .setAttributes(Attributes.newBuilder()
+                            .addEntries(attribute)
+                            .build()
+                            .toByteString());
+        }
+        return new Mutation(++commitTs, COLLECTION_ID, operation.build());
+    }
+
+    private ReaderRequest createRequest() {
+        ReaderRequest.Builder request = ReaderRequest.newBuilder()
+                .setSnapshotTs(commitTs - random.nextInt(MUTATIONS_PER_ROUND))
+                .setCollectionId(COLLECTION_ID)
+                .addPartitions(0)
+                .setTimeoutMs(Integer.MAX_VALUE);
+        boolean isFiltered = random.nextInt(4) == 0;
+        Filter filter = Filter.newBuilder()
+                .setIn(Filter.In.newBuilder().setField(ATTRIBUTE_NAME).addValues(createValue()))
+                .build();
+        ByteString text = createText(8);
+        int hitCount = random.nextBoolean() ? 10 : 100;
+        if (lane.lane() == Lane.VECTOR) {
+            VectorRequest.Builder vector = VectorRequest.newBuilder()
+                    .setVector(ByteString.copyFrom(Embedding.embedText(text)))
+                    .setHitCount(hitCount)
+                    .setCollectionPartitionCount(1);
+            request.setVector(isFiltered ? vector.setFilter(filter) : vector);
+        } else if (random.nextBoolean()) {
+            KeywordRequest.Builder keyword = KeywordRequest.newBuilder()
+                    .addAllTerms(Analyzer.listDistinctTokens(text))
+                    .setHitCount(hitCount);
+            request.setKeyword(isFiltered ? keyword.setFilter(filter) : keyword);
+        } else {
+            request.setFetch(FetchRequest.newBuilder().addIds(createId()).addPartitions(0));
+        }
+        return request.build();
+    }
+
+    private ByteString createId() {
+        return ByteString.copyFromUtf8("document-" + random.nextInt(DOCUMENT_COUNT));
+    }
+
+    private Value createValue() {
+        return Value.newBuilder()
+                .setStringValue("value-" + random.nextInt(ATTRIBUTE_VALUE_COUNT))
+                .build();
+    }
+
+    /** Word frequencies follow Zipf's law, so that both dense and sparse postings occur. */
+    private ByteString createText(int maxWordCount) {
+        StringBuilder text = new StringBuilder();
+        for (int i = random.nextInt(maxWordCount); i >= 0; i--) {
+            text.append('w')
+                    .append((int) Math.pow(VOCABULARY_SIZE, random.nextDouble()))
+                    .append(' ');
+        }
+        return ByteString.copyFromUtf8(text.toString());
+    }
+
+    @Override
+    public void addResponse(ReaderResponse response) {
+        if (response.hasFailure()) {
+            throw new IllegalStateException(
+                    "A warm-up call failed: " + response.getFailure().getMessage());
+        }
+    }
+
+    @Override
+    public void flushResponses() {}
+
+    @Override
+    public boolean isCongested() {
+        return false;
+    }
+}

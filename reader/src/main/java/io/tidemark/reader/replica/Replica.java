@@ -1,0 +1,174 @@
+package io.tidemark.reader.replica;
+
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.index.partition.PartitionOptions;
+import io.tidemark.index.segment.CorruptSegmentException;
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.storage.ObjectCache;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One partition's index, its cached segment files, and the state of its recovery from failures. */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NOT_LOADED = -1;
+
+    private final int partition;
+    private final ClusterView view;
+    private final PartitionOptions options;
+    private final ObjectCache cache;
+    private final PartitionIndex index;
+    private final long catchUpTs;
+    private volatile long installedVersion = NOT_LOADED;
+    private volatile boolean isInstalling;
+    private volatile boolean isRetired;
+    private volatile long nextInstallNanos = System.nanoTime();
+    private volatile long nextSubscribeNanos = System.nanoTime();
+
+    Replica(
+            int partition,
+            ClusterView view,
+            ObjectStore store,
+            PartitionOptions options,
+            Path segmentDirectory,
+            Path runDirectory)
+            throws IOException {
+        this.partition = partition;
+        this.view = view;
+        this.options = options;
+        this.cache = new ObjectCache(store, segmentDirectory);
+        this.index = new PartitionIndex(segmentDirectory, runDirectory, options);
+        this.catchUpTs = view.getLatestCut().getTs();
+    }
+
+    int getPartition() {
+        return partition;
+    }
+
+    PartitionIndex getIndex() {
+        return index;
+    }
+
+    /** Returns true once the replica has reached the cut that was the latest when it was created. */
+    boolean isServing() {
+        return isLoaded() && index.getAppliedTs() >= catchUpTs;
+    }
+
+    private boolean isLoaded() {
+        return installedVersion != NOT_LOADED && !isRetired;
+    }
+
+    /** A replica behind the truncated log waits for a manifest, which moves it forward. */
+    boolean canSubscribe() {
+        return isLoaded()
+                && index.getAppliedTs() >= view.getLogTruncatedTs()
+                && System.nanoTime() - nextSubscribeNanos >= 0;
+    }
+
+    /** Returns false if the mutations were not applied; the subscription must then deliver no later ones. */
+    boolean applyMutations(List<Mutation> mutations, long throughTs) {
+        if (isRetired) {
+            return false;
+        }
+        try {
+            index.applyMutations(mutations, throughTs);
+            return true;
+        } catch (IOException e) {
+            LOG.warn("Cannot apply the log to partition {}; retrying: {}", partition, e.toString());
+            nextSubscribeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+        } catch (RuntimeException | Error e) {
+            if (!isRetired) {
+                LOG.error("Cannot apply the log to partition {}; reloading it", partition, e);
+                retire();
+            }
+        }
+        return false;
+    }
+
+    /** Starts to install the view's manifest, unless that changes nothing or an installation is running. */
+    void refreshManifest(Executor installExecutor, Runnable loadListener) {
+        if (isInstalling || isRetired || System.nanoTime() - nextInstallNanos < 0) {
+            return;
+        }
+        PartitionManifest manifest = view.getManifest(partition);
+        boolean advancesIndex = manifest.getFlushedTs() > index.getFlushedTs()
+                && (index.countDeltaOperations() > 0 || manifest.getFlushedTs() > index.getAppliedTs());
+        if (manifest.getVersion() != installedVersion || advancesIndex) {
+            isInstalling = true;
+            installExecutor.execute(() -> runInstallation(loadListener));
+        }
+    }
+
+    private void runInstallation(Runnable loadListener) {
+        boolean wasLoaded = isLoaded();
+        try {
+            installManifest(view.getManifest(partition));
+        } catch (IOException | RuntimeException | Error e) {
+            nextInstallNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+            if (e instanceof IOException) {
+                LOG.warn("Cannot install the manifest of partition {}; retrying: {}", partition, e.toString());
+            } else if (!isRetired) {
+                LOG.error("Cannot install the manifest of partition {}; retrying", partition, e);
+            }
+        } finally {
+            isInstalling = false;
+        }
+        if (!wasLoaded) {
+            loadListener.run();
+        }
+    }
+
+    private void installManifest(PartitionManifest manifest) throws IOException {
+        Set<String> keys = new LinkedHashSet<>();
+        for (SegmentInfo segment : manifest.getSegmentsList()) {
+            for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, options.components())) {
+                keys.add(SegmentFiles.getFileName(segment, file));
+            }
+        }
+        // Deleting first frees a full disk of abandoned downloads. Installed segments stay mapped.
+        cache.retainObjects(keys::contains);
+        Set<Path> corruptFiles = new HashSet<>();
+        while (!isRetired) {
+            for (String key : keys) {
+                cache.fetchObject(key);
+            }
+            try {
+                index.installManifest(manifest);
+                installedVersion = manifest.getVersion();
+                return;
+            } catch (CorruptSegmentException e) {
+                Files.deleteIfExists(e.getFile());
+                if (!corruptFiles.add(e.getFile())) {
+                    throw e;
+                }
+                LOG.warn("{}; downloading it again", e.getMessage());
+            }
+        }
+    }
+
+    /** Stops serving. The supervisor closes the replica, and creates another if the partition is still assigned. */
+    void retire() {
+        isRetired = true;
+    }
+
+    /** Returns true if no download can still write to the segment directory. */
+    boolean canClose() {
+        return isRetired && !isInstalling;
+    }
+}

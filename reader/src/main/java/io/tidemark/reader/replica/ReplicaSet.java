@@ -1,0 +1,110 @@
+package io.tidemark.reader.replica;
+
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionBacklog;
+import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.api.proto.ReaderProgress;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.index.partition.PartitionIndex;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the reader can serve now. Any thread may read it without blocking; only the supervisor changes its members. */
+public final class ReplicaSet {
+    private final Lane lane;
+    private final long maxDeltaRowCount;
+    private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+    private volatile boolean isAdvertising;
+    private volatile boolean isLagging;
+
+    public ReplicaSet(Lane lane, long maxDeltaRowCount) {
+        this.lane = lane;
+        this.maxDeltaRowCount = maxDeltaRowCount;
+    }
+
+    /** Returns null if the partition is not assigned, or is still loading. */
+    public @Nullable PartitionIndex findIndex(int partition) {
+        Replica replica = replicas.get(partition);
+        return replica != null && replica.isServing() ? replica.getIndex() : null;
+    }
+
+    /** Returns true if every partition of the request is served here and one has not applied its snapshot. */
+    public boolean isAwaitingSnapshot(ReaderRequest request) {
+        boolean isAwaiting = false;
+        for (int i = 0; i < request.getPartitionsCount(); i++) {
+            PartitionIndex index = findIndex(request.getPartitions(i));
+            if (index == null) {
+                return false;
+            }
+            isAwaiting |= index.getAppliedTs() < request.getSnapshotTs();
+        }
+        return isAwaiting;
+    }
+
+    /** Returns true while log application has fallen behind the sequencer. */
+    public boolean isLagging() {
+        return isLagging;
+    }
+
+    /** Progress is empty until this is called. */
+    public void startAdvertising() {
+        isAdvertising = true;
+    }
+
+    public ReaderProgress getProgress() {
+        ReaderProgress.Builder progress = ReaderProgress.newBuilder();
+        Map<Long, PartitionProgress.Builder> groupByAppliedTs = new TreeMap<>();
+        for (Replica replica : replicas.values()) {
+            PartitionIndex index = replica.getIndex();
+            if (isAdvertising && replica.isServing()) {
+                groupByAppliedTs
+                        .computeIfAbsent(
+                                index.getAppliedTs(),
+                                ts -> PartitionProgress.newBuilder()
+                                        .setLane(lane)
+                                        .setAppliedTs(ts))
+                        .addPartitions(replica.getPartition());
+                if (index.countDeltaOperations() >= maxDeltaRowCount) {
+                    progress.addOverloadedPartitions(replica.getPartition());
+                }
+            }
+        }
+        groupByAppliedTs.values().forEach(progress::addPartitions);
+        return progress.build();
+    }
+
+    public void fillReport(NodeReport.Builder report) {
+        report.addAllProgress(getProgress().getPartitionsList());
+        for (Replica replica : replicas.values()) {
+            if (replica.isServing()) {
+                report.addBacklog(PartitionBacklog.newBuilder()
+                        .setPartition(replica.getPartition())
+                        .setDeltaRowCount(replica.getIndex().countDeltaOperations()));
+            }
+        }
+    }
+
+    Collection<Replica> getReplicas() {
+        return replicas.values();
+    }
+
+    boolean hasReplica(int partition) {
+        return replicas.containsKey(partition);
+    }
+
+    void addReplica(Replica replica) {
+        replicas.put(replica.getPartition(), replica);
+    }
+
+    void removeReplica(Replica replica) {
+        replicas.remove(replica.getPartition());
+    }
+
+    void setLagging(boolean isLagging) {
+        this.isLagging = isLagging;
+    }
+}

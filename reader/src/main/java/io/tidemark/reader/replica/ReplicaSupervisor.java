@@ -1,0 +1,174 @@
+package io.tidemark.reader.replica;
+
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.cluster.Assignments;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.Role;
+import io.tidemark.index.partition.PartitionOptions;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes a {@link ReplicaSet} follow the node's assignment, the manifests and the log. */
+public final class ReplicaSupervisor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+    private static final int INSTALL_THREAD_COUNT = 4;
+
+    private final String nodeName;
+    private final Role role;
+    private final ReplicaSet replicas;
+    private final ClusterView view;
+    private final ObjectStore store;
+    private final LogFeeds feeds;
+    private final Path segmentDirectory;
+    private final Path runDirectory;
+    private final PartitionOptions options;
+    private final ExecutorService installExecutor = createPool("reader-install-", INSTALL_THREAD_COUNT);
+    private final ExecutorService sealExecutor = createPool("reader-seal-", divideProcessors(2));
+    private final ExecutorService mergeExecutor = createPool("reader-merge-", divideProcessors(4));
+    private final Semaphore wakeups = new Semaphore(0);
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("reader-supervisor").unstarted(this::runLoop);
+    private volatile boolean isClosed;
+    private boolean hasStaleDirectories = true;
+    private long replicaSequence;
+
+    /** @param progressListener called on a subscription's thread after each applied batch */
+    public ReplicaSupervisor(
+            NodeConfig config,
+            Role role,
+            List<IndexComponent<?>> components,
+            ReplicaSet replicas,
+            ClusterView view,
+            LogClient log,
+            ObjectStore store,
+            Runnable progressListener)
+            throws IOException {
+        this.nodeName = config.name();
+        this.role = role;
+        this.replicas = replicas;
+        this.view = view;
+        this.store = store;
+        this.feeds = new LogFeeds(log, view, progressListener);
+        Path directory = config.dataDirectory().resolve(role.getWireName());
+        this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
+        this.runDirectory = directory.resolve("runs");
+        IOUtils.rm(runDirectory);
+        this.options = new PartitionOptions(
+                components,
+                () -> new Retention(view.getGcHorizonTs(), view::isCollectionDropped),
+                sealExecutor,
+                mergeExecutor,
+                PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
+    }
+
+    private static int divideProcessors(int divisor) {
+        return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), divisor);
+    }
+
+    private static ExecutorService createPool(String namePrefix, int threadCount) {
+        return Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    private void runLoop() {
+        while (!isClosed) {
+            try {
+                updateReplicas();
+            } catch (IOException | RuntimeException | Error e) {
+                LOG.error("Cannot update the reader's partitions; retrying", e);
+            }
+            if (Uninterruptibles.tryAcquireUninterruptibly(wakeups, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+                wakeups.drainPermits();
+            }
+        }
+        replicas.getReplicas().forEach(Replica::retire);
+        feeds.close();
+        replicas.getReplicas().forEach(replica -> replica.getIndex().close());
+    }
+
+    private void updateReplicas() throws IOException {
+        BitSet assigned = Assignments.getPartitions(view, nodeName, role);
+        for (Replica replica : replicas.getReplicas()) {
+            if (!assigned.get(replica.getPartition())) {
+                replica.retire();
+            }
+            if (replica.canClose()) {
+                replicas.removeReplica(replica);
+                replica.getIndex().close();
+                hasStaleDirectories = true;
+            }
+            replica.refreshManifest(installExecutor, wakeups::release);
+        }
+        feeds.updateFeeds(replicas.getReplicas());
+        replicas.setLagging(feeds.isLagging());
+        for (int partition : assigned.stream().toArray()) {
+            if (!replicas.hasReplica(partition)) {
+                addReplica(partition);
+            }
+        }
+        // A restarted node may be unassigned until its first heartbeat; it keeps its cache for that time.
+        if (hasStaleDirectories && (!assigned.isEmpty() || replicaSequence > 0)) {
+            deleteStaleDirectories();
+        }
+    }
+
+    private void addReplica(int partition) throws IOException {
+        // A merge of the previous replica may still be writing, so the run directory is never reused.
+        Replica replica = new Replica(
+                partition,
+                view,
+                store,
+                options,
+                segmentDirectory.resolve(Integer.toString(partition)),
+                runDirectory.resolve(partition + "-" + replicaSequence++));
+        replicas.addReplica(replica);
+        replica.refreshManifest(installExecutor, wakeups::release);
+    }
+
+    private void deleteStaleDirectories() throws IOException {
+        hasStaleDirectories = false;
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(segmentDirectory)) {
+            for (Path directory : directories) {
+                Integer partition = Ints.tryParse(directory.getFileName().toString());
+                if (partition == null || !replicas.hasReplica(partition)) {
+                    IOUtils.rm(directory);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        wakeups.release();
+        Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
+        for (ExecutorService executor : List.of(installExecutor, sealExecutor, mergeExecutor)) {
+            executor.shutdownNow();
+            var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
+        }
+    }
+}

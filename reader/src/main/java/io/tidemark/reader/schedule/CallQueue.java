@@ -1,0 +1,121 @@
+package io.tidemark.reader.schedule;
+
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.reader.rpc.Call;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The admission and batching policy. It is not thread-safe.
+ *
+ * <p>Lookups (statistics and small fetches) go before searches. Search batches are paced: one starts when it is full, or
+ * when a multiple of the mean batch duration has passed since the previous start. A query at light load therefore starts
+ * at once, and batches grow with load long before the CPU is saturated.
+ */
+final class CallQueue {
+    static final long NO_WORK = Long.MAX_VALUE;
+    static final int MAX_CALL_COUNT = 8192;
+    static final long MAX_BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int BATCH_INTERVAL_FACTOR = 4;
+    private static final int MAX_LOOKUP_ID_COUNT = 128;
+    private static final int MAX_LOOKUP_BATCH_SIZE = 8;
+    /** A queue that has not been empty for this long is overloaded; a shorter one is absorbing a burst. */
+    private static final long STANDING_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Under overload a search may spend this fraction of its timeout in the queue: 62 ms by default. */
+    private static final int OVERLOAD_TIMEOUT_DIVISOR = 16;
+
+    private static final int SMOOTHING_DIVISOR = 16;
+
+    private final int maxBatchSize;
+    private final IntSupplier searchConcurrency;
+    private final Deque<Call> lookups = new ArrayDeque<>();
+    private final Deque<Call> searches = new ArrayDeque<>();
+    private int runningSearchBatchCount;
+    private long lastEmptyNanos;
+    private long nextBatchNanos;
+    private double meanBatchNanos;
+    private double meanBatchSize = 1;
+
+    record Batch(List<Call> calls, boolean isSearch, long startNanos) {}
+
+    CallQueue(int maxBatchSize, IntSupplier searchConcurrency, long nowNanos) {
+        this.maxBatchSize = maxBatchSize;
+        this.searchConcurrency = searchConcurrency;
+        this.nextBatchNanos = nowNanos;
+    }
+
+    /** Returns false if the call must be refused as overloaded. */
+    boolean offerCall(Call call, long nowNanos) {
+        if (isLookup(call.getRequest())) {
+            return lookups.size() < MAX_CALL_COUNT && lookups.add(call);
+        }
+        if (searches.isEmpty()) {
+            lastEmptyNanos = nowNanos;
+        }
+        double expectedWaitNanos = searches.size() * meanBatchNanos / meanBatchSize / searchConcurrency.getAsInt();
+        boolean isStanding = nowNanos - lastEmptyNanos > STANDING_QUEUE_NANOS;
+        long maxWaitNanos = call.getTimeoutNanos() / (isStanding ? OVERLOAD_TIMEOUT_DIVISOR : 1);
+        return searches.size() < MAX_CALL_COUNT && expectedWaitNanos <= maxWaitNanos && searches.add(call);
+    }
+
+    private static boolean isLookup(ReaderRequest request) {
+        return request.hasStatistics()
+                || (request.hasFetch() && request.getFetch().getIdsCount() <= MAX_LOOKUP_ID_COUNT);
+    }
+
+    /** Returns the time until a batch can start, or {@link #NO_WORK} if that needs a new call or a finished batch. */
+    long getDelayNanos(long nowNanos) {
+        if (!lookups.isEmpty()) {
+            return 0;
+        }
+        if (searches.isEmpty() || runningSearchBatchCount >= searchConcurrency.getAsInt()) {
+            return NO_WORK;
+        }
+        return searches.size() >= maxBatchSize ? 0 : Math.max(0, nextBatchNanos - nowNanos);
+    }
+
+    /** The caller passes the result to {@link #finishBatch}. */
+    @Nullable
+    Batch startBatch(long nowNanos) {
+        if (getDelayNanos(nowNanos) > 0) {
+            return null;
+        }
+        if (!lookups.isEmpty()) {
+            return new Batch(removeCalls(lookups, MAX_LOOKUP_BATCH_SIZE), false, nowNanos);
+        }
+        runningSearchBatchCount++;
+        nextBatchNanos = nowNanos + Math.min(MAX_BATCH_INTERVAL_NANOS, (long) (BATCH_INTERVAL_FACTOR * meanBatchNanos));
+        return new Batch(removeCalls(searches, maxBatchSize), true, nowNanos);
+    }
+
+    void finishBatch(Batch batch, long nowNanos) {
+        if (!batch.isSearch()) {
+            return;
+        }
+        runningSearchBatchCount--;
+        if (!batch.calls().isEmpty()) {
+            // One pause of the process must not distort the estimate for many later batches.
+            double durationNanos =
+                    Math.min((double) (nowNanos - batch.startNanos()), 4 * meanBatchNanos + MAX_BATCH_INTERVAL_NANOS);
+            meanBatchNanos += (durationNanos - meanBatchNanos) / SMOOTHING_DIVISOR;
+            meanBatchSize += (batch.calls().size() - meanBatchSize) / SMOOTHING_DIVISOR;
+        }
+    }
+
+    private static List<Call> removeCalls(Deque<Call> queue, int maxCount) {
+        List<Call> calls = new ArrayList<>(Math.min(maxCount, queue.size()));
+        while (calls.size() < maxCount && !queue.isEmpty()) {
+            Call call = queue.remove();
+            if (!call.isCancelled()) {
+                calls.add(call);
+            }
+        }
+        return calls;
+    }
+}

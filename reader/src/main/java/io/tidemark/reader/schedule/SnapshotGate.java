@@ -1,0 +1,66 @@
+package io.tidemark.reader.schedule;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.reader.rpc.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Holds calls whose snapshot is not applied yet, without occupying a worker. */
+public final class SnapshotGate {
+    private final Predicate<ReaderRequest> isAwaitingSnapshot;
+    private final Consumer<List<Call>> callConsumer;
+
+    @GuardedBy("this")
+    private final List<Call> waitingCalls = new ArrayList<>();
+
+    /** @param callConsumer receives each call that no longer awaits its snapshot, or whose timeout has passed */
+    public SnapshotGate(Predicate<ReaderRequest> isAwaitingSnapshot, Consumer<List<Call>> callConsumer) {
+        this.isAwaitingSnapshot = isAwaitingSnapshot;
+        this.callConsumer = callConsumer;
+    }
+
+    public void submitCalls(List<Call> calls) {
+        List<Call> readyCalls = new ArrayList<>(calls.size());
+        for (Call call : calls) {
+            if (!isAwaitingSnapshot.test(call.getRequest()) || !holdCall(call)) {
+                readyCalls.add(call);
+            }
+        }
+        forwardCalls(readyCalls);
+    }
+
+    /** Tests again under the lock, so that a concurrent {@link #releaseCalls} cannot miss the call. */
+    private boolean holdCall(Call call) {
+        synchronized (this) {
+            if (waitingCalls.size() < CallQueue.MAX_CALL_COUNT) {
+                return isAwaitingSnapshot.test(call.getRequest()) && waitingCalls.add(call);
+            }
+        }
+        call.fail(
+                ErrorCode.UNAVAILABLE,
+                "Cannot serve snapshot " + call.getRequest().getSnapshotTs() + ": " + CallQueue.MAX_CALL_COUNT
+                        + " calls already wait for the log");
+        return true;
+    }
+
+    /** Must be called after each applied cut, and periodically for timeouts. */
+    public void releaseCalls(long nowNanos) {
+        List<Call> readyCalls = new ArrayList<>(0);
+        synchronized (this) {
+            waitingCalls.removeIf(call -> call.isCancelled()
+                    || ((call.isExpired(nowNanos) || !isAwaitingSnapshot.test(call.getRequest()))
+                            && readyCalls.add(call)));
+        }
+        forwardCalls(readyCalls);
+    }
+
+    private void forwardCalls(List<Call> calls) {
+        if (!calls.isEmpty()) {
+            callConsumer.accept(calls);
+        }
+    }
+}

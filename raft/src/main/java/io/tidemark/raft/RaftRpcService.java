@@ -9,7 +9,10 @@ import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import io.tidemark.raft.proto.RatisMessage;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -18,10 +21,13 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Routes inbound Raft messages to this process's members. */
 final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
-    private final Map<String, RatisMember> members;
+    private final Map<String, RatisMember> members = new ConcurrentHashMap<>();
+    private final Set<String> excludedAddresses = new HashSet<>();
 
-    RaftRpcService(Map<String, RatisMember> members) {
-        this.members = members;
+    /** A log shard starts only once the controller group is back, so an exclusion also covers later groups. */
+    synchronized void addMember(String groupName, RatisMember member) {
+        excludedAddresses.forEach(member.getGuard()::excludeMember);
+        members.put(groupName, member);
     }
 
     @Override
@@ -59,11 +65,12 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     }
 
     @Override
-    public void excludeMember(ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
+    public synchronized void excludeMember(ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
         ExcludeMemberResponse.Builder response = ExcludeMemberResponse.newBuilder();
         members.forEach((groupName, member) -> {
             if (member.getGuard().excludeMember(request.getAddress())) {
                 response.addGroupNames(groupName);
+ excludedAddresses.add(request.getAddress());
             }
         });
         observer.onNext(response.build());

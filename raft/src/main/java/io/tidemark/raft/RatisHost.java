@@ -24,13 +24,13 @@ public final class RatisHost implements RaftHost {
 
     private final NodeContext context;
     private final Consumer<Throwable> failureHandler;
-    private final Map<String, RatisMember> members = new ConcurrentHashMap<>();
+    private final RaftRpcService service = new RaftRpcService();
 
     /** @param failureHandler called when a member cannot go on, as on a full disk; it must stop the process */
     public RatisHost(NodeContext context, Consumer<Throwable> failureHandler) {
         this.context = context;
         this.failureHandler = failureHandler;
-        context.addService(new RaftRpcService(members));
+        context.addService(service);
     }
 
     @Override
@@ -48,7 +48,7 @@ public final class RatisHost implements RaftHost {
             quarantineDirectory(directory, failure);
             member = new RatisMember(context, groupName, addresses, directory, stateMachine, failureHandler);
         }
-        members.put(groupName, member);
+        service.addMember(groupName, member);
         return member;
     }
 

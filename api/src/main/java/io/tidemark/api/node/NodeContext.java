@@ -55,7 +55,7 @@ public final class NodeContext implements AutoCloseable {
         return channel;
     }
 
-    private static ManagedChannel openChannel(String address) {
+    public static ManagedChannel openChannel(String address) {
         return NettyChannelBuilder.forTarget("dns:///" + address)
                 .usePlaintext()
                 .proxyDetector(target -> null)

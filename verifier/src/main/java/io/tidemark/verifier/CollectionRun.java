@@ -1,0 +1,243 @@
+package io.tidemark.verifier;
+
+import io.tidemark.client.ApiError;
+import io.tidemark.client.ChangesResponse;
+import io.tidemark.client.Document;
+import io.tidemark.client.GetRequest;
+import io.tidemark.client.GetResponse;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.history.Exchange;
+import io.tidemark.verifier.history.History;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The traffic on one collection from its creation to its drop. */
+final class CollectionRun {
+    private static final int LOAD_BATCH_SIZE = 500;
+    private static final Duration FEED_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration PAGE_DELAY = Duration.ofSeconds(1);
+    /** Well within the default snapshot retention. */
+    private static final Duration MAX_SNAPSHOT_AGE = Duration.ofSeconds(20);
+
+    /** Each client waits {@code thinkTime} between its requests. */
+    record Load(int writerCount, int searcherCount, Duration thinkTime) {}
+
+    private final Recorder recorder;
+    private final String name;
+    private final SplittableRandom random;
+    private final List<String> texts;
+    private final History history = new History();
+    private volatile boolean isStopped;
+    private long feedTs;
+
+    CollectionRun(Recorder recorder, String name, SplittableRandom random, List<String> texts) {
+        this.recorder = recorder;
+        this.name = name;
+        this.random = random;
+        this.texts = texts;
+    }
+
+    /** @param partitionCount 0 for all partitions */
+    History recordHistory(int partitionCount, Load load, Duration duration) throws InterruptedException, ExecutionException {
+        Recorder.retryUntilSuccess(() -> recorder.sendRequest(name, "create", client -> {
+            if (partitionCount == 0) {
+                client.createCollection(name);
+            } else {
+                client.createCollection(name, partitionCount);
+            }
+            return true;
+        }));
+        TrafficGenerator generator = new TrafficGenerator(random.split(), texts);
+        for (List<String> ids : listIdBatches()) {
+            List<Document> documents = ids.stream().map(generator::generateDocument).toList();
+            Recorder.retryUntilSuccess(() -> recordWrite(TrafficGenerator.createMarkedWrite(documents, List.of())));
+        }
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<?>> clients = new ArrayList<>();
+            for (int index = 0; index < load.writerCount() + load.searcherCount(); index++) {
+                Step step = index < load.writerCount() ? this::runWriteStep : this::runReadStep;
+                clients.add(startClient(executor, step, load.thinkTime()));
+            }
+            clients.add(startClient(executor, _ -> readAvailableChanges(), FEED_INTERVAL));
+            Thread.sleep(duration);
+            isStopped = true;
+            for (Future<?> client : clients) {
+                client.get();
+            }
+        }
+        readFinalState();
+        return history;
+    }
+
+    /**
+     * Drops the collection while writes race with the drop. Returns true if the name can be reused: a request without a
+     * response may still wait in a paused broker, and would then rightly apply to the new collection.
+     */
+    boolean dropCollection() {
+        TrafficGenerator generator = new TrafficGenerator(random.split(), texts);
+        List<Future<Exchange<WriteRequest, Long>>> racingWrites = new ArrayList<>();
+        Exchange<String, Boolean> drop;
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < 20; index++) {
+                WriteRequest write = generator.generateWrite();
+                long delayMs = index;
+                racingWrites.add(executor.submit(() -> {
+                    Thread.sleep(delayMs);
+                    return sendWrite(write);
+                }));
+            }
+            drop = recorder.sendRequest(name, "drop", client -> {
+                client.deleteCollection(name);
+                return true;
+            });
+        }
+        return drop.error() == null
+                && Stream.concat(history.writes().stream(), racingWrites.stream().map(Future::resultNow))
+                        .noneMatch(write -> write.getOutcome().equals(ApiError.NO_RESPONSE));
+    }
+
+    private interface Step {
+        void runStep(TrafficGenerator generator) throws InterruptedException;
+    }
+
+    private Future<?> startClient(ExecutorService executor, Step step, Duration thinkTime) {
+        TrafficGenerator generator = new TrafficGenerator(random.split(), texts);
+        return executor.submit(() -> {
+            while (!isStopped) {
+                step.runStep(generator);
+                Thread.sleep(thinkTime);
+            }
+            return null;
+        });
+    }
+
+    private void runWriteStep(TrafficGenerator generator) throws InterruptedException {
+        Long commitTs = recordWrite(generator.generateWrite()).response();
+        if (commitTs == null || !generator.drawChance(0.02)) {
+            return;
+        }
+        SearchRequest request = generator.generateSearch();
+        if (generator.drawChance(0.7)) {
+            history.searches().add(List.of(sendSearch(request.withMinTs(commitTs))));
+        } else {
+            Thread.sleep(PAGE_DELAY);
+            history.searches().add(List.of(sendSearch(request.withSnapshotTs(commitTs - (generator.drawChance(0.5) ? 1 : 0)))));
+        }
+    }
+
+    private void runReadStep(TrafficGenerator generator) throws InterruptedException {
+        if (generator.drawChance(0.1)) {
+            recordGet(GetRequest.of(generator.generateIds(8)));
+            return;
+        }
+        SearchRequest request = generator.generateSearch();
+        List<Exchange<SearchRequest, SearchResponse>> pages = new ArrayList<>(List.of(sendSearch(request)));
+        long deadlineNanos = pages.getFirst().sentNanos() + MAX_SNAPSHOT_AGE.toNanos();
+        boolean isPaging = generator.drawChance(0.05);
+        while (isPaging && !isStopped && System.nanoTime() - deadlineNanos < 0) {
+            SearchResponse page = pages.getLast().response();
+            if (page == null || page.nextCursor() == null) {
+                break;
+            }
+            Thread.sleep(PAGE_DELAY);
+            pages.add(sendSearch(request.withCursor(page.nextCursor())));
+            isPaging = generator.drawChance(0.7);
+        }
+        history.searches().add(pages);
+    }
+
+    /** Reads every document from both lanes, so that a lost write shows even if no earlier query touched it. */
+    private void readFinalState() throws InterruptedException {
+        long barrierTs = commitBarrier();
+        for (List<String> ids : listIdBatches()) {
+            Recorder.retryUntilSuccess(() -> recordGet(GetRequest.of(ids).withMinTs(barrierTs)));
+        }
+        SearchRequest request = SearchRequest.of("w1").withMode(SearchMode.VECTOR).withExact(true).withLimit(1000).withMinTs(barrierTs);
+        List<Exchange<SearchRequest, SearchResponse>> pages = new ArrayList<>();
+        String cursor = null;
+        do {
+            SearchRequest pageRequest = request.withCursor(cursor);
+            cursor = Recorder.retryUntilSuccess(() -> {
+                        Exchange<SearchRequest, SearchResponse> page = sendSearch(pageRequest);
+                        if (page.error() == null) {
+                            pages.add(page);
+                        }
+                        return page;
+                    })
+                    .nextCursor();
+        } while (cursor != null);
+        history.searches().add(pages);
+        // A write whose outcome is unknown can commit until its deadline, so the feed must reach past all of them.
+        long deadlineTs = history.writes().stream()
+                .map(write -> write.error() == null ? null : write.error().commitDeadlineTs())
+                .filter(Objects::nonNull)
+                .reduce(commitBarrier(), Math::max);
+        while (feedTs < deadlineTs) {
+            Recorder.retryUntilSuccess(this::readChanges);
+            Thread.sleep(20);
+        }
+    }
+
+    private long commitBarrier() throws InterruptedException {
+        return Recorder.retryUntilSuccess(() -> recordWrite(TrafficGenerator.createMarkedWrite(List.of(), List.of())));
+    }
+
+    private void readAvailableChanges() {
+        ChangesResponse page;
+        do {
+            page = readChanges().response();
+        } while (page != null && page.changes().size() > LOAD_BATCH_SIZE && !isStopped);
+    }
+
+    private Exchange<Long, ChangesResponse> readChanges() {
+        Exchange<Long, ChangesResponse> exchange =
+                recorder.sendRequest(name, feedTs, client -> client.getChanges(name, feedTs, 1000));
+        ChangesResponse page = exchange.response();
+        if (page != null) {
+            history.changes().addAll(page.changes());
+            feedTs = page.throughTs();
+        }
+        return exchange;
+    }
+
+    private static List<List<String>> listIdBatches() {
+        return IntStream.range(0, TrafficGenerator.DOCUMENT_ID_COUNT)
+                .mapToObj(TrafficGenerator::formatId)
+                .gather(Gatherers.windowFixed(LOAD_BATCH_SIZE))
+                .toList();
+    }
+
+    private Exchange<WriteRequest, Long> sendWrite(WriteRequest request) {
+        return recorder.sendRequest(name, request, client -> client.write(name, request));
+    }
+
+    private Exchange<WriteRequest, Long> recordWrite(WriteRequest request) {
+        Exchange<WriteRequest, Long> exchange = sendWrite(request);
+        history.writes().add(exchange);
+        return exchange;
+    }
+
+    private Exchange<GetRequest, GetResponse> recordGet(GetRequest request) {
+        Exchange<GetRequest, GetResponse> exchange =
+                recorder.sendRequest(name, request, client -> client.getDocuments(name, request));
+        history.gets().add(exchange);
+        return exchange;
+    }
+
+    private Exchange<SearchRequest, SearchResponse> sendSearch(SearchRequest request) {
+        return recorder.sendRequest(name, request, client -> client.search(name, request));
+    }
+}

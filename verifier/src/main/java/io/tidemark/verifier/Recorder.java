@@ -1,0 +1,69 @@
+package io.tidemark.verifier;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.Json;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.verifier.history.Exchange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Sends each request once and appends it, with its outcome, to an NDJSON record. */
+final class Recorder implements AutoCloseable {
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+    private final TidemarkClient client;
+    private final Writer output;
+
+    Recorder(List<URI> brokers, Writer output) {
+        this.client = new TidemarkClient(brokers, ClientOptions.NO_RETRIES);
+        this.output = output;
+    }
+
+    <Q, R> Exchange<Q, R> sendRequest(String collection, Q request, Function<TidemarkClient, R> call) {
+        long sentNanos = System.nanoTime();
+        Exchange<Q, R> exchange;
+        try {
+            R response = call.apply(client);
+            exchange = new Exchange<>(request, sentNanos, System.nanoTime(), response, null);
+        } catch (TidemarkClientException failure) {
+            exchange = new Exchange<>(request, sentNanos, System.nanoTime(), null, failure.getError());
+        }
+        String line = Json.MAPPER.writeValueAsString(Map.of("collection", collection, "exchange", exchange)) + "\n";
+        try {
+            output.write(line);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return exchange;
+    }
+
+    /** For the steps that frame a run, which must succeed once a fault has ended. */
+    static <Q, R> R retryUntilSuccess(Supplier<Exchange<Q, R>> attempt) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        Exchange<Q, R> exchange = attempt.get();
+        while (exchange.error() != null) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IllegalStateException("The cluster did not recover within " + RECOVERY_TIMEOUT.toMinutes()
+                        + " minutes: " + exchange.error());
+            }
+            Thread.sleep(RETRY_INTERVAL);
+            exchange = attempt.get();
+        }
+        return Objects.requireNonNull(exchange.response());
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

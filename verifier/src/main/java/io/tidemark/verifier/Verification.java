@@ -1,0 +1,65 @@
+package io.tidemark.verifier;
+
+import io.tidemark.verifier.history.History;
+import java.io.Writer;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Runs traffic on a collection that spans all partitions, and beside it on a one-partition collection that is dropped
+ * and re-created again and again. It touches no other collection.
+ *
+ * @param texts the documents' texts; empty for generated ones
+ */
+public record Verification(
+        List<URI> brokers, Duration duration, int writerCount, int searcherCount, long seed, List<String> texts) {
+    private static final Duration THINK_TIME = Duration.ofMillis(20);
+    private static final Duration SHORT_LIFETIME = Duration.ofSeconds(15);
+    private static final CollectionRun.Load SHORT_LIVED_LOAD = new CollectionRun.Load(2, 1, THINK_TIME);
+
+    /** @param output receives every request and response as NDJSON; must be thread-safe */
+    public VerificationReport verifyCluster(Writer output) throws InterruptedException, ExecutionException {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<String> documentTexts = texts.isEmpty() ? TrafficGenerator.generateTexts(random) : texts;
+        String name = "verify-" + UUID.randomUUID();
+        try (Recorder recorder = new Recorder(brokers, output);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            SplittableRandom shortLivedRandom = random.split();
+            Future<List<History>> shortLived = executor.submit(() -> runShortLivedCollections(recorder, name, shortLivedRandom, documentTexts));
+            CollectionRun run = new CollectionRun(recorder, name, random, documentTexts);
+            List<History> histories = new ArrayList<>();
+            histories.add(run.recordHistory(0, new CollectionRun.Load(writerCount, searcherCount, THINK_TIME), duration));
+            histories.addAll(shortLived.get());
+            VerificationReport report = VerificationReport.checkHistories(histories);
+            // After a violation the collection stays for inspection.
+            if (report.violations().isEmpty()) {
+                run.dropCollection();
+            }
+            return report;
+        }
+    }
+
+    private List<History> runShortLivedCollections(
+            Recorder recorder, String namePrefix, SplittableRandom random, List<String> documentTexts)
+            throws InterruptedException, ExecutionException {
+        Duration lifetime = duration.compareTo(SHORT_LIFETIME.multipliedBy(2)) < 0 ? duration.dividedBy(2) : SHORT_LIFETIME;
+        long deadlineNanos = System.nanoTime() + duration.toNanos();
+        List<History> histories = new ArrayList<>();
+        for (int nameIndex = 0; System.nanoTime() - deadlineNanos < 0; ) {
+            CollectionRun run = new CollectionRun(recorder, namePrefix + "-" + nameIndex, random.split(), documentTexts);
+            histories.add(run.recordHistory(1, SHORT_LIVED_LOAD, lifetime));
+            if (!run.dropCollection()) {
+                nameIndex++;
+            }
+        }
+        return histories;
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidemark.verifier;
+
+import io.tidemark.verifier.history.Exchange;
+import io.tidemark.verifier.history.History;
+import io.tidemark.verifier.history.HistoryChecker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The result of a verification. The outcome maps count requests by error code, with {@code ok} for success; every
+ * successful read was checked.
+ *
+ * @param writeGaps the intervals of 500 ms or more without an acknowledgment in the long-lived collection
+ * @param readGaps the same for answers
+ */
+public record VerificationReport(
+        List<String> violations,
+        Map<String, Long> writeOutcomes,
+        Map<String, Long> readOutcomes,
+        int collectionCount,
+        List<Gap> writeGaps,
+        List<Gap> readGaps) {
+    private static final long MIN_GAP_NANOS = 500_000_000;
+
+    public record Gap(long startEpochMs, long durationMs) {}
+
+    /** The first history is that of the long-lived collection. */
+    static VerificationReport checkHistories(List<History> histories) {
+        return new VerificationReport(
+                histories.stream().flatMap(history -> HistoryChecker.checkHistory(history).stream()).toList(),
+                countOutcomes(histories.stream().flatMap(history -> history.writes().stream())),
+                countOutcomes(histories.stream().flatMap(History::streamReads)),
+                histories.size(),
+                findGaps(histories.getFirst().writes().stream()),
+                findGaps(histories.getFirst().streamReads()));
+    }
+
+    private static Map<String, Long> countOutcomes(Stream<? extends Exchange<?, ?>> exchanges) {
+        return exchanges.collect(Collectors.groupingBy(Exchange::getOutcome, TreeMap::new, Collectors.counting()));
+    }
+
+    private static List<Gap> findGaps(Stream<? extends Exchange<?, ?>> exchanges) {
+        long[] successNanos = exchanges.filter(exchange -> exchange.error() == null).mapToLong(Exchange::receivedNanos).sorted().toArray();
+        long originEpochMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+        List<Gap> gaps = new ArrayList<>();
+        for (int index = 1; index < successNanos.length; index++) {
+            long gapNanos = successNanos[index] - successNanos[index - 1];
+            if (gapNanos >= MIN_GAP_NANOS) {
+                gaps.add(new Gap(originEpochMs + successNanos[index - 1] / 1_000_000, gapNanos / 1_000_000));
+            }
+        }
+        return gaps;
+    }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.verifier.history;
+
+import io.tidemark.client.ApiError;
+import io.tidemark.client.GetRequest;
+import io.tidemark.client.GetResponse;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.StoredDocument;
+import io.tidemark.verifier.reference.ResponseChecker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a history against promises P1 to P7. Each violation starts with the name of the promise. */
+public final class HistoryChecker {
+    private static final Duration MAX_STALENESS = Duration.ofSeconds(2);
+    private static final Set<String> ALLOWED_READ_OUTCOMES = Set.of(
+            "ok",
+            "overloaded",
+            "too_stale",
+            "min_ts_not_reached",
+            "unavailable",
+            "deadline_exceeded",
+            ApiError.CONNECTION_FAILED,
+            ApiError.NO_RESPONSE);
+
+    private final Queue<String> violations = new ConcurrentLinkedQueue<>();
+    private final SnapshotReplayer replayer = new SnapshotReplayer();
+    private final Acknowledgments acknowledgments;
+
+    private HistoryChecker(History history) {
+        acknowledgments = new Acknowledgments(history.writes());
+    }
+
+    /** Every recorded cursor and snapshot must have been within the retention, so an expiry is a violation. */
+    public static List<String> checkHistory(History history) {
+        HistoryChecker checker = new HistoryChecker(history);
+        WriteChecker.checkWrites(history, checker.acknowledgments, checker.violations::add);
+        history.streamReads().forEach(checker::checkOutcome);
+        history.searches().forEach(checker::checkSearch);
+        history.gets().forEach(checker::checkGet);
+        checker.replayer.runChecks(List.copyOf(history.changes()));
+        return List.copyOf(checker.violations);
+    }
+
+    private void checkOutcome(Exchange<?, ?> read) {
+        if (!ALLOWED_READ_OUTCOMES.contains(read.getOutcome())) {
+            String promise = read.getOutcome().endsWith("_expired") ? "P5" : "API";
+            violations.add(promise + ": unexpected " + read.error() + " for " + read.request());
+        }
+    }
+
+    private void checkSearch(List<Exchange<SearchRequest, SearchResponse>> exchanges) {
+        List<SearchResponse> pages = exchanges.stream().map(Exchange::response).filter(Objects::nonNull).toList();
+        if (pages.isEmpty()) {
+            return;
+        }
+        SearchRequest request = exchanges.getFirst().request();
+        long snapshotTs = pages.getFirst().snapshotTs();
+        checkSnapshotTs(exchanges.getFirst(), snapshotTs, request.minTs(), request.snapshotTs());
+        replayer.addCheck(snapshotTs, reference -> {
+            List<String> differences = ResponseChecker.checkPages(reference, request, pages);
+            if (!differences.isEmpty()) {
+                boolean isFirstPageRight = ResponseChecker.checkResponse(reference, request, pages.getFirst()).isEmpty();
+                violations.add((isFirstPageRight ? "P5: " : "P2: ") + differences.getFirst() + "; snapshot_ts "
+                        + snapshotTs + "; " + request);
+            }
+        });
+    }
+
+    private void checkGet(Exchange<GetRequest, GetResponse> exchange) {
+        GetRequest request = exchange.request();
+        GetResponse response = exchange.response();
+        if (response == null) {
+            return;
+        }
+        checkSnapshotTs(exchange, response.snapshotTs(), request.minTs(), request.snapshotTs());
+        replayer.addCheck(response.snapshotTs(), reference -> {
+            List<StoredDocument> expected = request.ids().stream()
+                    .map(id -> reference.getDocument(id, response.snapshotTs()))
+                    .filter(Objects::nonNull)
+                    .toList();
+            if (!expected.equals(response.documents())) {
+                violations.add("P2: get at snapshot_ts " + response.snapshotTs() + " returned "
+                        + describeVersions(response.documents()) + ", expected " + describeVersions(expected));
+            }
+        });
+    }
+
+    private static List<String> describeVersions(List<StoredDocument> documents) {
+        return documents.stream().map(document -> document.id() + "@" + document.commitTs()).toList();
+    }
+
+    private void checkSnapshotTs(Exchange<?, ?> read, long snapshotTs, @Nullable Long minTs, @Nullable Long requestedTs) {
+        if (minTs != null && snapshotTs < minTs) {
+            violations.add("P3: snapshot_ts " + snapshotTs + " is below min_ts " + minTs);
+        }
+        long floorTs = acknowledgments.getMaximumTsBefore(read.sentNanos() - MAX_STALENESS.toNanos());
+        if (requestedTs != null && snapshotTs != requestedTs) {
+            violations.add("P2: snapshot_ts " + snapshotTs + " is not the requested " + requestedTs);
+        } else if (requestedTs == null && snapshotTs < floorTs) {
+            violations.add("P4: snapshot_ts " + snapshotTs + " misses the write at " + floorTs
+                    + ", acknowledged 2 s or more before the request");
+        }
+    }
+}

@@ -12,8 +12,8 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -65,12 +65,13 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     }
 
     @Override
-    public synchronized void excludeMember(ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
+    public synchronized void excludeMember(
+            ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
         ExcludeMemberResponse.Builder response = ExcludeMemberResponse.newBuilder();
         members.forEach((groupName, member) -> {
             if (member.getGuard().excludeMember(request.getAddress())) {
                 response.addGroupNames(groupName);
- excludedAddresses.add(request.getAddress());
+                excludedAddresses.add(request.getAddress());
             }
         });
         observer.onNext(response.build());

@@ -1,16 +1,20 @@
 package io.tidemark.storage;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
 /** A flat namespace of immutable objects. A key has no path separator and does not start with a dot. */
 public interface ObjectStore extends AutoCloseable {
-    /** Opens the store at {@code location}, a local directory, which is created if it is missing. */
+    /** Opens the store at {@code location}, {@code s3://BUCKET/PREFIX} or a local directory that is created if it is missing. */
     static ObjectStore open(String location) throws IOException {
+        if (location.startsWith("s3://")) {
+ return new S3ObjectStore(URI.create(location), System.getenv());
+}
         if (location.contains("://")) {
-            throw new IllegalArgumentException("The object store must be a local directory, but is '" + location + "'");
+            throw new IllegalArgumentException("The object store must be s3://BUCKET/PREFIX or a local directory, but is '" + location + "'");
         }
         return new LocalObjectStore(Path.of(location));
     }

@@ -51,7 +51,8 @@ final class CollectionRun {
     }
 
     /** @param partitionCount 0 for all partitions */
-    History recordHistory(int partitionCount, Load load, Duration duration) throws InterruptedException, ExecutionException {
+    History recordHistory(int partitionCount, Load load, Duration duration)
+            throws InterruptedException, ExecutionException {
         Recorder.retryUntilSuccess(() -> recorder.sendRequest(name, "create", client -> {
             if (partitionCount == 0) {
                 client.createCollection(name);
@@ -62,7 +63,8 @@ final class CollectionRun {
         }));
         TrafficGenerator generator = new TrafficGenerator(random.split(), texts);
         for (List<String> ids : listIdBatches()) {
-            List<Document> documents = ids.stream().map(generator::generateDocument).toList();
+            List<Document> documents =
+                    ids.stream().map(generator::generateDocument).toList();
             Recorder.retryUntilSuccess(() -> recordWrite(TrafficGenerator.createMarkedWrite(documents, List.of())));
         }
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -105,7 +107,8 @@ final class CollectionRun {
             });
         }
         return drop.error() == null
-                && Stream.concat(history.writes().stream(), racingWrites.stream().map(Future::resultNow))
+                && Stream.concat(
+                                history.writes().stream(), racingWrites.stream().map(Future::resultNow))
                         .noneMatch(write -> write.getOutcome().equals(ApiError.NO_RESPONSE));
     }
 
@@ -134,7 +137,8 @@ final class CollectionRun {
             history.searches().add(List.of(sendSearch(request.withMinTs(commitTs))));
         } else {
             Thread.sleep(PAGE_DELAY);
-            history.searches().add(List.of(sendSearch(request.withSnapshotTs(commitTs - (generator.drawChance(0.5) ? 1 : 0)))));
+            history.searches()
+                    .add(List.of(sendSearch(request.withSnapshotTs(commitTs - (generator.drawChance(0.5) ? 1 : 0)))));
         }
     }
 
@@ -165,7 +169,11 @@ final class CollectionRun {
         for (List<String> ids : listIdBatches()) {
             Recorder.retryUntilSuccess(() -> recordGet(GetRequest.of(ids).withMinTs(barrierTs)));
         }
-        SearchRequest request = SearchRequest.of("w1").withMode(SearchMode.VECTOR).withExact(true).withLimit(1000).withMinTs(barrierTs);
+        SearchRequest request = SearchRequest.of("w1")
+                .withMode(SearchMode.VECTOR)
+                .withExact(true)
+                .withLimit(1000)
+                .withMinTs(barrierTs);
         List<Exchange<SearchRequest, SearchResponse>> pages = new ArrayList<>();
         String cursor = null;
         do {

@@ -24,7 +24,8 @@ final class TrafficGenerator {
             new Filter.Equal("status", "open"),
             new Filter.In("tags", List.of("tag-1", "tag-2")),
             new Filter.And(List.of(
-                    new Filter.Range("priority", null, 2L, 4L, null), new Filter.Not(new Filter.Equal("status", "closed")))),
+                    new Filter.Range("priority", null, 2L, 4L, null),
+                    new Filter.Not(new Filter.Equal("status", "closed")))),
             new Filter.Or(List.of(new Filter.Equal("priority", 0L), new Filter.Equal("missing", true))));
 
     private final SplittableRandom random;
@@ -96,7 +97,10 @@ final class TrafficGenerator {
         int endIndex = Math.min(words.size(), startIndex + (drawChance(0.1) ? 40 : random.nextInt(1, 6)));
         String query = String.join(" ", words.subList(startIndex, endIndex));
         // A script without spaces could otherwise exceed the token limit.
-        return SearchRequest.of(query.codePoints().limit(400).mapToObj(Character::toString).collect(Collectors.joining()))
+        return SearchRequest.of(query.codePoints()
+                        .limit(400)
+                        .mapToObj(Character::toString)
+                        .collect(Collectors.joining()))
                 .withMode(drawChance(0.4) ? SearchMode.HYBRID : pickElement(List.of(SearchMode.values())))
                 .withLimit(pickElement(List.of(3, 10, 10, 30)))
                 .withExact(drawChance(0.7))

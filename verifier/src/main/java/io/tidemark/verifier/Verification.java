@@ -33,10 +33,12 @@ public record Verification(
         try (Recorder recorder = new Recorder(brokers, output);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             SplittableRandom shortLivedRandom = random.split();
-            Future<List<History>> shortLived = executor.submit(() -> runShortLivedCollections(recorder, name, shortLivedRandom, documentTexts));
+            Future<List<History>> shortLived =
+                    executor.submit(() -> runShortLivedCollections(recorder, name, shortLivedRandom, documentTexts));
             CollectionRun run = new CollectionRun(recorder, name, random, documentTexts);
             List<History> histories = new ArrayList<>();
-            histories.add(run.recordHistory(0, new CollectionRun.Load(writerCount, searcherCount, THINK_TIME), duration));
+            histories.add(
+                    run.recordHistory(0, new CollectionRun.Load(writerCount, searcherCount, THINK_TIME), duration));
             histories.addAll(shortLived.get());
             VerificationReport report = VerificationReport.checkHistories(histories);
             // After a violation the collection stays for inspection.
@@ -50,11 +52,13 @@ public record Verification(
     private List<History> runShortLivedCollections(
             Recorder recorder, String namePrefix, SplittableRandom random, List<String> documentTexts)
             throws InterruptedException, ExecutionException {
-        Duration lifetime = duration.compareTo(SHORT_LIFETIME.multipliedBy(2)) < 0 ? duration.dividedBy(2) : SHORT_LIFETIME;
+        Duration lifetime =
+                duration.compareTo(SHORT_LIFETIME.multipliedBy(2)) < 0 ? duration.dividedBy(2) : SHORT_LIFETIME;
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         List<History> histories = new ArrayList<>();
         for (int nameIndex = 0; System.nanoTime() - deadlineNanos < 0; ) {
-            CollectionRun run = new CollectionRun(recorder, namePrefix + "-" + nameIndex, random.split(), documentTexts);
+            CollectionRun run =
+                    new CollectionRun(recorder, namePrefix + "-" + nameIndex, random.split(), documentTexts);
             histories.add(run.recordHistory(1, SHORT_LIVED_LOAD, lifetime));
             if (!run.dropCollection()) {
                 nameIndex++;

@@ -31,7 +31,9 @@ public record VerificationReport(
     /** The first history is that of the long-lived collection. */
     static VerificationReport checkHistories(List<History> histories) {
         return new VerificationReport(
-                histories.stream().flatMap(history -> HistoryChecker.checkHistory(history).stream()).toList(),
+                histories.stream()
+                        .flatMap(history -> HistoryChecker.checkHistory(history).stream())
+                        .toList(),
                 countOutcomes(histories.stream().flatMap(history -> history.writes().stream())),
                 countOutcomes(histories.stream().flatMap(History::streamReads)),
                 histories.size(),
@@ -44,7 +46,11 @@ public record VerificationReport(
     }
 
     private static List<Gap> findGaps(Stream<? extends Exchange<?, ?>> exchanges) {
-        long[] successNanos = exchanges.filter(exchange -> exchange.error() == null).mapToLong(Exchange::receivedNanos).sorted().toArray();
+        long[] successNanos = exchanges
+                .filter(exchange -> exchange.error() == null)
+                .mapToLong(Exchange::receivedNanos)
+                .sorted()
+                .toArray();
         long originEpochMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
         List<Gap> gaps = new ArrayList<>();
         for (int index = 1; index < successNanos.length; index++) {

@@ -26,7 +26,11 @@ import tools.jackson.databind.JsonNode;
 public final class VerifyCommand implements Callable<Integer> {
     private static final int MAX_PRINTED_VIOLATION_COUNT = 20;
 
-    @Option(names = "--url", paramLabel = "URL", defaultValue = "http://127.0.0.1:7700", description = "A broker; repeatable. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            defaultValue = "http://127.0.0.1:7700",
+            description = "A broker; repeatable. Default: ${DEFAULT-VALUE}.")
     private List<URI> brokers = List.of();
 
     @Option(names = "--seconds", description = "The duration of the traffic. Default: ${DEFAULT-VALUE}.")
@@ -41,10 +45,16 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
 
-    @Option(names = "--text-file", paramLabel = "FILE", description = "NDJSON, or .gz of it, whose `text` fields replace the generated texts.")
+    @Option(
+            names = "--text-file",
+            paramLabel = "FILE",
+            description = "NDJSON, or .gz of it, whose `text` fields replace the generated texts.")
     private @Nullable Path textFile;
 
-    @Option(names = "--history-file", paramLabel = "FILE", description = "Receives every request and response as NDJSON.")
+    @Option(
+            names = "--history-file",
+            paramLabel = "FILE",
+            description = "Receives every request and response as NDJSON.")
     private @Nullable Path historyFile;
 
     @Override
@@ -53,13 +63,19 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--seconds, --writers and --searchers must be at least 1");
         }
         List<String> texts = textFile == null ? List.of() : readTexts(textFile);
-        Verification verification = new Verification(brokers, Duration.ofSeconds(durationSeconds), writerCount, searcherCount, seed, texts);
+        Verification verification =
+                new Verification(brokers, Duration.ofSeconds(durationSeconds), writerCount, searcherCount, seed, texts);
         VerificationReport report;
         try (Writer output = historyFile == null ? Writer.nullWriter() : Files.newBufferedWriter(historyFile)) {
             report = verification.verifyCluster(output);
         }
         report.violations().stream().limit(MAX_PRINTED_VIOLATION_COUNT).forEach(System.err::println);
-        System.out.println(Json.MAPPER.valueToTree(report).asObject().without("violations").asObject().put("violation_count", report.violations().size()));
+        System.out.println(Json.MAPPER
+                .valueToTree(report)
+                .asObject()
+                .without("violations")
+                .asObject()
+                .put("violation_count", report.violations().size()));
         return report.violations().isEmpty() ? 0 : 1;
     }
 

@@ -55,7 +55,10 @@ public final class HistoryChecker {
     }
 
     private void checkSearch(List<Exchange<SearchRequest, SearchResponse>> exchanges) {
-        List<SearchResponse> pages = exchanges.stream().map(Exchange::response).filter(Objects::nonNull).toList();
+        List<SearchResponse> pages = exchanges.stream()
+                .map(Exchange::response)
+                .filter(Objects::nonNull)
+                .toList();
         if (pages.isEmpty()) {
             return;
         }
@@ -65,7 +68,8 @@ public final class HistoryChecker {
         replayer.addCheck(snapshotTs, reference -> {
             List<String> differences = ResponseChecker.checkPages(reference, request, pages);
             if (!differences.isEmpty()) {
-                boolean isFirstPageRight = ResponseChecker.checkResponse(reference, request, pages.getFirst()).isEmpty();
+                boolean isFirstPageRight = ResponseChecker.checkResponse(reference, request, pages.getFirst())
+                        .isEmpty();
                 violations.add((isFirstPageRight ? "P5: " : "P2: ") + differences.getFirst() + "; snapshot_ts "
                         + snapshotTs + "; " + request);
             }
@@ -92,10 +96,13 @@ public final class HistoryChecker {
     }
 
     private static List<String> describeVersions(List<StoredDocument> documents) {
-        return documents.stream().map(document -> document.id() + "@" + document.commitTs()).toList();
+        return documents.stream()
+                .map(document -> document.id() + "@" + document.commitTs())
+                .toList();
     }
 
-    private void checkSnapshotTs(Exchange<?, ?> read, long snapshotTs, @Nullable Long minTs, @Nullable Long requestedTs) {
+    private void checkSnapshotTs(
+            Exchange<?, ?> read, long snapshotTs, @Nullable Long minTs, @Nullable Long requestedTs) {
         if (minTs != null && snapshotTs < minTs) {
             violations.add("P3: snapshot_ts " + snapshotTs + " is below min_ts " + minTs);
         }

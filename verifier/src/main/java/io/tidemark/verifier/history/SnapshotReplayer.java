@@ -32,7 +32,9 @@ final class SnapshotReplayer {
         long startTs = Long.MIN_VALUE;
         for (int startIndex = 0; startTs < Long.MAX_VALUE; startIndex += WINDOW_CHANGE_COUNT) {
             int endIndex = Math.min(changes.size(), startIndex + WINDOW_CHANGE_COUNT);
-            long endTs = endIndex < changes.size() ? Math.max(startTs, changes.get(endIndex).commitTs()) : Long.MAX_VALUE;
+            long endTs = endIndex < changes.size()
+                    ? Math.max(startTs, changes.get(endIndex).commitTs())
+                    : Long.MAX_VALUE;
             List<Change> windowChanges = new ArrayList<>(liveVersions.values());
             for (Change change : changes.subList(startIndex, endIndex)) {
                 windowChanges.add(change);
@@ -43,7 +45,9 @@ final class SnapshotReplayer {
             }
             windows.add(new Window(
                     windowChanges,
-                    checksByTs.subMap(startTs, endTs).values().stream().flatMap(List::stream).toList()));
+                    checksByTs.subMap(startTs, endTs).values().stream()
+                            .flatMap(List::stream)
+                            .toList()));
             startTs = endTs;
         }
         windows.parallelStream().forEach(SnapshotReplayer::checkWindow);

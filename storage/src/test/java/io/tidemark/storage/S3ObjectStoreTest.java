@@ -1,0 +1,115 @@
+package io.tidemark.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Runs against the MinIO executable that {@code TIDEMARK_MINIO} names. */
+class S3ObjectStoreTest {
+    @TempDir
+    static Path directory;
+
+    static Process server;
+    static Map<String, String> environment;
+    static S3Client client;
+
+    @BeforeAll
+    static void startServer() throws Exception {
+        String executable = System.getenv("TIDEMARK_MINIO");
+        assumeTrue(executable != null, "TIDEMARK_MINIO is not set");
+        String address;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = "127.0.0.1:" + socket.getLocalPort();
+        }
+        ProcessBuilder builder = new ProcessBuilder(executable, "server", directory.resolve("data").toString(), "--address", address)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("minio.log").toFile());
+        builder.environment().putAll(Map.of(
+                "MINIO_ROOT_USER", "tidemark", "MINIO_ROOT_PASSWORD", "test-secret", "MINIO_UPDATE", "off",
+                "MINIO_BROWSER", "off", "MINIO_CALLHOME_ENABLE", "off"));
+        server = builder.start();
+        environment = Map.of("AWS_ACCESS_KEY_ID", "tidemark", "AWS_SECRET_ACCESS_KEY", "test-secret", "AWS_ENDPOINT_URL", "http://" + address);
+        client = S3ObjectStore.createClient(environment);
+        for (int attempt = 0; ; attempt++) {
+            try {
+                client.createBucket(request -> request.bucket("test"));
+                return;
+            } catch (SdkException notReady) {
+                if (attempt == 100) {
+                    throw notReady;
+                }
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    @AfterAll
+    static void stopServer() throws InterruptedException {
+        if (server != null) {
+            client.close();
+            server.destroyForcibly().waitFor();
+        }
+    }
+
+    private static ObjectStore openStore(String location) {
+        return new S3ObjectStore(URI.create(location), environment);
+    }
+
+    @Test
+    void multipartUploadKeepsTheContent() throws IOException {
+        byte[] content = new byte[(int) S3ObjectStore.PART_BYTES + 12_345];
+        new Random(1).nextBytes(content);
+        Path source = Files.write(directory.resolve("large"), content);
+        Path target = Files.writeString(directory.resolve("large-copy"), "old");
+        try (ObjectStore store = openStore("s3://test/multipart")) {
+            store.putObject("a1-0.text", source);
+            store.getObject("a1-0.text", target);
+        }
+        assertThat(Files.mismatch(source, target)).isEqualTo(-1);
+    }
+
+    @Test
+    void listsAndDeletesMoreThanOnePageAndUnfinishedUploads() throws IOException {
+        List<String> keys = IntStream.range(1000, 2100).mapToObj(index -> "a1-" + index).toList();
+        keys.parallelStream().forEach(key -> client.putObject(request -> request.bucket("test").key("pages/" + key), RequestBody.empty()));
+        client.createMultipartUpload(request -> request.bucket("test").key("pages/a2-0"));
+        try (ObjectStore store = openStore("s3://test/pages/")) {
+            store.putObject("b", Files.writeString(directory.resolve("small"), "content"));
+            assertThat(store.listKeys("a1")).isEqualTo(keys);
+            assertThat(store.listKeys("a2")).containsExactly("a2-0");
+            store.deleteObjects(store.listKeys("a"));
+            assertThat(store.listKeys("")).containsExactly("b");
+        }
+    }
+
+    @Test
+    void distinguishesAMissingObjectFromAMissingBucket() {
+        Path target = directory.resolve("missing");
+        try (ObjectStore store = openStore("s3://test");
+                ObjectStore absentStore = openStore("s3://absent")) {
+            assertThatThrownBy(() -> store.getObject("key", target)).isInstanceOf(NoSuchFileException.class);
+            assertThatThrownBy(() -> absentStore.getObject("key", target))
+                    .isExactlyInstanceOf(IOException.class)
+                    .hasMessageContaining("s3://absent");
+        }
+    }
+}

@@ -11,10 +11,11 @@ public interface ObjectStore extends AutoCloseable {
     /** Opens the store at {@code location}, {@code s3://BUCKET/PREFIX} or a local directory that is created if it is missing. */
     static ObjectStore open(String location) throws IOException {
         if (location.startsWith("s3://")) {
- return new S3ObjectStore(URI.create(location), System.getenv());
-}
+            return new S3ObjectStore(URI.create(location), System.getenv());
+        }
         if (location.contains("://")) {
-            throw new IllegalArgumentException("The object store must be s3://BUCKET/PREFIX or a local directory, but is '" + location + "'");
+            throw new IllegalArgumentException(
+                    "The object store must be s3://BUCKET/PREFIX or a local directory, but is '" + location + "'");
         }
         return new LocalObjectStore(Path.of(location));
     }

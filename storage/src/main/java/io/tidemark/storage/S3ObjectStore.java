@@ -96,20 +96,30 @@ final class S3ObjectStore implements ObjectStore {
 
     /** A failed upload stays listed, so the collector of orphans aborts it. */
     private void uploadParts(String objectKey, Path source, long sizeBytes) {
-        String uploadId = client.createMultipartUpload(request -> request.bucket(bucket).key(objectKey)).uploadId();
+        String uploadId = client.createMultipartUpload(
+                        request -> request.bucket(bucket).key(objectKey))
+                .uploadId();
         List<CompletedPart> parts = new ArrayList<>();
         for (long offset = 0; offset < sizeBytes; offset += PART_BYTES) {
             int partNumber = parts.size() + 1;
             long partOffset = offset;
             RequestBody body = RequestBody.fromContentProvider(
-                    () -> openAt(source, partOffset), Math.min(PART_BYTES, sizeBytes - offset), "application/octet-stream");
+                    () -> openAt(source, partOffset),
+                    Math.min(PART_BYTES, sizeBytes - offset),
+                    "application/octet-stream");
             String eTag = client.uploadPart(
-                            request -> request.bucket(bucket).key(objectKey).uploadId(uploadId).partNumber(partNumber), body)
+                            request -> request.bucket(bucket)
+                                    .key(objectKey)
+                                    .uploadId(uploadId)
+                                    .partNumber(partNumber),
+                            body)
                     .eTag();
             parts.add(CompletedPart.builder().partNumber(partNumber).eTag(eTag).build());
         }
-        client.completeMultipartUpload(request ->
-                request.bucket(bucket).key(objectKey).uploadId(uploadId).multipartUpload(upload -> upload.parts(parts)));
+        client.completeMultipartUpload(request -> request.bucket(bucket)
+                .key(objectKey)
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(parts)));
     }
 
     private static InputStream openAt(Path source, long offset) {
@@ -123,7 +133,8 @@ final class S3ObjectStore implements ObjectStore {
     @Override
     public void getObject(String key, Path target) throws IOException {
         runRequests("download " + key, () -> {
-            try (InputStream content = client.getObject(request -> request.bucket(bucket).key(keyPrefix + key))) {
+            try (InputStream content =
+                    client.getObject(request -> request.bucket(bucket).key(keyPrefix + key))) {
                 Files.copy(content, target, StandardCopyOption.REPLACE_EXISTING);
             } catch (NoSuchKeyException absent) {
                 throw new NoSuchFileException("s3://" + bucket + "/" + keyPrefix + key);
@@ -133,17 +144,21 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void deleteObjects(List<String> keys) throws IOException {
-        Set<String> objectKeys = new HashSet<>(keys.stream().map(key -> keyPrefix + key).toList());
+        Set<String> objectKeys =
+                new HashSet<>(keys.stream().map(key -> keyPrefix + key).toList());
         runRequests("delete " + keys.size() + " objects", () -> {
-            for (MultipartUpload upload : streamUploads().filter(upload -> objectKeys.contains(upload.key())).toList()) {
-                client.abortMultipartUpload(request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId()));
+            for (MultipartUpload upload : streamUploads()
+                    .filter(upload -> objectKeys.contains(upload.key()))
+                    .toList()) {
+                client.abortMultipartUpload(
+                        request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId()));
             }
             for (List<ObjectIdentifier> batch : objectKeys.stream()
                     .map(key -> ObjectIdentifier.builder().key(key).build())
                     .gather(Gatherers.windowFixed(MAX_KEYS_PER_DELETE))
                     .toList()) {
-                List<S3Error> errors = client.deleteObjects(
-                                request -> request.bucket(bucket).delete(delete -> delete.objects(batch).quiet(true)))
+                List<S3Error> errors = client.deleteObjects(request -> request.bucket(bucket)
+                                .delete(delete -> delete.objects(batch).quiet(true)))
                         .errors();
                 if (!errors.isEmpty()) {
                     throw new IOException("Cannot delete " + errors.size() + " objects: " + errors.getFirst());
@@ -155,16 +170,24 @@ final class S3ObjectStore implements ObjectStore {
     @Override
     public List<String> listKeys(String prefix) throws IOException {
         List<String> keys = new ArrayList<>();
-        runRequests("list '" + prefix + "'", () -> Stream.concat(
-                        client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix + prefix))
-                                .contents().stream().map(S3Object::key),
-                        streamUploads().map(MultipartUpload::key).filter(key -> key.startsWith(keyPrefix + prefix)))
-                .map(key -> key.substring(keyPrefix.length()))
-                // A deeper key belongs to another store.
-                .filter(key -> !key.contains("/"))
-                .distinct()
-                .sorted()
-                .forEach(keys::add));
+        runRequests(
+                "list '" + prefix + "'",
+                () -> Stream.concat(
+                                client
+                                        .listObjectsV2Paginator(request ->
+                                                request.bucket(bucket).prefix(keyPrefix + prefix))
+                                        .contents()
+                                        .stream()
+                                        .map(S3Object::key),
+                                streamUploads()
+                                        .map(MultipartUpload::key)
+                                        .filter(key -> key.startsWith(keyPrefix + prefix)))
+                        .map(key -> key.substring(keyPrefix.length()))
+                        // A deeper key belongs to another store.
+                        .filter(key -> !key.contains("/"))
+                        .distinct()
+                        .sorted()
+                        .forEach(keys::add));
         return keys;
     }
 
@@ -186,7 +209,8 @@ final class S3ObjectStore implements ObjectStore {
         try {
             requests.run();
         } catch (SdkException | UncheckedIOException failure) {
-            throw new IOException("Cannot " + action + " in s3://" + bucket + "/" + keyPrefix + ": " + failure.getMessage(), failure);
+            throw new IOException(
+                    "Cannot " + action + " in s3://" + bucket + "/" + keyPrefix + ": " + failure.getMessage(), failure);
         }
     }
 }

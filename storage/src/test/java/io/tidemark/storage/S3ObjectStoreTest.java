@@ -40,14 +40,30 @@ class S3ObjectStoreTest {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             address = "127.0.0.1:" + socket.getLocalPort();
         }
-        ProcessBuilder builder = new ProcessBuilder(executable, "server", directory.resolve("data").toString(), "--address", address)
+        ProcessBuilder builder = new ProcessBuilder(
+                        executable, "server", directory.resolve("data").toString(), "--address", address)
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("minio.log").toFile());
-        builder.environment().putAll(Map.of(
-                "MINIO_ROOT_USER", "tidemark", "MINIO_ROOT_PASSWORD", "test-secret", "MINIO_UPDATE", "off",
-                "MINIO_BROWSER", "off", "MINIO_CALLHOME_ENABLE", "off"));
+        builder.environment()
+                .putAll(Map.of(
+                        "MINIO_ROOT_USER",
+                        "tidemark",
+                        "MINIO_ROOT_PASSWORD",
+                        "test-secret",
+                        "MINIO_UPDATE",
+                        "off",
+                        "MINIO_BROWSER",
+                        "off",
+                        "MINIO_CALLHOME_ENABLE",
+                        "off"));
         server = builder.start();
-        environment = Map.of("AWS_ACCESS_KEY_ID", "tidemark", "AWS_SECRET_ACCESS_KEY", "test-secret", "AWS_ENDPOINT_URL", "http://" + address);
+        environment = Map.of(
+                "AWS_ACCESS_KEY_ID",
+                "tidemark",
+                "AWS_SECRET_ACCESS_KEY",
+                "test-secret",
+                "AWS_ENDPOINT_URL",
+                "http://" + address);
         client = S3ObjectStore.createClient(environment);
         for (int attempt = 0; ; attempt++) {
             try {
@@ -89,8 +105,11 @@ class S3ObjectStoreTest {
 
     @Test
     void listsAndDeletesMoreThanOnePageAndUnfinishedUploads() throws IOException {
-        List<String> keys = IntStream.range(1000, 2100).mapToObj(index -> "a1-" + index).toList();
-        keys.parallelStream().forEach(key -> client.putObject(request -> request.bucket("test").key("pages/" + key), RequestBody.empty()));
+        List<String> keys =
+                IntStream.range(1000, 2100).mapToObj(index -> "a1-" + index).toList();
+        keys.parallelStream()
+                .forEach(key ->
+                        client.putObject(request -> request.bucket("test").key("pages/" + key), RequestBody.empty()));
         client.createMultipartUpload(request -> request.bucket("test").key("pages/a2-0"));
         try (ObjectStore store = openStore("s3://test/pages/")) {
             store.putObject("b", Files.writeString(directory.resolve("small"), "content"));

@@ -1,0 +1,85 @@
+package io.tidemark.log;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.log.proto.Batch;
+import io.tidemark.log.proto.BatchId;
+import io.tidemark.log.proto.RecordList;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.List;
+
+/** The encoding of batches, and the rules that writers and consumers share. Raft checksums entries and snapshots. */
+final class LogFormat {
+    static final int VERSION = 1;
+
+    private LogFormat() {}
+
+    static Batch buildBatch(BatchId id, long commitDeadlineTs, List<WriteRecord> records) {
+        BitSet partitions = new BitSet();
+        for (WriteRecord record : records) {
+            record.getOperationsList().forEach(operation -> partitions.set(operation.getPartition()));
+        }
+        return Batch.newBuilder()
+                .setFormatVersion(VERSION)
+                .setId(id)
+                .setCommitDeadlineTs(commitDeadlineTs)
+                .setRecordCount(records.size())
+                .setPartitions(encodePartitions(partitions))
+                .addAllCollectionIds(records.stream()
+                        .map(WriteRecord::getCollectionId)
+                        .distinct()
+                        .toList())
+                .setRecords(
+                        RecordList.newBuilder().addAllRecords(records).build().toByteString())
+                .build();
+    }
+
+    static void checkVersion(int formatVersion) {
+        if (formatVersion != VERSION) {
+            throw new IllegalStateException(
+                    "The log has format_version " + formatVersion + ", but this build supports only " + VERSION);
+        }
+    }
+
+    /** Parses without copying: the result's byte fields retain all of {@code bytes}. */
+    static <T> T parseAliased(Parser<T> parser, ByteString bytes) {
+        CodedInputStream input = bytes.newCodedInput();
+        input.enableAliasing(true);
+        return parseMessage(parser, input);
+    }
+
+    static <T> T parseMessage(Parser<T> parser, CodedInputStream input) {
+        try {
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException("The log contains a malformed message", exception);
+        }
+    }
+
+    static ByteString encodePartitions(BitSet partitions) {
+        return ByteString.copyFrom(partitions.toByteArray());
+    }
+
+    static BitSet decodePartitions(ByteString partitions) {
+        return BitSet.valueOf(partitions.asReadOnlyByteBuffer());
+    }
+
+    static LogShard getShard(ClusterView view, int shardId) {
+        return view.getLogShards().stream()
+                .filter(shard -> shard.getId() == shardId)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("The cluster view has no log shard " + shardId));
+    }
+
+    /** {@code view} must include the cut that contains {@code commitTs}. */
+    static boolean isAfterDrop(ClusterView view, WriteRecord record, long commitTs) {
+        long droppedTs = view.getDroppedTs(record.getCollectionId());
+        return droppedTs != 0 && commitTs > droppedTs;
+    }
+}

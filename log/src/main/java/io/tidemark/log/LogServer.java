@@ -1,0 +1,93 @@
+package io.tidemark.log;
+
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.raft.RaftHost;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The log role: runs a member of each shard that the cluster view places on this node. */
+public final class LogServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogServer.class);
+    private static final int REPORT_INTERVAL_MS = 100;
+    private static final int START_INTERVAL_MS = 200;
+    private static final int COMPACTION_INTERVAL_MS = 5_000;
+
+    private final String address;
+    private final RaftHost raftHost;
+    private final ControllerClient controller;
+    private final Map<Integer, ShardMember> members = new ConcurrentHashMap<>();
+    // One thread for each task, because starting and compacting block and must not delay reports.
+    private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
+            3, Thread.ofPlatform().name("log-server-", 0).daemon().factory());
+
+    private LogServer(String address, RaftHost raftHost, ControllerClient controller) {
+        this.address = address;
+        this.raftHost = raftHost;
+        this.controller = controller;
+    }
+
+    /** Returns at once; members start in the background as their shards appear in the view. */
+    public static LogServer start(NodeContext context, RaftHost raftHost, ControllerClient controller) {
+        LogServer server = new LogServer(context.getConfig().getAddress(), raftHost, controller);
+        context.addService(new ShardRpcService(server.members));
+        server.scheduleTask("start", START_INTERVAL_MS, server::startMember);
+        // Followers repeat the report too: the leader may have failed, or may be unable to reach the sequencer.
+        server.scheduleTask("report", REPORT_INTERVAL_MS, server::reportPosition);
+        server.scheduleTask("compact", COMPACTION_INTERVAL_MS, server::compactLog);
+        return server;
+    }
+
+    private interface ShardTask {
+        void runTask(LogShard shard) throws IOException;
+    }
+
+    private void scheduleTask(String action, int intervalMs, ShardTask task) {
+        Runnable runForAllShards = () -> {
+            for (LogShard shard : controller.getView().getLogShards()) {
+                try {
+                    task.runTask(shard);
+                } catch (IOException | RuntimeException exception) {
+                    LOGGER.warn("Cannot {} log shard {}; retrying", action, shard.getId(), exception);
+                }
+            }
+        };
+        var _ = scheduler.scheduleWithFixedDelay(runForAllShards, 0, intervalMs, TimeUnit.MILLISECONDS);
+    }
+
+    private void startMember(LogShard shard) throws IOException {
+        if (!members.containsKey(shard.getId()) && shard.getMembersList().contains(address)) {
+            members.put(shard.getId(), ShardMember.start(shard, raftHost, controller));
+        }
+    }
+
+    private void reportPosition(LogShard shard) {
+        ShardMember member = members.get(shard.getId());
+        if (member != null) {
+            member.reportPosition();
+        }
+    }
+
+    private void compactLog(LogShard shard) throws IOException {
+        ShardMember member = members.get(shard.getId());
+        if (member != null) {
+            member.compactLog(shard.getTruncatedIndex());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        scheduler.close();
+        for (ShardMember member : members.values()) {
+            member.close();
+        }
+        members.clear();
+    }
+}

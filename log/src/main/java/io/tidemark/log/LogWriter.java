@@ -1,0 +1,220 @@
+package io.tidemark.log;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient.CutPage;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.log.proto.BatchId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups records into batches, picks their shards and resolves their outcomes. It has no thread or timer of its own:
+ * the owner calls {@link #advanceState()} after each event and after the delay that it returns, all on one thread.
+ */
+final class LogWriter {
+    /** The result of {@link #advanceState()} when no record is pending. */
+    static final long NO_TIMER = -1;
+
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int MAX_FULL_BATCHES_PER_SHARD = 2;
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_CUT_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final long writerId;
+    private final ClusterView view;
+    private final CutHistory history;
+    private final ShardAppender.Transport transport;
+    private final LongSupplier nanoClock;
+    private final Executor executor;
+    private final Deque<PendingRecord> queue = new ArrayDeque<>();
+    private final Map<PendingBatch, ShardAppender> batches = new LinkedHashMap<>();
+    // Least recently used first.
+    private final List<ShardAppender> appenders = new ArrayList<>();
+    private long queuedBytes;
+    private long batchCount;
+    private boolean hasConcurrentRecords;
+    private long nextBatchNanos;
+    private long nextCutReadNanos;
+    private long latestTs;
+    private long latestCutNanos;
+    private boolean isReadingCuts;
+
+    /** {@code executor} runs a task on the writer's thread and then calls {@link #advanceState()}. */
+    LogWriter(
+            long writerId,
+            ClusterView view,
+            CutHistory history,
+            ShardAppender.Transport transport,
+            LongSupplier nanoClock,
+            Executor executor) {
+        this.writerId = writerId;
+        this.view = view;
+        this.history = history;
+        this.transport = transport;
+        this.nanoClock = nanoClock;
+        this.executor = executor;
+        this.nextBatchNanos = nanoClock.getAsLong();
+        this.nextCutReadNanos = nextBatchNanos;
+        this.latestCutNanos = nextBatchNanos;
+    }
+
+    void addRecord(PendingRecord record) {
+        hasConcurrentRecords |= !queue.isEmpty() || !batches.isEmpty();
+        enqueueRecord(record);
+    }
+
+    private void enqueueRecord(PendingRecord record) {
+        // A caller that was told commit_unknown relies on the old deadline, so its record is never sent again.
+        if (!record.result().isDone()) {
+            queue.add(record);
+            queuedBytes += record.record().getSerializedSize();
+        }
+    }
+
+    /** Does all work that is due. Returns the nanoseconds until the next call, or {@link #NO_TIMER}. */
+    long advanceState() {
+        long nowNanos = nanoClock.getAsLong();
+        long historyTs = history.getLatestTs();
+        if (historyTs > latestTs) {
+            latestTs = historyTs;
+            latestCutNanos = nowNanos;
+        }
+        readCuts(nowNanos);
+        resolveBatches(nowNanos);
+        expireQueuedRecords(nowNanos);
+        if (queue.isEmpty() && batches.isEmpty()) {
+            return NO_TIMER;
+        }
+        List<LogShard> shards = view.getLogShards();
+        shards.subList(appenders.size(), shards.size())
+                .forEach(shard -> appenders.add(new ShardAppender(shard, transport, nanoClock)));
+        appenders.forEach(ShardAppender::probeIfUnavailable);
+        // A deadline that is derived from an old cut would make the batch void or its outcome unknown.
+        if (nowNanos - latestCutNanos < MAX_CUT_AGE_NANOS) {
+            for (ShardAppender appender = chooseShard(nowNanos); appender != null; appender = chooseShard(nowNanos)) {
+                sendBatch(appender, nowNanos);
+            }
+        }
+        return !queue.isEmpty() && nextBatchNanos - nowNanos > 0 ? nextBatchNanos - nowNanos : TIMER_INTERVAL_NANOS;
+    }
+
+    void abandonRecords() {
+        batches.keySet().forEach(PendingBatch::abandonRecords);
+        batches.clear();
+        queue.forEach(record -> refuseRecord(record, "the node is shutting down"));
+        queue.clear();
+    }
+
+    private void readCuts(long nowNanos) {
+        long afterTs = batches.keySet().stream()
+                .mapToLong(PendingBatch::getScannedTs)
+                .min()
+                .orElse(latestTs);
+        if (afterTs >= latestTs || isReadingCuts || nowNanos - nextCutReadNanos < 0) {
+            return;
+        }
+        CompletableFuture<CutPage> read = history.readCuts(afterTs);
+        if (read.state() == CompletableFuture.State.SUCCESS) {
+            addCuts(read.resultNow());
+            return;
+        }
+        isReadingCuts = true;
+        var _ = read.whenCompleteAsync(
+                (page, failure) -> {
+                    isReadingCuts = false;
+                    if (failure == null && page.throughTs() > afterTs) {
+                        addCuts(page);
+                    } else {
+                        nextCutReadNanos = nanoClock.getAsLong() + TIMER_INTERVAL_NANOS;
+                    }
+                },
+                executor);
+    }
+
+    private void addCuts(CutPage page) {
+        batches.keySet().forEach(batch -> batch.addCuts(page));
+    }
+
+    private void resolveBatches(long nowNanos) {
+        batches.entrySet().removeIf(entry -> {
+            boolean isResolved = entry.getKey().resolveRecords(view, nowNanos, this::enqueueRecord);
+            if (isResolved) {
+                entry.getValue().removeBatch(entry.getKey());
+            }
+            return isResolved;
+        });
+    }
+
+    private void expireQueuedRecords(long nowNanos) {
+        queue.removeIf(record -> {
+            boolean isExpired = record.isExpired(nowNanos);
+            if (isExpired) {
+                queuedBytes -= record.record().getSerializedSize();
+                refuseRecord(record, "no log shard or no sequencer was available within timeout_ms");
+            }
+            return isExpired;
+        });
+    }
+
+    private static void refuseRecord(PendingRecord record, String reason) {
+        record.result()
+                .completeExceptionally(new TidemarkException(
+                        ErrorCode.UNAVAILABLE, "The write did not commit: " + reason + ". Retry it"));
+    }
+
+    /** Returns the shard for the next batch, or null if no batch is due. */
+    private @Nullable ShardAppender chooseShard(long nowNanos) {
+        if (queue.isEmpty()) {
+            return null;
+        }
+        List<ShardAppender> available =
+                appenders.stream().filter(ShardAppender::isAvailable).toList();
+        if (queuedBytes < BATCH_BYTES) {
+            // A Raft entry costs milliseconds of CPU whatever its size, so concurrent records wait to share one.
+            // A sequential client has nothing to share an entry with, and does not wait.
+            boolean isEarly = hasConcurrentRecords && nowNanos - nextBatchNanos < 0;
+            if (isEarly || available.stream().anyMatch(appender -> appender.getUnansweredCount() > 0)) {
+                return null;
+            }
+        }
+        return available.stream()
+                .filter(appender -> appender.getUnansweredCount() < MAX_FULL_BATCHES_PER_SHARD)
+                .min(Comparator.comparing(ShardAppender::wasRecentlySlow)
+                        .thenComparingInt(ShardAppender::getUnansweredCount))
+                .orElse(null);
+    }
+
+    private void sendBatch(ShardAppender appender, long nowNanos) {
+        List<PendingRecord> records = new ArrayList<>();
+        long batchBytes = 0;
+        while (!queue.isEmpty() && batchBytes < BATCH_BYTES) {
+            records.add(queue.remove());
+            batchBytes += records.getLast().record().getSerializedSize();
+        }
+        queuedBytes -= batchBytes;
+        hasConcurrentRecords = !queue.isEmpty();
+        nextBatchNanos = nowNanos + BATCH_INTERVAL_NANOS;
+        BatchId id = BatchId.newBuilder()
+                .setWriterId(writerId)
+                .setNumber(++batchCount)
+                .build();
+        PendingBatch batch = new PendingBatch(appender.getShardId(), id, records, latestTs, nowNanos);
+        batches.put(batch, appender);
+        Collections.rotate(appenders.subList(appenders.indexOf(appender), appenders.size()), -1);
+        appender.addBatch(batch);
+    }
+}

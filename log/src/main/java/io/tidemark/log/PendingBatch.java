@@ -1,0 +1,136 @@
+package io.tidemark.log;
+
+import io.tidemark.api.CommitUnknownException;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient.CutPage;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.ShardRange;
+import io.tidemark.log.proto.AppendReply;
+import io.tidemark.log.proto.Batch;
+import io.tidemark.log.proto.BatchId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Decides the outcome of a batch that was sent to one shard, from the shard's reply and the cuts. Not thread-safe. */
+final class PendingBatch {
+    /** Several times a failover of the shard and the sequencer, but below the default write timeout of 5 s. */
+    static final long COMMIT_WINDOW_MICROS = 4_000_000;
+
+    private final int shardId;
+    private final Batch batch;
+    private final List<PendingRecord> records;
+    private final long createdNanos;
+    // The shard's ranges that start by the deadline, from the batch's creation through scannedTs.
+    private final List<ShardRange> ranges = new ArrayList<>();
+    private long scannedTs;
+    private AppendReply reply = AppendReply.getDefaultInstance();
+
+    /** {@code latestTs} is a cut that is already committed, so every record commits above it. */
+    PendingBatch(int shardId, BatchId id, List<PendingRecord> records, long latestTs, long createdNanos) {
+        this.shardId = shardId;
+        this.batch = LogFormat.buildBatch(
+                id,
+                latestTs + COMMIT_WINDOW_MICROS,
+                records.stream().map(PendingRecord::record).toList());
+        this.records = records;
+        this.createdNanos = createdNanos;
+        this.scannedTs = latestTs;
+    }
+
+    Batch getBatch() {
+        return batch;
+    }
+
+    long getCreatedNanos() {
+        return createdNanos;
+    }
+
+    long getScannedTs() {
+        return scannedTs;
+    }
+
+    boolean isAnswered() {
+        return reply.getOutcome() != AppendReply.Outcome.UNKNOWN;
+    }
+
+    void addReply(AppendReply newReply) {
+        if (reply.getOutcome() != AppendReply.Outcome.APPLIED && newReply.getOutcome() != AppendReply.Outcome.UNKNOWN) {
+            reply = newReply;
+        }
+    }
+
+    /** {@code page} must start at or below {@link #getScannedTs()}. */
+    void addCuts(CutPage page) {
+        for (Cut cut : page.cuts()) {
+            for (ShardRange range : cut.getRangesList()) {
+                if (cut.getTs() > scannedTs
+                        && range.getShardId() == shardId
+                        && range.getRecordCount() > 0
+                        && range.getFirstCommitTs() <= batch.getCommitDeadlineTs()) {
+                    ranges.add(range);
+                }
+            }
+        }
+        scannedTs = Math.max(scannedTs, page.throughTs());
+    }
+
+    /**
+     * Completes the records that committed or timed out, and passes those that are proved void to {@code voidSink}.
+     * Returns true once the batch is no longer responsible for any record.
+     */
+    boolean resolveRecords(ClusterView view, long nowNanos, Consumer<PendingRecord> voidSink) {
+        boolean isApplied = reply.getOutcome() == AppendReply.Outcome.APPLIED;
+        // A cut never splits an entry, so one range has all of the records.
+        ShardRange range = isApplied
+                ? ranges.stream().filter(this::containsBatch).findFirst().orElse(null)
+                : null;
+        if (range != null) {
+            long commitTs = range.getFirstCommitTs() + (reply.getFirstSequence() - range.getFirstSequence());
+            for (PendingRecord record : records) {
+                completeRecord(view, record, commitTs++, voidSink);
+            }
+            return true;
+        }
+        // Without a reply, the batch could be in any range of its shard.
+        if (scannedTs >= batch.getCommitDeadlineTs() && (isApplied || ranges.isEmpty())) {
+            records.forEach(voidSink);
+            return true;
+        }
+        records.stream().filter(record -> record.isExpired(nowNanos)).forEach(this::failAsUnknown);
+        return records.stream().allMatch(record -> record.result().isDone());
+    }
+
+    void abandonRecords() {
+        records.forEach(this::failAsUnknown);
+    }
+
+    private boolean containsBatch(ShardRange range) {
+        long offset = reply.getFirstSequence() - range.getFirstSequence();
+        return offset >= 0 && offset < range.getRecordCount();
+    }
+
+    private void completeRecord(
+            ClusterView view, PendingRecord record, long commitTs, Consumer<PendingRecord> voidSink) {
+        if (LogFormat.isAfterDrop(view, record.record(), commitTs)) {
+            record.result()
+                    .completeExceptionally(new TidemarkException(
+                            ErrorCode.COLLECTION_NOT_FOUND, "The collection was dropped before the write committed"));
+        } else if (commitTs > batch.getCommitDeadlineTs()) {
+            voidSink.accept(record);
+        } else {
+            record.result().complete(commitTs);
+        }
+    }
+
+    private void failAsUnknown(PendingRecord record) {
+        record.result()
+                .completeExceptionally(new CommitUnknownException(
+                        "Log shard " + shardId
+                                + " or the sequencer did not confirm the write within timeout_ms. It commits at or"
+                                + " before commit_deadline_ts, or never; read with that min_ts to find out",
+                        batch.getCommitDeadlineTs()));
+    }
+}

@@ -1,0 +1,120 @@
+package io.tidemark.log;
+
+import io.grpc.Channel;
+import io.grpc.Deadline;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.api.proto.WriteRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * The {@link LogClient} of a process. An append whose collection is dropped before its cut fails with {@code
+ * collection_not_found}.
+ */
+public final class RemoteLogClient implements LogClient, AutoCloseable {
+    private static final int CHANGE_PAGE_BYTES = 8 << 20;
+    private static final int CHANGE_READ_TIMEOUT_SECONDS = 5;
+
+    private final ControllerClient controller;
+    private final Function<String, Channel> channels;
+    private final CutHistory history;
+    private final WriterLoop writer;
+    private final Set<LogSubscription> subscriptions = ConcurrentHashMap.newKeySet();
+
+    public RemoteLogClient(NodeContext context, ControllerClient controller) {
+        this(context::getChannel, controller);
+    }
+
+    RemoteLogClient(Function<String, Channel> channels, ControllerClient controller) {
+        this.controller = controller;
+        this.channels = channels;
+        this.history = new CutHistory(controller);
+        this.writer = new WriterLoop(controller.getView(), history, channels);
+        controller.addCutListener(cut -> {
+            history.addCut(cut);
+            writer.handleCut();
+        });
+    }
+
+    @Override
+    public CompletableFuture<Long> appendRecord(WriteRecord record, Duration timeout) {
+        return writer.appendRecord(record, timeout);
+    }
+
+    @Override
+    public Subscription subscribe(BitSet partitions, long afterTs, LogConsumer consumer) {
+        LogScanner scanner = openScanner(new RecordFilter.ByPartitions((BitSet) partitions.clone()), afterTs);
+        LogSubscription subscription = new LogSubscription(scanner, history, consumer, subscriptions::remove);
+        subscriptions.add(subscription);
+        subscription.startThread();
+        return subscription;
+    }
+
+    /** Reads through the view's latest cut, unless the page fills or time runs out first. */
+    @Override
+    public ChangePage readChanges(long collectionId, long afterTs, int limit) {
+        // The view is updated before the cut listeners run, and the caller may have seen it.
+        history.addCut(controller.getView().getLatestCut());
+        long targetTs = history.getLatestTs();
+        Deadline deadline = Deadline.after(CHANGE_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        ChangeCollector collector = new ChangeCollector(limit);
+        try (LogScanner scanner = openScanner(new RecordFilter.ByCollection(collectionId), afterTs)) {
+            scanner.checkNotTruncated();
+            while (scanner.getPositionTs() < targetTs && !collector.isFull()) {
+                TidemarkException failure = scanner.scanCuts(collector);
+                if (deadline.isExpired()) {
+                    if (failure != null && collector.changes.isEmpty()) {
+                        throw failure;
+                    }
+                    break;
+                }
+            }
+            return new ChangePage(collector.changes, scanner.getPositionTs());
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The read of changes was interrupted");
+        }
+    }
+
+    private LogScanner openScanner(RecordFilter filter, long afterTs) {
+        return new LogScanner(controller.getView(), history, channels, filter, afterTs);
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+        subscriptions.forEach(LogSubscription::close);
+    }
+
+    private static final class ChangeCollector implements LogScanner.RecordSink {
+        private final List<Change> changes = new ArrayList<>();
+        private final int limit;
+        private long changeBytes;
+
+        ChangeCollector(int limit) {
+            this.limit = limit;
+        }
+
+        @Override
+        public boolean acceptRecord(long commitTs, WriteRecord record) {
+            changes.add(new Change(commitTs, record));
+            changeBytes += record.getSerializedSize();
+            return !isFull();
+        }
+
+        boolean isFull() {
+            return changes.size() >= limit || changeBytes >= CHANGE_PAGE_BYTES;
+        }
+    }
+}

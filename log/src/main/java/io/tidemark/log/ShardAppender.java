@@ -1,0 +1,154 @@
+package io.tidemark.log;
+
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.log.proto.AppendReply;
+import io.tidemark.log.proto.AppendRequest;
+import io.tidemark.log.proto.BatchId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers batches to one shard across leader changes. Confined to the writer's thread.
+ *
+ * <p>A paused leader fails no call, so once a batch is late all members are probed, and the batch goes to any other
+ * member that claims to lead. Probes carry no records, so they add little load to a leader that is merely slow.
+ */
+final class ShardAppender {
+    /** A batch without a reply for this long no longer holds back later batches, and triggers probes. */
+    static final long SLOW_APPEND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final long SLOW_SHARD_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Calls a member. */
+    interface Transport {
+        /** Runs {@code callback} later on the writer's thread; a failed call gives the default reply. */
+        void sendRequest(String member, AppendRequest request, Duration timeout, Consumer<AppendReply> callback);
+    }
+
+    private final LogShard shard;
+    private final Transport transport;
+    private final LongSupplier nanoClock;
+    // The unanswered batches, oldest first, each with the members that have an outstanding call for it.
+    private final LinkedHashMap<PendingBatch, Set<String>> recipients = new LinkedHashMap<>();
+    private final Set<String> probedMembers = new HashSet<>();
+    private final Map<String, Long> probeNanos = new HashMap<>();
+    private @Nullable String leader;
+    private long penaltyEndNanos;
+
+    ShardAppender(LogShard shard, Transport transport, LongSupplier nanoClock) {
+        this.shard = shard;
+        this.transport = transport;
+        this.nanoClock = nanoClock;
+        this.penaltyEndNanos = nanoClock.getAsLong();
+    }
+
+    int getShardId() {
+        return shard.getId();
+    }
+
+    int getUnansweredCount() {
+        return recipients.size();
+    }
+
+    /** Returns true if a leader is known and no batch is late. */
+    boolean isAvailable() {
+        return leader != null && !hasLateBatch();
+    }
+
+    boolean wasRecentlySlow() {
+        return nanoClock.getAsLong() - penaltyEndNanos < 0;
+    }
+
+    void addBatch(PendingBatch batch) {
+        recipients.put(batch, new HashSet<>());
+        sendBatchesToLeader();
+    }
+
+    void removeBatch(PendingBatch batch) {
+        if (recipients.remove(batch) != null) {
+            // The leader never answered, so it has to answer a probe before it gets another batch.
+            leader = null;
+        }
+    }
+
+    void probeIfUnavailable() {
+        if (isAvailable()) {
+            return;
+        }
+        long nowNanos = nanoClock.getAsLong();
+        PendingBatch oldest =
+                recipients.isEmpty() ? null : recipients.firstEntry().getKey();
+        AppendRequest request = AppendRequest.newBuilder()
+                .setShardId(shard.getId())
+                .setProbe(
+                        oldest == null
+                                ? BatchId.getDefaultInstance()
+                                : oldest.getBatch().getId())
+                .build();
+        for (String member : shard.getMembersList()) {
+            Long lastNanos = probeNanos.get(member);
+            if ((lastNanos == null || nowNanos - lastNanos >= PROBE_INTERVAL_NANOS) && probedMembers.add(member)) {
+                probeNanos.put(member, nowNanos);
+                transport.sendRequest(member, request, PROBE_TIMEOUT, reply -> {
+                    probedMembers.remove(member);
+                    handleReply(member, oldest, reply);
+                    if (reply.getIsLeader()) {
+                        sendBatchesToLeader();
+                    }
+                });
+            }
+        }
+    }
+
+    private void sendBatchesToLeader() {
+        String member = leader;
+        if (member == null) {
+            return;
+        }
+        recipients.forEach((batch, members) -> {
+            if (members.add(member)) {
+                AppendRequest request = AppendRequest.newBuilder()
+                        .setShardId(shard.getId())
+                        .setBatch(batch.getBatch())
+                        .build();
+                transport.sendRequest(member, request, APPEND_TIMEOUT, reply -> {
+                    members.remove(member);
+                    handleReply(member, batch, reply);
+                });
+            }
+        });
+    }
+
+    private void handleReply(String member, @Nullable PendingBatch batch, AppendReply reply) {
+        if (reply.getIsLeader()) {
+            leader = member;
+        } else if (member.equals(leader)) {
+            leader = null;
+        }
+        if (batch != null) {
+            batch.addReply(reply);
+            if (batch.isAnswered() && recipients.remove(batch) != null && isLate(batch)) {
+                penaltyEndNanos = nanoClock.getAsLong() + SLOW_SHARD_PENALTY_NANOS;
+            }
+        }
+    }
+
+    private boolean hasLateBatch() {
+        return !recipients.isEmpty() && isLate(recipients.firstEntry().getKey());
+    }
+
+    private boolean isLate(PendingBatch batch) {
+        return nanoClock.getAsLong() - batch.getCreatedNanos() >= SLOW_APPEND_NANOS;
+    }
+}

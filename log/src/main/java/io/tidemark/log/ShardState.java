@@ -1,0 +1,199 @@
+package io.tidemark.log;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.log.proto.AppendReply;
+import io.tidemark.log.proto.Batch;
+import io.tidemark.log.proto.BatchId;
+import io.tidemark.log.proto.ShardSnapshot;
+import io.tidemark.log.proto.ShardSnapshot.AcceptedBatch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one shard: record numbering, deduplication and an index of the uncompacted entries.
+ * Thread-safe.
+ *
+ * <p>A batch whose deadline is {@link #DEDUPLICATION_WINDOW_MICROS} below the highest one in the log is ignored. So
+ * only newer batch ids have to be remembered, and the outcome of an entry depends on the log alone.
+ */
+final class ShardState {
+    static final long DEDUPLICATION_WINDOW_MICROS = 60_000_000;
+
+    /**
+     * One applied entry.
+     *
+     * @param recordCount zero if the entry was a duplicate or expired
+     * @param maxDeadlineTs the highest commit deadline through this entry
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared; a list would box an id for each collection and entry.
+    record EntrySummary(
+            long term,
+            long index,
+            long firstSequence,
+            int recordCount,
+            long writerId,
+            long batchNumber,
+            long commitDeadlineTs,
+            long maxDeadlineTs,
+            BitSet partitions,
+            long[] collectionIds) {
+        long getNextSequence() {
+            return firstSequence + recordCount;
+        }
+
+        AcceptedBatch toAcceptedBatch() {
+            return AcceptedBatch.newBuilder()
+                    .setId(BatchId.newBuilder().setWriterId(writerId).setNumber(batchNumber))
+                    .setCommitDeadlineTs(commitDeadlineTs)
+                    .setFirstSequence(firstSequence)
+                    .build();
+        }
+    }
+
+    /** The state as of the entry {@code (term, index)}. */
+    record Checkpoint(long term, long index, ShardSnapshot snapshot) {}
+
+    private final List<EntrySummary> entries = new ArrayList<>();
+    private final LinkedHashMap<BatchId, AcceptedBatch> acceptedBatches = new LinkedHashMap<>();
+    private Checkpoint base = new Checkpoint(0, -1, ShardSnapshot.getDefaultInstance());
+    private long nextSequence;
+    private long maxDeadlineTs;
+
+    synchronized AppendReply applyBatch(long term, long index, Batch batch) {
+        LogFormat.checkVersion(batch.getFormatVersion());
+        maxDeadlineTs = Math.max(maxDeadlineTs, batch.getCommitDeadlineTs());
+        boolean isExpired = isExpired(batch.getCommitDeadlineTs(), maxDeadlineTs);
+        boolean isNew = !isExpired && !acceptedBatches.containsKey(batch.getId());
+        EntrySummary entry = new EntrySummary(
+                term,
+                index,
+                nextSequence,
+                isNew ? batch.getRecordCount() : 0,
+                batch.getId().getWriterId(),
+                batch.getId().getNumber(),
+                batch.getCommitDeadlineTs(),
+                maxDeadlineTs,
+                isNew ? LogFormat.decodePartitions(batch.getPartitions()) : new BitSet(0),
+                isNew
+                        ? batch.getCollectionIdsList().stream()
+                                .mapToLong(Long::longValue)
+                                .toArray()
+                        : new long[0]);
+        entries.add(entry);
+        nextSequence = entry.getNextSequence();
+        if (isNew) {
+            acceptedBatches.put(batch.getId(), entry.toAcceptedBatch());
+        }
+        while (!acceptedBatches.isEmpty()
+                && isExpired(acceptedBatches.firstEntry().getValue().getCommitDeadlineTs(), maxDeadlineTs)) {
+            acceptedBatches.pollFirstEntry();
+        }
+        return isExpired
+                ? AppendReply.newBuilder()
+                        .setOutcome(AppendReply.Outcome.EXPIRED)
+                        .build()
+                : findBatch(batch.getId());
+    }
+
+    synchronized AppendReply findBatch(BatchId id) {
+        AcceptedBatch batch = acceptedBatches.get(id);
+        return batch == null
+                ? AppendReply.getDefaultInstance()
+                : AppendReply.newBuilder()
+                        .setOutcome(AppendReply.Outcome.APPLIED)
+                        .setFirstSequence(batch.getFirstSequence())
+                        .build();
+    }
+
+    /** Returns up to {@code limit} entries above {@code afterIndex}, or null if some were compacted. */
+    synchronized @Nullable List<EntrySummary> listEntries(long afterIndex, int limit) {
+        if (afterIndex < base.index()) {
+            return null;
+        }
+        int start = countEntriesThrough(afterIndex);
+        return List.copyOf(entries.subList(start, start + Math.min(limit, entries.size() - start)));
+    }
+
+    /** Returns the applied position, or null if it is not above {@code sequencedIndex}. */
+    synchronized @Nullable ShardReport buildReport(int shardId, long sequencedIndex) {
+        if (entries.isEmpty() || entries.getLast().index() <= sequencedIndex) {
+            return null;
+        }
+        BitSet partitions = new BitSet();
+        entries.subList(countEntriesThrough(sequencedIndex), entries.size())
+                .forEach(entry -> partitions.or(entry.partitions()));
+        return ShardReport.newBuilder()
+                .setShardId(shardId)
+                .setLastIndex(entries.getLast().index())
+                .setLastTerm(entries.getLast().term())
+                .setNextSequence(nextSequence)
+                .setAfterIndex(Math.max(sequencedIndex, base.index()))
+                .setPartitions(LogFormat.encodePartitions(partitions))
+                .build();
+    }
+
+    /** Returns the state as of the last entry through {@code throughIndex}, or null if that is already compacted. */
+    synchronized @Nullable Checkpoint buildCheckpoint(long throughIndex) {
+        List<EntrySummary> prefix = entries.subList(0, countEntriesThrough(throughIndex));
+        if (prefix.isEmpty()) {
+            return null;
+        }
+        EntrySummary last = prefix.getLast();
+        List<AcceptedBatch> batches = Stream.concat(
+                        base.snapshot().getBatchesList().stream(),
+                        prefix.stream().filter(entry -> entry.recordCount() > 0).map(EntrySummary::toAcceptedBatch))
+                .filter(batch -> !isExpired(batch.getCommitDeadlineTs(), last.maxDeadlineTs()))
+                .toList();
+        return new Checkpoint(
+                last.term(),
+                last.index(),
+                ShardSnapshot.newBuilder()
+                        .setFormatVersion(LogFormat.VERSION)
+                        .setNextSequence(last.getNextSequence())
+                        .setMaxDeadlineTs(last.maxDeadlineTs())
+                        .addAllBatches(batches)
+                        .build());
+    }
+
+    synchronized void discardEntries(Checkpoint checkpoint) {
+        // Raft may have installed a newer snapshot since the checkpoint was built.
+        if (checkpoint.index() > base.index()) {
+            entries.subList(0, countEntriesThrough(checkpoint.index())).clear();
+            base = checkpoint;
+        }
+    }
+
+    synchronized void restoreSnapshot(long term, long index, ByteString state) {
+        ShardSnapshot snapshot = LogFormat.parseAliased(ShardSnapshot.parser(), state);
+        LogFormat.checkVersion(snapshot.getFormatVersion());
+        base = new Checkpoint(term, index, snapshot);
+        nextSequence = snapshot.getNextSequence();
+        maxDeadlineTs = snapshot.getMaxDeadlineTs();
+        entries.clear();
+        acceptedBatches.clear();
+        snapshot.getBatchesList().forEach(batch -> acceptedBatches.put(batch.getId(), batch));
+    }
+
+    private static boolean isExpired(long commitDeadlineTs, long maxDeadlineTs) {
+        return commitDeadlineTs + DEDUPLICATION_WINDOW_MICROS <= maxDeadlineTs;
+    }
+
+    private int countEntriesThrough(long index) {
+        int low = 0;
+        int high = entries.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (entries.get(middle).index() <= index) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

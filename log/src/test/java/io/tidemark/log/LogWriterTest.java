@@ -1,0 +1,158 @@
+package io.tidemark.log;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.tidemark.api.CommitUnknownException;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.log.WriterSimulation.Commit;
+import io.tidemark.log.WriterSimulation.Shard;
+import io.tidemark.log.WriterSimulation.Write;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** All times are virtual. */
+class LogWriterTest {
+    @Test
+    void everyOutcomeMatchesTheLogUnderRandomFaults() {
+        Multiset<String> outcomes = HashMultiset.create();
+        for (int seed = 0; seed < 100; seed++) {
+            WriterSimulation simulation = new WriterSimulation(seed);
+            Random random = simulation.random;
+            simulation.faultProbability = random.nextDouble(0.2);
+            for (int count = 0; count < 300; count++) {
+                simulation.scheduleWrite(
+                        random.nextInt(80_000), 1 + random.nextInt(random.nextBoolean() ? 1_000 : 12_000));
+            }
+            for (int count = 0; count < 40; count++) {
+                simulation.scheduleAction(random.nextInt(80_000), () -> injectFault(simulation));
+            }
+            simulation.runUntil(120_000);
+            checkOutcomes(simulation, "seed " + seed, outcomes);
+        }
+        assertThat(outcomes.elementSet())
+                .containsExactlyInAnyOrder("acknowledged", "refused", "unknown and committed", "unknown and void");
+    }
+
+    private static void injectFault(WriterSimulation simulation) {
+        Random random = simulation.random;
+        Shard shard = simulation.shards.get(random.nextInt(2));
+        String member = WriterSimulation.MEMBERS.get(random.nextInt(3));
+        switch (random.nextInt(5)) {
+            case 0 -> shard.leader = random.nextInt(4) == 0 ? "" : member;
+            case 1 -> simulation.pausedMember = random.nextBoolean() ? "" : member;
+            case 2 -> shard.isCutOffFromSequencer = random.nextInt(3) == 0;
+            case 3 -> shard.commitDelayMs = random.nextInt(3) == 0 ? random.nextInt(6_000) : 3;
+            default -> simulation.isSequencerDown = random.nextInt(3) == 0;
+        }
+    }
+
+    private static void checkOutcomes(WriterSimulation simulation, String description, Multiset<String> outcomes) {
+        // toMap fails if a record committed twice.
+        Map<WriteRecord, Long> commits =
+                simulation.listCommits().stream().collect(toMap(Commit::record, Commit::commitTs));
+        for (Write write : simulation.writes) {
+            Long commitTs = commits.get(write.record());
+            assertThat(write.result()).as(description).isDone();
+            if (!write.result().isCompletedExceptionally()) {
+                assertThat(commitTs).as(description).isEqualTo(write.result().join());
+                outcomes.add("acknowledged");
+            } else if (write.result().exceptionNow() instanceof CommitUnknownException unknown) {
+                assertThat(commitTs == null || commitTs <= unknown.getCommitDeadlineTs())
+                        .as(description)
+                        .isTrue();
+                outcomes.add(commitTs == null ? "unknown and void" : "unknown and committed");
+            } else {
+                assertThat(getErrorCode(write)).as(description).isEqualTo(ErrorCode.UNAVAILABLE);
+                assertThat(commitTs).as(description).isNull();
+                outcomes.add("refused");
+            }
+        }
+    }
+
+    private static ErrorCode getErrorCode(Write write) {
+        return ((TidemarkException) write.result().exceptionNow()).getCode();
+    }
+
+    private static long getLatencyMs(Write write) {
+        assertThat(write.result()).isCompleted();
+        return write.endMs().join() - write.startMs();
+    }
+
+    private static WriterSimulation simulateLoad(int intervalMs, int durationMs) {
+        WriterSimulation simulation = new WriterSimulation(0);
+        for (int timeMs = 0; timeMs < durationMs; timeMs += intervalMs) {
+            simulation.scheduleWrite(timeMs, 5_000);
+        }
+        return simulation;
+    }
+
+    @Test
+    void pausedLeaderOfAllGroupsDelaysWritesOnlyUntilTheElection() {
+        WriterSimulation simulation = simulateLoad(5, 4_000);
+        simulation.scheduleAction(1_000, () -> {
+            simulation.pausedMember = "a";
+            simulation.isSequencerDown = true;
+        });
+        simulation.scheduleAction(1_900, () -> {
+            simulation.shards.forEach(shard -> shard.leader = "b");
+            simulation.isSequencerDown = false;
+        });
+
+        simulation.runUntil(10_000);
+
+        assertThat(simulation.writes)
+                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(1_100));
+        assertThat(simulation.listCommits()).hasSameSizeAs(simulation.writes);
+    }
+
+    @Test
+    void movesVoidRecordsAndNewBatchesOffAnUnavailableShard() {
+        WriterSimulation simulation = simulateLoad(5, 4_000);
+        simulation.scheduleAction(500, () -> simulation.shards.getFirst().commitDelayMs = 8_000);
+
+        simulation.runUntil(20_000);
+
+        assertThat(simulation.writes.stream().filter(write -> getLatencyMs(write) > 200))
+                .hasSizeBetween(1, 10);
+        assertThat(simulation.listCommits()).hasSameSizeAs(simulation.writes);
+    }
+
+    @Test
+    void spacesBatchesUnderLoad() {
+        WriterSimulation simulation = simulateLoad(1, 2_000);
+
+        simulation.runUntil(3_000);
+
+        assertThat(simulation.shards).allSatisfy(shard -> assertThat(shard.log).hasSizeBetween(45, 55));
+        assertThat(simulation.writes)
+                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(40));
+    }
+
+    @Test
+    void refusesWritesThatWereNeverSent() {
+        WriterSimulation simulation = simulateLoad(100, 300);
+        simulation.shards.forEach(shard -> shard.leader = "");
+
+        simulation.runUntil(6_000);
+
+        assertThat(simulation.writes).extracting(LogWriterTest::getErrorCode).containsOnly(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void refusesWritesSequencedAfterTheDrop() {
+        WriterSimulation simulation = simulateLoad(100, 100);
+        simulation.controller.dropCollection(1);
+
+        simulation.runUntil(1_000);
+
+        assertThat(simulation.writes)
+                .extracting(LogWriterTest::getErrorCode)
+                .containsExactly(ErrorCode.COLLECTION_NOT_FOUND);
+    }
+}

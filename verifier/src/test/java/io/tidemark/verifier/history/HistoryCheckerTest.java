@@ -1,0 +1,97 @@
+package io.tidemark.verifier.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ApiError;
+import io.tidemark.client.ChangesResponse.Change;
+import io.tidemark.client.Document;
+import io.tidemark.client.GetRequest;
+import io.tidemark.client.GetResponse;
+import io.tidemark.client.StoredDocument;
+import io.tidemark.client.WriteRequest;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HistoryCheckerTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private final History history = new History();
+
+    private static WriteRequest createWrite(long number) {
+        return new WriteRequest(List.of(new Document("t", "v" + number)), List.of(History.MARKER_PREFIX + number));
+    }
+
+    private void addChange(long commitTs, WriteRequest write) {
+        history.changes().add(new Change(commitTs, write.upserts(), write.deletes()));
+    }
+
+    /** The write is acknowledged at second {@code commitTs}. */
+    private void commitWrite(long commitTs) {
+        history.writes()
+                .add(new Exchange<>(createWrite(commitTs), commitTs * SECOND - 1, commitTs * SECOND, commitTs, null));
+        addChange(commitTs, createWrite(commitTs));
+    }
+
+    private void failWrite(long number, String code, Long deadlineTs) {
+        history.writes()
+                .add(new Exchange<>(createWrite(number), 0, 1, null, new ApiError(code, "", false, deadlineTs)));
+    }
+
+    private void addGet(GetRequest request, long second, long snapshotTs, long versionTs) {
+        GetResponse response =
+                new GetResponse(snapshotTs, List.of(new StoredDocument("t", versionTs, "v" + versionTs, Map.of())));
+        history.gets().add(new Exchange<>(request, second * SECOND, second * SECOND + 1, response, null));
+    }
+
+    private List<String> listBrokenPromises() {
+        return HistoryChecker.checkHistory(history).stream()
+                .map(text -> text.substring(0, text.indexOf(':')))
+                .toList();
+    }
+
+    @Test
+    void checksEachSnapshotOfALongHistoryExactlyOnce() {
+        for (long commitTs = 1; commitTs <= 12_000; commitTs++) {
+            commitWrite(commitTs);
+        }
+        List<Long> snapshots = List.of(2L, 5000L, 5001L, 5002L, 10_001L, 12_000L);
+        snapshots.forEach(ts -> addGet(GetRequest.of(List.of("t")), ts, ts, ts));
+        assertThat(listBrokenPromises()).isEmpty();
+
+        snapshots.forEach(ts -> addGet(GetRequest.of(List.of("t")), ts, ts, ts - 1));
+        assertThat(listBrokenPromises()).hasSize(snapshots.size()).containsOnly("P2");
+    }
+
+    @Test
+    void detectsALostWrite() {
+        commitWrite(1);
+        history.changes().clear();
+        assertThat(listBrokenPromises()).containsExactly("P1");
+    }
+
+    @Test
+    void detectsARefusedLateOrRepeatedCommit() {
+        failWrite(1, "unavailable", null);
+        addChange(1, createWrite(1));
+        failWrite(2, ApiError.COMMIT_UNKNOWN, 1L);
+        addChange(2, createWrite(2));
+        failWrite(3, ApiError.NO_RESPONSE, null);
+        addChange(3, createWrite(3));
+        addChange(4, createWrite(3));
+        assertThat(listBrokenPromises()).containsExactly("P7", "P7", "P7");
+    }
+
+    @Test
+    void detectsAStaleSnapshotAndAnIgnoredMinTs() {
+        commitWrite(1);
+        commitWrite(2);
+        addGet(GetRequest.of(List.of("t")), 3, 1, 1);
+        addGet(GetRequest.of(List.of("t")).withSnapshotTs(1), 5, 1, 1);
+        assertThat(listBrokenPromises()).isEmpty();
+
+        addGet(GetRequest.of(List.of("t")), 5, 1, 1);
+        addGet(GetRequest.of(List.of("t")).withMinTs(2), 3, 1, 1);
+        assertThat(listBrokenPromises()).containsExactly("P4", "P3");
+    }
+}

@@ -1,0 +1,24 @@
+package io.tidemark.benchmarks;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Groups the benchmark subcommands. */
+@Command(
+        name = "bench",
+        description = "Generates and replays workloads, and measures relevance.",
+        mixinStandardHelpOptions = true,
+        subcommands = {GenerateCommand.class, RunCommand.class, RelevanceCommand.class})
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class BenchCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        throw new ParameterException(spec.commandLine(), "Missing subcommand: generate, run or relevance");
+    }
+}

@@ -1,0 +1,38 @@
+package io.tidemark.benchmarks.goodput;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/** A thread-safe latency histogram. A refusal counts as {@link #REFUSAL_LATENCY}, so it can never improve a percentile. */
+final class LatencyDistribution {
+    private static final Duration REFUSAL_LATENCY = Duration.ofSeconds(60);
+    private static final long MAX_MICROS = REFUSAL_LATENCY.toNanos() / 1000;
+
+    private final Histogram micros = new Histogram(MAX_MICROS, 3);
+    private final Map<String, Long> refusalCounts = new TreeMap<>();
+
+    synchronized void recordNanos(long nanos) {
+        micros.recordValue(Math.clamp(nanos / 1000, 0, MAX_MICROS));
+    }
+
+    synchronized void recordRefusal(String code) {
+        refusalCounts.merge(code, 1L, Long::sum);
+        micros.recordValue(MAX_MICROS);
+    }
+
+    synchronized LatencySummary summarizeLatencies() {
+        return new LatencySummary(
+                micros.getTotalCount(),
+                computePercentileMs(50),
+                computePercentileMs(99),
+                computePercentileMs(99.9),
+                computePercentileMs(100),
+                new TreeMap<>(refusalCounts));
+    }
+
+    private double computePercentileMs(double percentile) {
+        return Math.min(MAX_MICROS, micros.getValueAtPercentile(percentile)) / 1000.0;
+    }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.benchmarks.goodput;
+
+import io.tidemark.benchmarks.replay.QueryLabels;
+import io.tidemark.benchmarks.replay.ReplayListener;
+import io.tidemark.benchmarks.replay.Timing;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Records the requests that were scheduled at or after {@code startNanos}. */
+final class LatencyRecorder implements ReplayListener {
+    final LatencyDistribution queries = new LatencyDistribution();
+    final LatencyDistribution writes = new LatencyDistribution();
+    final LatencyDistribution staleness = new LatencyDistribution();
+    final LatencyDistribution minTsQueries = new LatencyDistribution();
+    final LatencyDistribution sendDelays = new LatencyDistribution();
+    final LongAdder changeCount = new LongAdder();
+
+    private final Map<String, LatencyDistribution> queriesByGroup = new ConcurrentHashMap<>();
+    private final StalenessTracker stalenessTracker;
+    private final long startNanos;
+
+    LatencyRecorder(StalenessTracker stalenessTracker, long startNanos) {
+        this.stalenessTracker = stalenessTracker;
+        this.startNanos = startNanos;
+    }
+
+    @Override
+    public void onWriteCommitted(String collection, WriteRequest request, long commitTs, Timing timing) {
+        stalenessTracker.recordAcknowledgment(commitTs, timing.endNanos());
+        if (isMeasured(timing)) {
+            writes.recordNanos(timing.endNanos() - timing.scheduledNanos());
+            changeCount.add(request.upserts().size() + (long) request.deletes().size());
+        }
+    }
+
+    @Override
+    public void onWriteFailed(String collection, TidemarkClientException failure, Timing timing) {
+        if (isMeasured(timing)) {
+            writes.recordRefusal(failure.getCode());
+        }
+    }
+
+    @Override
+    public void onPageAnswered(QueryLabels labels, SearchRequest request, SearchResponse response, Timing timing) {
+        if (isMeasured(timing)) {
+            listDistributions(labels)
+                    .forEach(latencies -> latencies.recordNanos(timing.endNanos() - timing.scheduledNanos()));
+            sendDelays.recordNanos(timing.sentNanos() - timing.scheduledNanos());
+            if (request.cursor() == null) {
+                staleness.recordNanos(
+                        stalenessTracker.computeStalenessNanos(response.snapshotTs(), timing.sentNanos()));
+            }
+        }
+    }
+
+    @Override
+    public void onPageRefused(QueryLabels labels, TidemarkClientException failure, Timing timing) {
+        if (isMeasured(timing)) {
+            listDistributions(labels).forEach(latencies -> latencies.recordRefusal(failure.getCode()));
+        }
+    }
+
+    Map<String, LatencySummary> summarizeGroups() {
+        Map<String, LatencySummary> summaries = new TreeMap<>();
+        queriesByGroup.forEach((group, latencies) -> summaries.put(group, latencies.summarizeLatencies()));
+        return summaries;
+    }
+
+    private boolean isMeasured(Timing timing) {
+        return timing.scheduledNanos() - startNanos >= 0;
+    }
+
+    private List<LatencyDistribution> listDistributions(QueryLabels labels) {
+        List<LatencyDistribution> distributions = new ArrayList<>(List.of(queries));
+        labels.listGroups()
+                .forEach(group ->
+                        distributions.add(queriesByGroup.computeIfAbsent(group, _ -> new LatencyDistribution())));
+        if (labels.queryClass().equals(QueryLabels.READ_YOUR_WRITE)) {
+            distributions.add(minTsQueries);
+        }
+        return distributions;
+    }
+}

@@ -1,0 +1,144 @@
+package io.tidemark.benchmarks.goodput;
+
+import io.tidemark.benchmarks.replay.BoundedExecutor;
+import io.tidemark.benchmarks.replay.ReplayListener;
+import io.tidemark.benchmarks.replay.Replayer;
+import io.tidemark.benchmarks.replay.Timing;
+import io.tidemark.benchmarks.workload.NdjsonReader;
+import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.ChangesResponse;
+import io.tidemark.client.Document;
+import io.tidemark.client.GetRequest;
+import io.tidemark.client.StoredDocument;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.ReferenceCollection;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Keeps a reference copy of every collection from the writes that the benchmark sent. */
+public final class ReferenceMirror implements ReplayListener {
+    private static final int PAGE_SIZE = 1000;
+    private static final int READ_PARALLELISM = 4;
+    private static final Duration FEED_TIMEOUT = Duration.ofMinutes(2);
+
+    private record CommittedWrite(String collection, long commitTs, WriteRequest request) {}
+
+    private final TidemarkClient client;
+    private final Map<String, ReferenceCollection> collections = new ConcurrentHashMap<>();
+    private final Queue<CommittedWrite> unappliedWrites = new ConcurrentLinkedQueue<>();
+
+    /** For each collection with writes of unknown outcome, their highest commit_deadline_ts. */
+    private final Map<String, Long> commitDeadlines = new ConcurrentHashMap<>();
+
+    /** The reference holds every write up to this timestamp. */
+    private long completeTs;
+
+    public ReferenceMirror(TidemarkClient client) {
+        this.client = client;
+        completeTs = client.getStatus().watermarkTs();
+    }
+
+    public ReferenceCollection getCollection(String collection) {
+        return collections.computeIfAbsent(collection, _ -> new ReferenceCollection());
+    }
+
+    @Override
+    public void onWriteCommitted(String collection, WriteRequest request, long commitTs, Timing timing) {
+        unappliedWrites.add(new CommittedWrite(collection, commitTs, request));
+    }
+
+    @Override
+    public void onWriteFailed(String collection, TidemarkClientException failure, Timing timing) {
+        if (failure.isOutcomeUnknown()) {
+            commitDeadlines.merge(
+                    collection, Objects.requireNonNullElse(failure.getError().commitDeadlineTs(), 0L), Math::max);
+        }
+    }
+
+    /** Applies the recorded writes. No write may be in flight. The change feed settles those of unknown outcome. */
+    public void applyRecordedWrites() {
+        long watermarkTs = client.getStatus().watermarkTs();
+        Set<Long> acknowledged =
+                unappliedWrites.stream().map(CommittedWrite::commitTs).collect(Collectors.toSet());
+        long endTs = LongStream.concat(
+                        LongStream.of(watermarkTs),
+                        Stream.concat(acknowledged.stream(), commitDeadlines.values().stream())
+                                .mapToLong(Long::longValue))
+                .max()
+                .orElseThrow();
+        commitDeadlines.keySet().forEach(collection -> readUnacknowledgedWrites(collection, endTs, acknowledged));
+        commitDeadlines.clear();
+        List.copyOf(unappliedWrites).parallelStream()
+                .forEach(write -> getCollection(write.collection()).applyWrite(write.commitTs(), write.request()));
+        unappliedWrites.clear();
+        completeTs = endTs;
+    }
+
+    /** Starts from the documents that an earlier run of {@code workload} left in the cluster. */
+    public void copyClusterDocuments(Workload workload) {
+        Map<String, Set<String>> idsByCollection = new HashMap<>();
+        NdjsonReader.forEachRecord(
+                workload.getLoadFile(),
+                Workload.LoadLine.class,
+                line -> idsByCollection
+                        .computeIfAbsent(line.collection(), _ -> new HashSet<>())
+                        .add(line.id()));
+        NdjsonReader.forEachRecord(
+                workload.getWritesFile(),
+                Workload.WriteLine.class,
+                line -> idsByCollection
+                        .computeIfAbsent(line.collection(), _ -> new HashSet<>())
+                        .addAll(line.listIds()));
+        try (BoundedExecutor executor = new BoundedExecutor(READ_PARALLELISM)) {
+            idsByCollection.forEach((collection, ids) -> ids.stream()
+                    .gather(Gatherers.windowFixed(PAGE_SIZE))
+                    .forEach(batch -> executor.submitTask(() -> copyDocuments(collection, batch))));
+        }
+    }
+
+    private void copyDocuments(String collection, List<String> ids) {
+        for (StoredDocument stored : client.getDocuments(
+                        collection, GetRequest.of(ids).withMinTs(completeTs))
+                .documents()) {
+            Document document = new Document(stored.id(), stored.text(), stored.attributes());
+            unappliedWrites.add(
+                    new CommittedWrite(collection, stored.commitTs(), WriteRequest.ofUpserts(List.of(document))));
+        }
+    }
+
+    private void readUnacknowledgedWrites(String collection, long endTs, Set<Long> acknowledged) {
+        long deadlineNanos = System.nanoTime() + FEED_TIMEOUT.toNanos();
+        for (long afterTs = completeTs; afterTs < endTs; ) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IllegalStateException(
+                        "the change feed of " + collection + " stopped at " + afterTs + ", before " + endTs);
+            }
+            ChangesResponse page = client.getChanges(collection, afterTs, PAGE_SIZE);
+            for (ChangesResponse.Change change : page.changes()) {
+                if (!acknowledged.contains(change.commitTs())) {
+                    unappliedWrites.add(new CommittedWrite(
+                            collection, change.commitTs(), new WriteRequest(change.upserts(), change.deletes())));
+                }
+            }
+            if (page.changes().isEmpty() && page.throughTs() < endTs) {
+                Replayer.waitUntil(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100));
+            }
+            afterTs = page.throughTs();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.tidemark.benchmarks.goodput;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.client.ClusterStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The measurements of one rate.
+ *
+ * @param sendDelay how late the replayer sent queries; if it is high, the replayer is the bottleneck
+ * @param workloadPassCount the share of the workload replayed so far; above 1, requests have repeated
+ */
+public record TrialReport(
+        double rate,
+        double durationSeconds,
+        double changesPerSecond,
+        LatencySummary queries,
+        LatencySummary writes,
+        LatencySummary staleness,
+        LatencySummary minTsQueries,
+        LatencySummary sendDelay,
+        Map<String, LatencySummary> queriesByGroup,
+        Answers answers,
+        Backlog backlog,
+        Map<String, Double> cpuSeconds,
+        double workloadPassCount) {
+
+    /** The mean vector recall of {@code sampleCount} queries. */
+    public record Recall(
+            int sampleCount,
+            @JsonProperty("at_10") double at10,
+            @JsonProperty("at_100") double at100) {
+        Recall combineWith(Recall other) {
+            int total = sampleCount + other.sampleCount;
+            return new Recall(
+                    total,
+                    (at10 * sampleCount + other.at10 * other.sampleCount) / total,
+                    (at100 * sampleCount + other.at100 * other.sampleCount) / total);
+        }
+    }
+
+    /** The sampled answers, with the first few violations. */
+    public record Answers(
+            int checkedCount,
+            long wrongCount,
+            List<String> violations,
+            int refusedProbeCount,
+            Map<String, Recall> recallByGroup) {}
+
+    /** @param growthRowsPerSecond the change in mean delta rows from the trial's first half to its second */
+    public record Backlog(
+            int sampleCount, long maxDeltaRowCount, double growthRowsPerSecond, long mergeCount, long segmentCount) {
+        /** Summarizes status samples that were taken evenly over {@code duration}. */
+        static Backlog of(List<ClusterStatus> samples, Duration duration) {
+            if (samples.size() < 2) {
+                return new Backlog(samples.size(), 0, 0, 0, 0);
+            }
+            int middle = samples.size() / 2;
+            double growth = computeMeanRows(samples.subList(middle, samples.size()))
+                    - computeMeanRows(samples.subList(0, middle));
+            return new Backlog(
+                    samples.size(),
+                    samples.stream()
+                            .mapToLong(ClusterStatus::deltaRowCount)
+                            .max()
+                            .orElseThrow(),
+                    growth / (duration.toMillis() / 2000.0),
+                    samples.getLast().mergeCount() - samples.getFirst().mergeCount(),
+                    samples.getLast().segmentCount());
+        }
+
+        private static double computeMeanRows(List<ClusterStatus> samples) {
+            return samples.stream()
+                    .mapToLong(ClusterStatus::deltaRowCount)
+                    .average()
+                    .orElseThrow();
+        }
+    }
+}

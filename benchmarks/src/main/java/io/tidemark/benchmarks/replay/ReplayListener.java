@@ -1,0 +1,23 @@
+package io.tidemark.benchmarks.replay;
+
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.util.List;
+
+/** Receives the outcome of every request, concurrently, on the request's own thread. */
+public interface ReplayListener {
+    default void onWriteCommitted(String collection, WriteRequest request, long commitTs, Timing timing) {}
+
+    default void onWriteFailed(String collection, TidemarkClientException failure, Timing timing) {}
+
+    /** Called once a page. */
+    default void onPageAnswered(QueryLabels labels, SearchRequest request, SearchResponse response, Timing timing) {}
+
+    default void onPageRefused(QueryLabels labels, TidemarkClientException failure, Timing timing) {}
+
+    /** Called after a query's last page with the pages that were answered, if any. It may send further requests. */
+    default void onQueryFinished(
+            String collection, QueryLabels labels, SearchRequest request, List<SearchResponse> pages) {}
+}

@@ -1,0 +1,233 @@
+package io.tidemark.benchmarks.replay;
+
+import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.ApiError;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Replays a workload's queries and writes as two Poisson streams. Each call continues where the last one stopped. */
+public final class Replayer implements AutoCloseable {
+    /** Bounds the connections of each stream. A request above the bound is reported as refused, and is not sent. */
+    private static final int MAX_IN_FLIGHT_COUNT = 4096;
+
+    private static final int READ_YOUR_WRITE_WORD_COUNT = 3;
+
+    private record DocumentKey(String collection, String id) {}
+
+    private final SearchEngine engine;
+    private final Map<String, Long> documentCounts = new HashMap<>();
+    private final CyclicReader<Workload.QueryLine> queries;
+    private final CyclicReader<Workload.WriteLine> writes;
+    private final Map<DocumentKey, CompletableFuture<Boolean>> pendingWrites = new ConcurrentHashMap<>();
+    private final Semaphore queryPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
+    private final Semaphore writePermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
+    private final SplittableRandom arrivalSeeds = new SplittableRandom(1);
+
+    public Replayer(SearchEngine engine, Workload workload) {
+        this.engine = engine;
+        workload.readCollections().forEach(line -> documentCounts.put(line.collection(), line.expectedDocumentCount()));
+        queries = new CyclicReader<>(workload.getQueriesFile(), Workload.QueryLine.class);
+        writes = new CyclicReader<>(workload.getWritesFile(), Workload.WriteLine.class);
+        if (queries.getRecordCount() == 0) {
+            throw new IllegalArgumentException(workload.getQueriesFile() + " has no queries");
+        }
+    }
+
+    /** Returns the share of the workload that has been replayed; above 1, requests have repeated. */
+    public double getPassCount() {
+        return queries.getPassCount();
+    }
+
+    /** Sends {@code queryRate} queries a second and writes in proportion, and returns when all have ended. */
+    public void replayWorkload(double queryRate, Duration duration, List<ReplayListener> listeners) {
+        double writeRate = queryRate * writes.getRecordCount() / queries.getRecordCount();
+        SplittableRandom queryArrivals = arrivalSeeds.split();
+        SplittableRandom writeArrivals = arrivalSeeds.split();
+        try (BoundedExecutor requests = new BoundedExecutor(Integer.MAX_VALUE);
+                ExecutorService writeScheduler = Executors.newSingleThreadExecutor()) {
+            CompletableFuture<?> writeStream = CompletableFuture.runAsync(
+                    () -> scheduleArrivals(
+                            writeRate,
+                            duration,
+                            writeArrivals,
+                            scheduledNanos ->
+                                    requests.submitTask(enqueueWrite(writes.readRecord(), scheduledNanos, listeners))),
+                    writeScheduler);
+            scheduleArrivals(queryRate, duration, queryArrivals, scheduledNanos -> {
+                Workload.QueryLine query = queries.readRecord();
+                requests.submitTask(() -> runQuery(query, scheduledNanos, listeners));
+            });
+            writeStream.join();
+        }
+    }
+
+    /** Blocks until {@link System#nanoTime} reaches {@code deadlineNanos}. */
+    public static void waitUntil(long deadlineNanos) {
+        for (long remaining = deadlineNanos - System.nanoTime();
+                remaining > 0;
+                remaining = deadlineNanos - System.nanoTime()) {
+            LockSupport.parkNanos(remaining);
+        }
+    }
+
+    private static void scheduleArrivals(double rate, Duration duration, SplittableRandom random, LongConsumer sender) {
+        long startNanos = System.nanoTime();
+        for (double offset = random.nextExponential() * 1e9 / rate;
+                offset < duration.toNanos();
+                offset += random.nextExponential() * 1e9 / rate) {
+            waitUntil(startNanos + (long) offset);
+            sender.accept(startNanos + (long) offset);
+        }
+    }
+
+    /** Runs on the scheduler, so each document's chain of pending writes is in file order. */
+    private Runnable enqueueWrite(Workload.WriteLine write, long scheduledNanos, List<ReplayListener> listeners) {
+        if (!writePermits.tryAcquire()) {
+            Timing timing = new Timing(scheduledNanos, scheduledNanos, scheduledNanos);
+            return () -> listeners.forEach(
+                    listener -> listener.onWriteFailed(write.collection(), createOverloadFailure(), timing));
+        }
+        List<DocumentKey> keys = write.listIds().stream()
+                .distinct()
+                .map(id -> new DocumentKey(write.collection(), id))
+                .toList();
+        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        List<CompletableFuture<Boolean>> predecessors = keys.stream()
+                .map(key -> pendingWrites.put(key, completion))
+                .filter(Objects::nonNull)
+                .toList();
+        return () -> {
+            Long commitTs;
+            try {
+                predecessors.forEach(CompletableFuture::join);
+                commitTs = sendWrite(write, scheduledNanos, listeners);
+            } finally {
+                completion.complete(true);
+                keys.forEach(key -> pendingWrites.remove(key, completion));
+                writePermits.release();
+            }
+            if (commitTs != null && write.readYourWrite()) {
+                readOwnWrite(write, commitTs, listeners);
+            }
+        };
+    }
+
+    private @Nullable Long sendWrite(Workload.WriteLine write, long scheduledNanos, List<ReplayListener> listeners) {
+        WriteRequest request = write.toRequest();
+        long sentNanos = System.nanoTime();
+        try {
+            long commitTs = engine.write(write.collection(), request);
+            Timing timing = new Timing(scheduledNanos, sentNanos, System.nanoTime());
+            listeners.forEach(listener -> listener.onWriteCommitted(write.collection(), request, commitTs, timing));
+            return commitTs;
+        } catch (TidemarkClientException e) {
+            Timing timing = new Timing(scheduledNanos, sentNanos, System.nanoTime());
+            listeners.forEach(listener -> listener.onWriteFailed(write.collection(), e, timing));
+            return null;
+        }
+    }
+
+    private void readOwnWrite(Workload.WriteLine write, long commitTs, List<ReplayListener> listeners) {
+        String text = write.upserts().isEmpty()
+                ? String.join(" ", write.deletes())
+                : write.upserts().getFirst().text();
+        String query = Arrays.stream(text.split("\\s+", -1))
+                .limit(READ_YOUR_WRITE_WORD_COUNT)
+                .collect(Collectors.joining(" "));
+        SearchRequest request = SearchRequest.of(query).withMinTs(commitTs);
+        QueryLabels labels = labelQuery(write.collection(), request).withQueryClass(QueryLabels.READ_YOUR_WRITE);
+        SearchResponse page = fetchPage(write.collection(), labels, request, System.nanoTime(), listeners);
+        if (page != null) {
+            listeners.forEach(listener -> listener.onQueryFinished(write.collection(), labels, request, List.of(page)));
+        }
+    }
+
+    private void runQuery(Workload.QueryLine query, long scheduledNanos, List<ReplayListener> listeners) {
+        SearchRequest request = query.toRequest();
+        QueryLabels labels = labelQuery(query.collection(), request);
+        List<SearchResponse> pages = new ArrayList<>();
+        SearchResponse page = fetchPage(query.collection(), labels, request, scheduledNanos, listeners);
+        while (page != null) {
+            pages.add(page);
+            if (pages.size() == query.pageCount() || page.nextCursor() == null) {
+                break;
+            }
+            long dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(query.pageDelayMs());
+            waitUntil(dueNanos);
+            page = fetchPage(
+                    query.collection(),
+                    labels.withQueryClass(QueryLabels.NEXT_PAGE),
+                    request.withCursor(page.nextCursor()),
+                    dueNanos,
+                    listeners);
+        }
+        if (!pages.isEmpty()) {
+            listeners.forEach(listener -> listener.onQueryFinished(query.collection(), labels, request, pages));
+        }
+    }
+
+    private @Nullable SearchResponse fetchPage(
+            String collection,
+            QueryLabels labels,
+            SearchRequest request,
+            long scheduledNanos,
+            List<ReplayListener> listeners) {
+        long sentNanos = System.nanoTime();
+        try {
+            SearchResponse response = sendSearch(collection, request);
+            Timing timing = new Timing(scheduledNanos, sentNanos, System.nanoTime());
+            listeners.forEach(listener -> listener.onPageAnswered(labels, request, response, timing));
+            return response;
+        } catch (TidemarkClientException e) {
+            Timing timing = new Timing(scheduledNanos, sentNanos, System.nanoTime());
+            listeners.forEach(listener -> listener.onPageRefused(labels, e, timing));
+            return null;
+        }
+    }
+
+    private SearchResponse sendSearch(String collection, SearchRequest request) {
+        if (!queryPermits.tryAcquire()) {
+            throw createOverloadFailure();
+        }
+        try {
+            return engine.search(collection, request);
+        } finally {
+            queryPermits.release();
+        }
+    }
+
+    private QueryLabels labelQuery(String collection, SearchRequest request) {
+        return QueryLabels.of(request, documentCounts.getOrDefault(collection, 0L));
+    }
+
+    private static TidemarkClientException createOverloadFailure() {
+        String message = "not sent, because " + MAX_IN_FLIGHT_COUNT + " requests are in flight";
+        return new TidemarkClientException(429, new ApiError("replayer_overloaded", message, true, null), null);
+    }
+
+    @Override
+    public void close() {
+        queries.close();
+        writes.close();
+    }
+}

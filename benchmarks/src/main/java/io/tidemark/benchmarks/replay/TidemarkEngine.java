@@ -1,0 +1,39 @@
+package io.tidemark.benchmarks.replay;
+
+import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+
+/** A Tidemark cluster whose collections get one partition for each {@code documentsPerPartition} expected documents. */
+public record TidemarkEngine(TidemarkClient client, int documentsPerPartition) implements SearchEngine {
+    @Override
+    public void createCollection(Workload.CollectionLine collection) {
+        long partitionCount = Math.max(1, Math.ceilDiv(collection.expectedDocumentCount(), documentsPerPartition));
+        try {
+            client.createCollection(collection.collection(), Math.toIntExact(partitionCount));
+        } catch (TidemarkClientException e) {
+            if (partitionCount == 1 || !e.getCode().equals("invalid_request")) {
+                throw e;
+            }
+            // The cluster has fewer partitions than the rule asks for.
+            client.createCollection(collection.collection());
+        }
+        if (client.getCollection(collection.collection()).documentCount() > 0) {
+            throw new IllegalStateException("collection " + collection.collection()
+                    + " already holds documents; delete it, or pass --skip-load");
+        }
+    }
+
+    @Override
+    public long write(String collection, WriteRequest request) {
+        return client.write(collection, request);
+    }
+
+    @Override
+    public SearchResponse search(String collection, SearchRequest request) {
+        return client.search(collection, request);
+    }
+}

@@ -1,0 +1,210 @@
+package io.tidemark.benchmarks.workload;
+
+import io.tidemark.client.Document;
+import io.tidemark.client.Filter;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One collection of a generated workload: its tickets' contents, the writes that change them and its queries. */
+final class Tenant {
+    private static final long FIRST_CREATED_AT = 1_700_000_000;
+    private static final int SECONDS_PER_TICKET = 30;
+    private static final int GROUP_COUNT = 100;
+    private static final int ASSIGNEE_COUNT = 1000;
+    private static final int TAG_COUNT = 200;
+    private static final int CANNED_REPLY_COUNT = 300;
+    private static final int POPULAR_QUERY_COUNT = 50_000;
+    private static final List<String> STATUS_DECILES =
+            List.of("new", "open", "open", "pending", "hold", "solved", "solved", "solved", "solved", "solved");
+
+    /** Separates the random streams that are derived from one seed. */
+    private enum Purpose {
+        TICKET,
+        REVISION,
+        CANNED_REPLY,
+        HOT_TICKET,
+        POPULAR_QUERY
+    }
+
+    private final TicketText text;
+    private final int index;
+    private final String name;
+    private final int initialTicketCount;
+    private final Map<Integer, Integer> revisions = new HashMap<>();
+    private final Set<Integer> deletedTickets = new HashSet<>();
+    private int ticketCount;
+
+    Tenant(TicketText text, int index, String name, int initialTicketCount) {
+        this.text = text;
+        this.index = index;
+        this.name = name;
+        this.initialTicketCount = initialTicketCount;
+        this.ticketCount = initialTicketCount;
+    }
+
+    Workload.CollectionLine toCollectionLine() {
+        return new Workload.CollectionLine(name, initialTicketCount);
+    }
+
+    void generateLoad(Consumer<Workload.LoadLine> output) {
+        for (int ticket = 0; ticket < initialTicketCount; ticket++) {
+            Document document = generateTicket(ticket, 0);
+            output.accept(new Workload.LoadLine(name, document.id(), document.text(), document.attributes()));
+        }
+    }
+
+    /** Returns a create (25%), an edit (62%), a merge (8%) or a delete (5%). */
+    Workload.WriteLine generateWrite(SplittableRandom random) {
+        boolean readYourWrite = random.nextInt(100) == 0;
+        int percentile = random.nextInt(100);
+        int editedTicket = sampleEditedTicket(random);
+        int removedTicket = random.nextInt(ticketCount);
+        boolean isRemovable = removedTicket != editedTicket && !deletedTickets.contains(removedTicket);
+        if (percentile < 5 && isRemovable) {
+            return new Workload.WriteLine(name, List.of(), List.of(deleteTicket(removedTicket)), readYourWrite);
+        }
+        if (percentile >= 75 || deletedTickets.contains(editedTicket)) {
+            return new Workload.WriteLine(name, List.of(generateTicket(ticketCount++, 0)), List.of(), readYourWrite);
+        }
+        Document edited = generateTicket(editedTicket, revisions.merge(editedTicket, 1, Integer::sum));
+        if (percentile < 13 && isRemovable) {
+            String removedText = generateTicket(removedTicket, revisions.getOrDefault(removedTicket, 0))
+                    .text();
+            Document merged = new Document(edited.id(), edited.text() + "\n" + removedText, edited.attributes());
+            return new Workload.WriteLine(name, List.of(merged), List.of(deleteTicket(removedTicket)), readYourWrite);
+        }
+        return new Workload.WriteLine(name, List.of(edited), List.of(), readYourWrite);
+    }
+
+    /** A quarter of the query texts come from a Zipf-popular pool; the others are drawn afresh. */
+    Workload.QueryLine generateQuery(SplittableRandom random) {
+        SplittableRandom textRandom = random.nextInt(4) == 0
+                ? deriveRandom(Purpose.POPULAR_QUERY, TicketText.sampleZipf(random, POPULAR_QUERY_COUNT, 10), 0)
+                : random;
+        String query = generateQueryText(textRandom);
+        int pageCount = random.nextInt(100) < 2 ? random.nextInt(2, 4) : 1;
+        return new Workload.QueryLine(
+                name,
+                SearchMode.HYBRID,
+                query,
+                generateFilter(random),
+                SearchRequest.DEFAULT_LIMIT,
+                pageCount,
+                pageCount > 1 ? 500 : 0);
+    }
+
+    private String generateQueryText(SplittableRandom random) {
+        int topic = TicketText.sampleTopic(random, index);
+        int percentile = random.nextInt(100);
+        if (percentile < 4) {
+            return TicketText.formatIdentifier(random.nextInt(ticketCount) / 5 * 5);
+        }
+        if (percentile < 8) {
+            return text.generateProse(random, topic, random.nextInt(20, 100));
+        }
+        if (percentile < 9) {
+            return generateCannedReply(random);
+        }
+        int wordCount = percentile < 27 ? 1 : percentile < 80 ? random.nextInt(2, 4) : random.nextInt(4, 9);
+        return text.generateKeywords(random, topic, wordCount);
+    }
+
+    /** Two queries in five have a filter, which selects from 0.1% (assignee) to 50% (solved) of the tickets. */
+    private @Nullable Filter generateFilter(SplittableRandom random) {
+        Filter isActive = new Filter.In("status", List.of("new", "open", "pending"));
+        return switch (random.nextInt(20)) {
+            case 0 -> new Filter.Equal("status", "solved");
+            case 1 -> isActive;
+            case 2 -> new Filter.Equal("assignee_id", random.nextInt(ASSIGNEE_COUNT));
+            case 3 -> new Filter.Equal("group", "group-" + random.nextInt(GROUP_COUNT));
+            case 4 -> new Filter.Equal("tags", sampleTag(random));
+            case 5, 6 ->
+                new Filter.Range(
+                        "created_at",
+                        null,
+                        computeCreatedAt((int) (ticketCount * random.nextDouble(0.7, 0.99))),
+                        null,
+                        null);
+            case 7 -> new Filter.And(List.of(isActive, new Filter.Not(new Filter.Equal("public", true))));
+            default -> null;
+        };
+    }
+
+    /** Picks a recent ticket (50%), a hot one of any age (20%) or any ticket. */
+    private int sampleEditedTicket(SplittableRandom random) {
+        int decile = random.nextInt(10);
+        if (decile < 5) {
+            return ticketCount - 1 - TicketText.sampleZipf(random, ticketCount, 200);
+        }
+        return decile < 7
+                ? deriveRandom(Purpose.HOT_TICKET, TicketText.sampleZipf(random, 2000, 30), 0)
+                        .nextInt(initialTicketCount)
+                : random.nextInt(ticketCount);
+    }
+
+    /** A revision keeps the ticket's description and changes its status, its assignee and its latest comment. */
+    private Document generateTicket(int ticket, int revision) {
+        SplittableRandom random = deriveRandom(Purpose.TICKET, ticket, 0);
+        SplittableRandom revisionRandom = deriveRandom(Purpose.REVISION, ticket, revision);
+        int topic = TicketText.sampleTopic(random, index);
+        String body = ticket % 5 != 0 && random.nextInt(10) == 0
+                ? generateCannedReply(random)
+                : text.generateProse(random, topic, TicketText.sampleLength(random));
+        if (ticket % 5 == 0) {
+            body += " " + TicketText.formatIdentifier(ticket);
+        }
+        if (revision > 0 && revisionRandom.nextBoolean()) {
+            body += "\n" + text.generateProse(revisionRandom, topic, revisionRandom.nextInt(3, 25));
+        }
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        attributes.put("status", STATUS_DECILES.get(revisionRandom.nextInt(STATUS_DECILES.size())));
+        attributes.put("assignee_id", revisionRandom.nextInt(ASSIGNEE_COUNT));
+        attributes.put("group", "group-" + random.nextInt(GROUP_COUNT));
+        attributes.put(
+                "tags",
+                Stream.generate(() -> sampleTag(random))
+                        .limit(random.nextInt(4))
+                        .distinct()
+                        .toList());
+        attributes.put("created_at", computeCreatedAt(ticket));
+        attributes.put("public", random.nextInt(5) != 0);
+        return new Document(formatId(ticket), body, attributes);
+    }
+
+    private String generateCannedReply(SplittableRandom random) {
+        SplittableRandom reply =
+                deriveRandom(Purpose.CANNED_REPLY, TicketText.sampleZipf(random, CANNED_REPLY_COUNT, 3), 0);
+        return text.generateProse(reply, TicketText.sampleTopic(reply, index), reply.nextInt(15, 70));
+    }
+
+    private String deleteTicket(int ticket) {
+        deletedTickets.add(ticket);
+        return formatId(ticket);
+    }
+
+    private SplittableRandom deriveRandom(Purpose purpose, int key, int revision) {
+        return text.deriveRandom(purpose.name().hashCode(), index, key, revision);
+    }
+
+    private static String sampleTag(SplittableRandom random) {
+        return "tag-" + TicketText.sampleZipf(random, TAG_COUNT, 2);
+    }
+
+    private static long computeCreatedAt(int ticket) {
+        return FIRST_CREATED_AT + (long) ticket * SECONDS_PER_TICKET;
+    }
+
+    private static String formatId(int ticket) {
+        return "t-" + ticket;
+    }
+}

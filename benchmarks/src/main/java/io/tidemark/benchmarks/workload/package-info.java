@@ -1,0 +1,8 @@
+/**
+ * The workload file format and a seeded generator of support-desk traffic. The same settings give the same bytes.
+ * Classes here are not thread-safe.
+ */
+@NullMarked
+package io.tidemark.benchmarks.workload;
+
+import org.jspecify.annotations.NullMarked;

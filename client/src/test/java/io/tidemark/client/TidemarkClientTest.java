@@ -1,0 +1,154 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TidemarkClientTest {
+    private static final WriteRequest WRITE =
+            WriteRequest.ofUpserts(List.of(new Document("a", "text", Map.of("sizeBytes", 1))));
+
+    /** Status 0 closes the connection without a response. */
+    private record Reply(int status, String body) {}
+
+    private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final List<String> requestBodies = new CopyOnWriteArrayList<>();
+    private HttpServer server;
+    private URI broker;
+    private TidemarkClient client;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                requestBodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+                Reply reply = replies.remove();
+                if (reply.status() != 0) {
+                    exchange.sendResponseHeaders(reply.status(), 0);
+                    exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
+                }
+            }
+        });
+        server.start();
+        broker = URI.create("http://localhost:" + server.getAddress().getPort());
+        client = new TidemarkClient(List.of(broker));
+    }
+
+    @AfterEach
+    void stopServer() {
+        client.close();
+        server.stop(0);
+    }
+
+    @Test
+    void retriesRefusedWrite() {
+        replies.addAll(List.of(createError(503, "unavailable"), new Reply(200, "{\"commit_ts\": 7}")));
+        assertThat(client.write("c", WRITE)).isEqualTo(7);
+        assertThat(requestBodies)
+                .hasSize(2)
+                .containsOnly(
+                        "{\"upserts\":[{\"id\":\"a\",\"text\":\"text\",\"attributes\":{\"sizeBytes\":1}}],\"deletes\":[]}");
+    }
+
+    @Test
+    void neverResendsWriteThatMayHaveCommitted() {
+        for (Reply reply : List.of(
+                createError(504, "commit_unknown"),
+                createError(500, "internal"),
+                new Reply(0, ""),
+                new Reply(502, "<html>"),
+                new Reply(200, "{\"commit"))) {
+            requestBodies.clear();
+            replies.add(reply);
+            assertThatThrownBy(() -> client.write("c", WRITE))
+                    .isInstanceOfSatisfying(
+                            TidemarkClientException.class,
+                            failure -> assertThat(failure.isOutcomeUnknown()).isTrue());
+            assertThat(requestBodies).hasSize(1);
+        }
+    }
+
+    @Test
+    void sendsOnceWithoutRetries() {
+        replies.add(createError(503, "too_stale"));
+        try (TidemarkClient singleAttempt = new TidemarkClient(List.of(broker), ClientOptions.NO_RETRIES)) {
+            assertThatThrownBy(() -> singleAttempt.search("c", SearchRequest.of("q")))
+                    .isInstanceOfSatisfying(
+                            TidemarkClientException.class,
+                            failure -> assertThat(failure.getError())
+                                    .isEqualTo(new ApiError("too_stale", "reason", true, 9L)));
+        }
+    }
+
+    @Test
+    void failsOverWhenBrokerRefusesConnections() throws IOException {
+        replies.add(new Reply(200, "{\"commit_ts\": 7}"));
+        try (Socket notListening = new Socket()) {
+            notListening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            URI stoppedBroker = URI.create("http://localhost:" + notListening.getLocalPort());
+            try (TidemarkClient twoBrokers = new TidemarkClient(List.of(stoppedBroker, broker))) {
+                assertThat(twoBrokers.write("c", WRITE)).isEqualTo(7);
+            }
+        }
+    }
+
+    @Test
+    void iteratesPagesAcrossLostResponse() {
+        replies.addAll(List.of(
+                new Reply(200, "{\"snapshot_ts\": 5, \"next_cursor\": \"x\", \"hits\": []}"),
+                new Reply(0, ""),
+                new Reply(
+                        200, "{\"snapshot_ts\": 5, \"next_cursor\": null, \"hits\": [], \"window_exhausted\": true}")));
+        List<Boolean> exhausted = new ArrayList<>();
+        client.searchPages("c", SearchRequest.of("q")).forEach(page -> exhausted.add(page.windowExhausted()));
+        assertThat(exhausted).containsExactly(false, true);
+        assertThat(requestBodies.getLast())
+                .isEqualTo("{\"query\":\"q\",\"mode\":\"hybrid\",\"limit\":10,\"exact\":false,\"cursor\":\"x\"}");
+    }
+
+    @Test
+    void convertsFiltersInBothDirections() {
+        String json =
+                "{\"and\":[{\"field\":\"a\",\"eq\":1},{\"not\":{\"field\":\"b\",\"in\":[\"x\",true]}},{\"or\":[{\"field\":\"c\",\"gte\":2}]}]}";
+        Filter filter = new Filter.And(List.of(
+                new Filter.Equal("a", 1L),
+                new Filter.Not(new Filter.In("b", List.of("x", true))),
+                new Filter.Or(List.of(new Filter.Range("c", null, 2L, null, null)))));
+        assertThat(Json.MAPPER.writeValueAsString(filter)).isEqualTo(json);
+        assertThat(Json.MAPPER.readValue(json, Filter.class)).isEqualTo(filter);
+        assertThatThrownBy(() -> Json.MAPPER.readValue("{\"field\":\"a\",\"equals\":1}", Filter.class))
+                .hasMessageContaining("filter must have");
+    }
+
+    @Test
+    void treatsNullAndMissingAttributesAsAbsent() {
+        for (String attributes : List.of("", ",\"attributes\":null", ",\"attributes\":{\"a\":null}")) {
+            assertThat(Json.MAPPER.readValue("{\"id\":\"a\",\"text\":\"t\"" + attributes + "}", Document.class))
+                    .isEqualTo(new Document("a", "t"));
+        }
+    }
+
+    private static Reply createError(int status, String code) {
+        return new Reply(
+                status,
+                "{\"error\":{\"code\":\"" + code
+                        + "\",\"message\":\"reason\",\"retryable\":true,\"commit_deadline_ts\":9}}");
+    }
+}

@@ -1,0 +1,96 @@
+package io.tidemark.broker;
+
+import com.google.common.base.Ticker;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.broker.admission.AdmissionController;
+import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.catalog.PinService;
+import io.tidemark.broker.catalog.WriteService;
+import io.tidemark.broker.fanout.ReaderPool;
+import io.tidemark.broker.http.AdminRoutes;
+import io.tidemark.broker.http.BrokerMetrics;
+import io.tidemark.broker.http.CollectionRoutes;
+import io.tidemark.broker.http.HttpServer;
+import io.tidemark.broker.http.Route;
+import io.tidemark.broker.search.DocumentService;
+import io.tidemark.broker.search.ReadOpener;
+import io.tidemark.broker.search.SearchService;
+import io.tidemark.broker.snapshot.FreshnessProof;
+import io.tidemark.broker.snapshot.SnapshotSelector;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running broker. Closing it leaves the node's context and clients open. */
+public final class Broker implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Broker.class);
+    private static final long REFRESH_INTERVAL_MS = 200;
+
+    private final ClusterView view;
+    private final ReaderPool readers;
+    private final FreshnessProof freshness;
+    private final BrokerMetrics metrics;
+    private final HttpServer server;
+    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("broker-refresh").daemon().factory());
+
+    private Broker(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
+        NodeConfig config = context.getConfig();
+        view = controller.getView();
+        readers = new ReaderPool(view.getPartitionCount(), context::getChannel);
+        freshness = new FreshnessProof(controller, Ticker.systemTicker());
+        SnapshotSelector selector = new SnapshotSelector(controller, readers, freshness);
+        AdmissionController admission = new AdmissionController();
+        CollectionService collections = new CollectionService(controller);
+        ReadOpener opener = new ReadOpener(view, collections, selector, admission, readers);
+        List<Route> routes = new ArrayList<>(new CollectionRoutes(
+                        view,
+                        collections,
+                        new WriteService(view, log, collections, readers),
+                        new SearchService(
+                                view, opener, freshness, config.settings().snapshotRetention()),
+                        new DocumentService(view, opener))
+                .listRoutes());
+        routes.addAll(new AdminRoutes(controller, readers, selector, new PinService(controller)).listRoutes());
+        metrics = new BrokerMetrics(readers, admission, freshness);
+        server = HttpServer.start(config.host(), config.httpPort(), routes, metrics);
+    }
+
+    /** Returns once the HTTP port is open; {@code /readyz} tells when searches can succeed. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
+    public static Broker start(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
+        Broker broker = new Broker(context, controller, log);
+        broker.scheduler.scheduleWithFixedDelay(broker::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        return broker;
+    }
+
+    public int getHttpPort() {
+        return server.getPort();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        scheduler.shutdownNow();
+        readers.close();
+        metrics.close();
+    }
+
+    private void refreshState() {
+        try {
+            freshness.requestProof();
+            readers.refreshConnections(view.getAssignments());
+        } catch (RuntimeException e) {
+            LOGGER.warn("Cannot refresh the freshness proof or the reader connections; retrying", e);
+        }
+    }
+}

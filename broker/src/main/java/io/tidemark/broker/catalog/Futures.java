@@ -1,0 +1,34 @@
+package io.tidemark.broker.catalog;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.fanout.Deadline;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Blocks a request's thread on a controller call. */
+public final class Futures {
+    private Futures() {}
+
+    /** Rethrows the future's refusal, and throws {@code unavailable} at the deadline. */
+    public static <T> T awaitController(CompletableFuture<T> future, Deadline deadline) {
+        try {
+            return future.get(deadline.getRemainingNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof TidemarkException refusal) {
+                throw refusal;
+            }
+            throw new IllegalStateException("A controller call failed", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The broker is stopping; retry on another broker");
+        } catch (TimeoutException e) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The controller did not answer within " + deadline.timeoutMs()
+                            + " ms; retry, and check that a majority of the controller nodes is running");
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.broker.catalog;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.Pin;
+import io.tidemark.api.proto.SetPin;
+import io.tidemark.broker.fanout.Deadline;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Explicit pins. A pin's id contains its snapshot, so that any broker can renew it without a lookup. The controller
+ * checks the snapshot and the number of pins.
+ */
+public final class PinService {
+    public static final long MAX_TTL_MS = Duration.ofDays(1).toMillis();
+    private static final Pattern PIN_ID = Pattern.compile("([0-9]{1,16})-[0-9a-f-]{36}");
+
+    private final ControllerClient controller;
+
+    public PinService(ControllerClient controller) {
+        this.controller = controller;
+    }
+
+    /** Without {@code snapshotTs}, pins a snapshot that holds every write acknowledged before the call. */
+    public Pin createPin(OptionalLong snapshotTs, long ttlMs, Deadline deadline) {
+        long pinnedTs = snapshotTs.orElseGet(() -> Futures.awaitController(controller.requestFreshCut(), deadline));
+        return renewPin(pinnedTs + "-" + UUID.randomUUID(), ttlMs, deadline);
+    }
+
+    public Pin renewPin(String pinId, long ttlMs, Deadline deadline) {
+        Matcher matcher = PIN_ID.matcher(pinId);
+        if (!matcher.matches()) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST, "The pin id is malformed; pass the pin_id that POST /v1/pins returned");
+        }
+        SetPin.Builder setPin = SetPin.newBuilder()
+                .setPinId(pinId)
+                .setSnapshotTs(Long.parseLong(matcher.group(1)))
+                .setTtlMs(ttlMs);
+        return Futures.awaitController(
+                        controller.submitCommand(
+                                Command.newBuilder().setSetPin(setPin).build()),
+                        deadline)
+                .getPin();
+    }
+
+    public void releasePin(String pinId, Deadline deadline) {
+        renewPin(pinId, 0, deadline);
+    }
+
+    public List<Pin> listPins(Deadline deadline) {
+        return Futures.awaitController(controller.getStatus(), deadline).getPinsList();
+    }
+}

@@ -1,0 +1,91 @@
+package io.tidemark.broker.catalog;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.log.LogClient.ChangePage;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.broker.fanout.ReaderPool;
+import io.tidemark.broker.fanout.ReplicaSet;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+
+/** Appends write requests to the log, and reads them back as a change feed. */
+public final class WriteService {
+    private final ClusterView view;
+    private final LogClient log;
+    private final CollectionService collections;
+    private final ReaderPool readers;
+
+    public WriteService(ClusterView view, LogClient log, CollectionService collections, ReaderPool readers) {
+        this.view = view;
+        this.log = log;
+        this.collections = collections;
+        this.readers = readers;
+    }
+
+    /** Returns the {@code commit_ts}. Any refusal but {@code commit_unknown} means that the write never commits. */
+    public long commitWrite(String name, WriteRequest request, Deadline deadline) {
+        while (true) {
+            Collection collection = collections.getCollection(name, deadline);
+            try {
+                return appendRecord(createRecord(collection, request), deadline);
+            } catch (TidemarkException e) {
+                // A record that is sequenced after the drop is void. The name may by now belong to a new collection.
+                if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    public ChangePage readChanges(String name, long afterTs, int limit, Deadline deadline) {
+        Collection collection = collections.getCollection(name, deadline);
+        // Nothing commits before the creation, so that part of the range need not be in the log.
+        return log.readChanges(collection.getId(), Math.max(afterTs, collection.getCreatedTs()), limit);
+    }
+
+    private WriteRecord createRecord(Collection collection, WriteRequest request) {
+        WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
+        int clusterPartitionCount = view.getPartitionCount();
+        for (Operation.Builder operation : request.operations()) {
+            int partition = Partitioning.getPartition(collection, operation.getId(), clusterPartitionCount);
+            checkBacklog(partition);
+            record.addOperations(operation.setPartition(partition));
+        }
+        return record.build();
+    }
+
+    private void checkBacklog(int partition) {
+        for (Lane lane : ReaderPool.LANES) {
+            ReplicaSet replicas = readers.getReplicaSet(lane, partition);
+            if (replicas.isOverloaded()) {
+                throw new TidemarkException(
+                        ErrorCode.OVERLOADED,
+                        "The delta of " + replicas
+                                + " is full; retry later, and check that indexing is running and not paused");
+            }
+        }
+    }
+
+    private long appendRecord(WriteRecord record, Deadline deadline) {
+        long remainingNanos = deadline.getRemainingNanos();
+        if (remainingNanos <= 0) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "timeout_ms " + deadline.timeoutMs() + " passed before the write was sent; retry, or raise it");
+        }
+        try {
+            // The log client enforces the timeout, because only it knows whether the record can still commit.
+            return log.appendRecord(record, Duration.ofNanos(remainingNanos)).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof TidemarkException refusal ? refusal : e;
+        }
+    }
+}

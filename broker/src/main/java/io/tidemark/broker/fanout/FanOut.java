@@ -1,0 +1,146 @@
+package io.tidemark.broker.fanout;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.broker.fanout.Round.RequestFactory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The reader calls of one request, all at one snapshot. The request's thread drives every round, so hedging needs no
+ * timer thread. Without faults that thread is woken once, by the last response. Closing cancels what is pending.
+ */
+public final class FanOut implements AutoCloseable {
+    private final ReaderPool pool;
+    private final long collectionId;
+    private final long snapshotTs;
+    private final Deadline deadline;
+    private final Runnable stallListener;
+    private final Thread owner = Thread.currentThread();
+    private final List<Round> rounds = new ArrayList<>();
+    private final AtomicInteger pendingCallCount = new AtomicInteger();
+    private volatile boolean wakesOnEveryResponse;
+    private long wakeupNanos;
+
+    /** {@code stallListener} is called, maybe repeatedly, when a partition has no working replica to wait for. */
+    public FanOut(ReaderPool pool, long collectionId, long snapshotTs, Deadline deadline, Runnable stallListener) {
+        this.pool = pool;
+        this.collectionId = collectionId;
+        this.snapshotTs = snapshotTs;
+        this.deadline = deadline;
+        this.stallListener = stallListener;
+    }
+
+    public long getSnapshotTs() {
+        return snapshotTs;
+    }
+
+    public Round startRound(Lane lane, BitSet partitions, RequestFactory requestFactory) {
+        return addRound(new Round(this, lane, partitions, requestFactory, false));
+    }
+
+    /** Starts a round that is abandoned instead of being split between readers, also on failover. */
+    public Round startSingleReaderRound(Lane lane, BitSet partitions, RequestFactory requestFactory) {
+        return addRound(new Round(this, lane, partitions, requestFactory, true));
+    }
+
+    /** Blocks until {@code round} is finished, while the other rounds proceed. */
+    public void awaitRound(Round round) {
+        if (!round.isFinished() && rounds.size() > 1) {
+            wakeOnEveryResponse();
+        }
+        awaitRounds(List.of(round));
+    }
+
+    public void awaitAllRounds() {
+        awaitRounds(List.copyOf(rounds));
+    }
+
+    @Override
+    public void close() {
+        rounds.forEach(Round::cancelCalls);
+    }
+
+    ReaderPool getPool() {
+        return pool;
+    }
+
+    Deadline getDeadline() {
+        return deadline;
+    }
+
+    /** Adds the fields that all calls share, and counts the call as pending. */
+    ReaderRequest.Builder prepareCall(ReaderRequest.Builder request, BitSet partitions) {
+        pendingCallCount.incrementAndGet();
+        for (int partition = partitions.nextSetBit(0);
+                partition >= 0;
+                partition = partitions.nextSetBit(partition + 1)) {
+            request.addPartitions(partition);
+        }
+        return request.setSnapshotTs(snapshotTs).setCollectionId(collectionId).setTimeoutMs((int)
+                Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadline.getRemainingNanos()) + 1));
+    }
+
+    /** Runs on a gRPC thread. */
+    void reportResponse(boolean isFailure) {
+        if (pendingCallCount.decrementAndGet() == 0 || isFailure || wakesOnEveryResponse) {
+            LockSupport.unpark(owner);
+        }
+    }
+
+    /** Required once a round can finish while calls are pending. */
+    void wakeOnEveryResponse() {
+        wakesOnEveryResponse = true;
+    }
+
+    void requestWakeup(long timeNanos) {
+        if (timeNanos - wakeupNanos < 0) {
+            wakeupNanos = timeNanos;
+        }
+    }
+
+    void reportStall() {
+        stallListener.run();
+    }
+
+    private Round addRound(Round round) {
+        rounds.add(round);
+        round.advanceCalls(System.nanoTime());
+        rounds.removeIf(Round::isFinished);
+        return round;
+    }
+
+    private void awaitRounds(List<Round> awaited) {
+        while (true) {
+            long nowNanos = System.nanoTime();
+            long remainingNanos = deadline.getRemainingNanos();
+            wakeupNanos = nowNanos + remainingNanos;
+            for (Round round : rounds) {
+                round.advanceCalls(nowNanos);
+            }
+            rounds.removeIf(Round::isFinished);
+            Round unfinished = null;
+            for (Round round : awaited) {
+                if (!round.isFinished()) {
+                    unfinished = round;
+                }
+            }
+            if (unfinished == null) {
+                return;
+            }
+            if (remainingNanos <= 0) {
+                throw unfinished.createTimeoutFailure(deadline.timeoutMs());
+            }
+            if (owner.isInterrupted()) {
+                throw new TidemarkException(ErrorCode.UNAVAILABLE, "The broker is stopping; retry on another broker");
+            }
+            LockSupport.parkNanos(wakeupNanos - nowNanos);
+        }
+    }
+}

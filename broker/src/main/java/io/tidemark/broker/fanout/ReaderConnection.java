@@ -1,0 +1,250 @@
+package io.tidemark.broker.fanout;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.ReaderProgress;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderRequestBatch;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.ReaderResponseBatch;
+import io.tidemark.api.proto.ReaderServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stream to one reader. Requests that arrive during a send, or while flow control blocks the stream, leave in one
+ * batch. A call's callback runs at most once.
+ */
+final class ReaderConnection {
+    /** A reader sends progress at least every 200 ms. */
+    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final int INBOUND_MESSAGE_WINDOW = 64;
+
+    private final String name;
+    private final Lane lane;
+    private final Supplier<Channel> channelSupplier;
+    private final Consumer<ReaderProgress> progressListener;
+    private final AtomicLong lastCallId = new AtomicLong();
+    private final Map<Long, Consumer<ReaderResponse>> callbacks = new ConcurrentHashMap<>();
+
+    // Guarded by this.
+    private final Map<Long, ReaderRequest> unsentRequests = new LinkedHashMap<>();
+    private final List<Long> unsentCancellations = new ArrayList<>();
+    private @Nullable Stream stream;
+    private boolean isSending;
+    private boolean isClosed;
+
+    private volatile ServedPartitions servedPartitions = ServedPartitions.NONE;
+    private volatile long lastMessageNanos = System.nanoTime() - SILENCE_TIMEOUT_NANOS;
+    private volatile boolean isSuspected;
+
+    ReaderConnection(
+            String name, Lane lane, Supplier<Channel> channelSupplier, Consumer<ReaderProgress> progressListener) {
+        this.name = name;
+        this.lane = lane;
+        this.channelSupplier = channelSupplier;
+        this.progressListener = progressListener;
+    }
+
+    String getName() {
+        return name;
+    }
+
+    ServedPartitions getServedPartitions() {
+        return servedPartitions;
+    }
+
+    int getPendingCallCount() {
+        return callbacks.size();
+    }
+
+    long getSilenceNanos(long nowNanos) {
+        return nowNanos - lastMessageNanos;
+    }
+
+    boolean isResponsive(long nowNanos) {
+        return getSilenceNanos(nowNanos) < SILENCE_TIMEOUT_NANOS;
+    }
+
+    boolean isSuspected() {
+        return isSuspected;
+    }
+
+    /** Makes other replicas preferred until this reader's next message. */
+    void markSuspected() {
+        isSuspected = true;
+    }
+
+    /** Opens the stream unless it is open. */
+    void openStream() {
+        Stream opened;
+        synchronized (this) {
+            if (stream != null || isClosed) {
+                return;
+            }
+            opened = new Stream(
+                    channelSupplier.get().newCall(ReaderServiceGrpc.getExchangeMethod(), CallOptions.DEFAULT));
+            stream = opened;
+            isSending = true;
+        }
+        opened.call.start(opened, new Metadata());
+        opened.call.request(INBOUND_MESSAGE_WINDOW);
+        finishSending();
+        sendBatches();
+    }
+
+    /** Returns the call id. A broken stream is reported to {@code callback} as {@code unavailable}. */
+    long startCall(ReaderRequest.Builder request, Consumer<ReaderResponse> callback) {
+        long callId = lastCallId.incrementAndGet();
+        ReaderRequest message = request.setCallId(callId).build();
+        boolean isConnected;
+        synchronized (this) {
+            isConnected = stream != null;
+            if (isConnected) {
+                callbacks.put(callId, callback);
+                unsentRequests.put(callId, message);
+            }
+        }
+        if (isConnected) {
+            sendBatches();
+        } else {
+            callback.accept(createDisconnectedResponse());
+        }
+        return callId;
+    }
+
+    void cancelCall(long callId) {
+        synchronized (this) {
+            if (callbacks.remove(callId) == null) {
+                return;
+            }
+            if (unsentRequests.remove(callId) == null) {
+                unsentCancellations.add(callId);
+            }
+        }
+        sendBatches();
+    }
+
+    void close() {
+        Stream closing;
+        synchronized (this) {
+            isClosed = true;
+            closing = stream;
+        }
+        if (closing != null) {
+            closing.call.cancel("The broker no longer uses this reader", null);
+        }
+    }
+
+    /** At most one thread sends at a time; the others leave their requests to it. */
+    private void sendBatches() {
+        while (true) {
+            Stream current;
+            ReaderRequestBatch batch;
+            synchronized (this) {
+                current = stream;
+                boolean isEmpty = unsentRequests.isEmpty() && unsentCancellations.isEmpty();
+                if (isEmpty || isSending || isClosed || current == null || !current.call.isReady()) {
+                    return;
+                }
+                isSending = true;
+                batch = takeBatch();
+            }
+            try {
+                current.call.sendMessage(batch);
+            } catch (IllegalStateException e) {
+                // close() cancelled the stream concurrently. Cancelling is idempotent, and onClose fails the calls.
+                current.call.cancel("Cannot send a request batch", e);
+            } finally {
+                finishSending();
+            }
+        }
+    }
+
+    private synchronized void finishSending() {
+        isSending = false;
+    }
+
+    private ReaderRequestBatch takeBatch() {
+        ReaderRequestBatch.Builder batch = ReaderRequestBatch.newBuilder().addAllCancelledCallIds(unsentCancellations);
+        unsentCancellations.clear();
+        int sizeBytes = 0;
+        for (var requests = unsentRequests.values().iterator(); requests.hasNext() && sizeBytes < MAX_BATCH_BYTES; ) {
+            ReaderRequest request = requests.next();
+            requests.remove();
+            sizeBytes += request.getSerializedSize();
+            batch.addRequests(request);
+        }
+        return batch.build();
+    }
+
+    private void completeCall(long callId, ReaderResponse response) {
+        Consumer<ReaderResponse> callback = callbacks.remove(callId);
+        if (callback != null) {
+            callback.accept(response);
+        }
+    }
+
+    private ReaderResponse createDisconnectedResponse() {
+        return ReaderResponse.newBuilder()
+                .setFailure(new TidemarkException(ErrorCode.UNAVAILABLE, "the connection is closed").toFailure())
+                .build();
+    }
+
+    private final class Stream extends ClientCall.Listener<ReaderResponseBatch> {
+        private final ClientCall<ReaderRequestBatch, ReaderResponseBatch> call;
+
+        Stream(ClientCall<ReaderRequestBatch, ReaderResponseBatch> call) {
+            this.call = call;
+        }
+
+        @Override
+        public void onMessage(ReaderResponseBatch batch) {
+            lastMessageNanos = System.nanoTime();
+            isSuspected = false;
+            if (batch.hasProgress()) {
+                servedPartitions = ServedPartitions.fromProgress(batch.getProgress(), lane);
+                progressListener.accept(batch.getProgress());
+            }
+            for (ReaderResponse response : batch.getResponsesList()) {
+                completeCall(response.getCallId(), response);
+            }
+            call.request(1);
+        }
+
+        @Override
+        public void onReady() {
+            sendBatches();
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            List<Long> callIds;
+            synchronized (ReaderConnection.this) {
+                stream = null;
+                servedPartitions = ServedPartitions.NONE;
+                unsentRequests.clear();
+                unsentCancellations.clear();
+                callIds = List.copyOf(callbacks.keySet());
+            }
+            ReaderResponse response = createDisconnectedResponse();
+            callIds.forEach(callId -> completeCall(callId, response));
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.broker.fanout;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.grpc.Channel;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.api.proto.ReaderProgress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The connections to all assigned readers, by lane and partition. */
+public final class ReaderPool implements AutoCloseable {
+    public static final List<Lane> LANES = List.of(Lane.KEYWORD, Lane.VECTOR);
+    private static final Map<String, Lane> LANES_BY_ROLE =
+            Map.of(Role.KEYWORD_READER.getWireName(), Lane.KEYWORD, Role.VECTOR_READER.getWireName(), Lane.VECTOR);
+
+    private final int partitionCount;
+    private final Function<String, Channel> channelsByAddress;
+    private final List<ReplicaSet> replicaSets;
+    private final HedgePolicy keywordHedgePolicy = new HedgePolicy();
+    private final HedgePolicy vectorHedgePolicy = new HedgePolicy();
+
+    // Guarded by this.
+    private Map<Endpoint, ReaderConnection> connections = Map.of();
+    private List<Assignment> assignments = List.of();
+    private boolean isClosed;
+
+    public ReaderPool(int partitionCount, Function<String, Channel> channelsByAddress) {
+        this.partitionCount = partitionCount;
+        this.channelsByAddress = channelsByAddress;
+        this.replicaSets = LANES.stream()
+                .flatMap(lane ->
+                        IntStream.range(0, partitionCount).mapToObj(partition -> new ReplicaSet(lane, partition)))
+                .toList();
+    }
+
+    public ReplicaSet getReplicaSet(Lane lane, int partition) {
+        return replicaSets.get(lane == Lane.KEYWORD ? partition : partitionCount + partition);
+    }
+
+    public List<ReplicaSet> getReplicaSets() {
+        return replicaSets;
+    }
+
+    public HedgePolicy getHedgePolicy(Lane lane) {
+        return lane == Lane.KEYWORD ? keywordHedgePolicy : vectorHedgePolicy;
+    }
+
+    /** Follows the placement and reopens broken streams. Call it periodically. */
+    public synchronized void refreshConnections(List<Assignment> currentAssignments) {
+        if (isClosed) {
+            return;
+        }
+        if (!currentAssignments.equals(assignments)) {
+            applyAssignments(currentAssignments);
+        }
+        connections.values().forEach(ReaderConnection::openStream);
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        connections.values().forEach(ReaderConnection::close);
+    }
+
+    private void applyAssignments(List<Assignment> currentAssignments) {
+        Map<Endpoint, ReaderConnection> unused = new HashMap<>(connections);
+        Map<Endpoint, ReaderConnection> used = new HashMap<>();
+        ListMultimap<ReplicaSet, ReaderConnection> readers = ArrayListMultimap.create();
+        for (Assignment assignment : currentAssignments) {
+            Lane lane = LANES_BY_ROLE.get(assignment.getRole());
+            if (lane == null) {
+                continue;
+            }
+            Endpoint endpoint = new Endpoint(
+                    assignment.getNode().getName(), assignment.getNode().getAddress(), lane);
+            ReaderConnection existing = unused.remove(endpoint);
+            ReaderConnection connection = existing != null ? existing : createConnection(endpoint);
+            used.put(endpoint, connection);
+            assignment
+                    .getPartitionsList()
+                    .forEach(partition -> readers.put(getReplicaSet(lane, partition), connection));
+        }
+        replicaSets.forEach(replicaSet -> replicaSet.setReaders(readers.get(replicaSet)));
+        unused.values().forEach(ReaderConnection::close);
+        connections = used;
+        assignments = currentAssignments;
+    }
+
+    private ReaderConnection createConnection(Endpoint endpoint) {
+        return new ReaderConnection(
+                endpoint.name(), endpoint.lane(), () -> channelsByAddress.apply(endpoint.address()), this::wakeWaiters);
+    }
+
+    private void wakeWaiters(ReaderProgress progress) {
+        for (PartitionProgress group : progress.getPartitionsList()) {
+            for (int i = 0; i < group.getPartitionsCount(); i++) {
+                getReplicaSet(group.getLane(), group.getPartitions(i)).publishTimestamp(group.getAppliedTs());
+            }
+        }
+    }
+
+    private record Endpoint(String name, String address, Lane lane) {}
+}

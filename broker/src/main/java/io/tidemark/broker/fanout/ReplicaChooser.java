@@ -1,0 +1,60 @@
+package io.tidemark.broker.fanout;
+
+import io.tidemark.api.proto.Lane;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+
+/** Covers a set of partitions with few, lightly loaded readers, greedily. */
+final class ReplicaChooser {
+    // Costs are in pending calls. A reader that is behind the snapshot waits for it, so it is usable as a last resort.
+    private static final int PARTIAL_COVER_COST = 2;
+    private static final int SUSPECTED_COST = 1 << 20;
+    private static final int BEHIND_COST = 1 << 21;
+    private static final int SILENT_COST = 1 << 22;
+
+    private ReplicaChooser() {}
+
+    /** Returns disjoint targets that cover {@code partitions}, or an empty list if the allowed readers cannot. */
+    static List<Target> chooseTargets(
+            ReaderPool pool, Lane lane, BitSet partitions, long snapshotTs, Predicate<ReaderConnection> isAllowed) {
+        long nowNanos = System.nanoTime();
+        List<Target> targets = new ArrayList<>();
+        BitSet uncovered = (BitSet) partitions.clone();
+        while (!uncovered.isEmpty()) {
+            int partition = uncovered.nextSetBit(0);
+            List<ReaderConnection> readers = pool.getReplicaSet(lane, partition).getReaders();
+            int firstIndex = ThreadLocalRandom.current().nextInt(Math.max(1, readers.size()));
+            Target best = null;
+            int lowestCost = Integer.MAX_VALUE;
+            for (int i = 0; i < readers.size(); i++) {
+                ReaderConnection reader = readers.get((firstIndex + i) % readers.size());
+                ServedPartitions served = reader.getServedPartitions();
+                long appliedTs = served.getAppliedTs(partition);
+                if (appliedTs == 0 || !isAllowed.test(reader)) {
+                    continue;
+                }
+                BitSet covered = served.selectPartitions(uncovered, Math.min(appliedTs, snapshotTs));
+                int cost = reader.getPendingCallCount()
+                        + (covered.equals(uncovered) ? 0 : PARTIAL_COVER_COST)
+                        + (reader.isSuspected() ? SUSPECTED_COST : 0)
+                        + (appliedTs < snapshotTs ? BEHIND_COST : 0)
+                        + (reader.isResponsive(nowNanos) ? 0 : SILENT_COST);
+                if (cost < lowestCost) {
+                    lowestCost = cost;
+                    best = new Target(reader, covered);
+                }
+            }
+            if (best == null) {
+                return List.of();
+            }
+            targets.add(best);
+            uncovered.andNot(best.partitions());
+        }
+        return targets;
+    }
+
+    record Target(ReaderConnection reader, BitSet partitions) {}
+}

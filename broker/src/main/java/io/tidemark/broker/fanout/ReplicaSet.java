@@ -1,0 +1,95 @@
+package io.tidemark.broker.fanout;
+
+import io.tidemark.api.proto.Lane;
+import java.util.List;
+import java.util.Locale;
+
+/** The readers that are assigned one partition in one lane. */
+public final class ReplicaSet {
+    private final Lane lane;
+    private final int partition;
+    private final TimestampWaiters waiters = new TimestampWaiters();
+    private volatile List<ReaderConnection> readers = List.of();
+
+    ReplicaSet(Lane lane, int partition) {
+        this.lane = lane;
+        this.partition = partition;
+    }
+
+    public static String getLaneName(Lane lane) {
+        return lane.name().toLowerCase(Locale.ROOT);
+    }
+
+    public Lane getLane() {
+        return lane;
+    }
+
+    public int getPartition() {
+        return partition;
+    }
+
+    /** Returns the newest timestamp of a connected replica, even a silent one, or 0. */
+    public long getReportedTs() {
+        long reportedTs = 0;
+        for (ReaderConnection reader : readers) {
+            reportedTs = Math.max(reportedTs, reader.getServedPartitions().getAppliedTs(partition));
+        }
+        return reportedTs;
+    }
+
+    /** Returns the newest timestamp of a responsive replica, or 0. */
+    public long getServableTs(long nowNanos) {
+        long servableTs = 0;
+        for (ReaderConnection reader : readers) {
+            servableTs = Math.max(servableTs, getResponsiveTs(reader, nowNanos));
+        }
+        return servableTs;
+    }
+
+    /** Returns the newest timestamp that two responsive replicas have, or 0. */
+    public long getRedundantTs(long nowNanos) {
+        long bestTs = 0;
+        long secondTs = 0;
+        for (ReaderConnection reader : readers) {
+            long appliedTs = getResponsiveTs(reader, nowNanos);
+            secondTs = Math.max(secondTs, Math.min(bestTs, appliedTs));
+            bestTs = Math.max(bestTs, appliedTs);
+        }
+        return secondTs;
+    }
+
+    /** Parks until a responsive replica has {@code targetTs} or the timeout passes; it may return spuriously. */
+    public void awaitTimestamp(long targetTs, long timeoutNanos) {
+        waiters.awaitTimestamp(targetTs, timeoutNanos, () -> getServableTs(System.nanoTime()) >= targetTs);
+    }
+
+    public boolean isOverloaded() {
+        for (ReaderConnection reader : readers) {
+            if (reader.getServedPartitions().isOverloaded(partition)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public String toString() {
+        return "partition " + partition + " (" + getLaneName(lane) + " lane)";
+    }
+
+    List<ReaderConnection> getReaders() {
+        return readers;
+    }
+
+    void setReaders(List<ReaderConnection> readers) {
+        this.readers = List.copyOf(readers);
+    }
+
+    void publishTimestamp(long appliedTs) {
+        waiters.publishTimestamp(appliedTs);
+    }
+
+    private long getResponsiveTs(ReaderConnection reader, long nowNanos) {
+        return reader.isResponsive(nowNanos) ? reader.getServedPartitions().getAppliedTs(partition) : 0;
+    }
+}

@@ -1,0 +1,268 @@
+package io.tidemark.broker.fanout;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.broker.fanout.ReplicaChooser.Target;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One request to a set of partitions in one lane, with its hedges and retries. */
+public final class Round {
+    private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(5).toNanos();
+    private static final int MAX_BACKOFF_DOUBLINGS = 6;
+    private static final long REVIEW_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+    /** A call is hedged after this fraction of the timeout at the latest, which leaves time for later rounds. */
+    private static final int HEDGE_TIMEOUT_DIVISOR = 8;
+    /** A call that has used this fraction of the timeout is failed over regardless of the hedge budget. */
+    private static final int FAILOVER_TIMEOUT_DIVISOR = 3;
+
+    private final FanOut fanOut;
+    private final Lane lane;
+    private final RequestFactory requestFactory;
+    private final boolean requiresSingleReader;
+    private final HedgePolicy hedgePolicy;
+    private final Call root;
+    private boolean isAbandoned;
+    private boolean isFinished;
+
+    Round(FanOut fanOut, Lane lane, BitSet partitions, RequestFactory requestFactory, boolean requiresSingleReader) {
+        this.fanOut = fanOut;
+        this.lane = lane;
+        this.requestFactory = requestFactory;
+        this.requiresSingleReader = requiresSingleReader;
+        this.hedgePolicy = fanOut.getPool().getHedgePolicy(lane);
+        this.root = new Call(null, null, partitions, System.nanoTime());
+    }
+
+    /** Returns true if the round requires a single reader, and had to stop because none could serve it. */
+    public boolean isAbandoned() {
+        return isAbandoned;
+    }
+
+    /** Returns successful responses that cover each partition once. The round must be finished and not abandoned. */
+    public List<Result> getResults() {
+        List<Result> results = new ArrayList<>();
+        collectResults(root, results);
+        return results;
+    }
+
+    boolean isFinished() {
+        return isFinished;
+    }
+
+    /** Sends whatever is due, and finishes the round if it is answered. */
+    void advanceCalls(long nowNanos) {
+        if (!isFinished && (advanceCall(root, nowNanos) || isAbandoned)) {
+            cancelCalls();
+        }
+    }
+
+    void cancelCalls() {
+        if (!isFinished) {
+            isFinished = true;
+            cancelCall(root);
+        }
+    }
+
+    /** Describes the first partition that has no answer. */
+    TidemarkException createTimeoutFailure(int timeoutMs) {
+        Call call = findUnansweredCall(root);
+        if (call != null && call.reader != null && call.isPending()) {
+            return new TidemarkException(
+                    ErrorCode.DEADLINE_EXCEEDED,
+                    "Reader " + call.reader.getName() + " did not answer for " + describePartition(call)
+                            + " within timeout_ms " + timeoutMs + "; retry, or raise timeout_ms");
+        }
+        return describeFailure(call == null ? root : call, ErrorCode.UNAVAILABLE);
+    }
+
+    /** Returns true if the call's partitions are answered. */
+    private boolean advanceCall(Call call, long nowNanos) {
+        ReaderResponse response = call.response;
+        if (response != null && !response.hasFailure()) {
+            return true;
+        }
+        if (call.replacements.isEmpty()) {
+            if (call.reader != null && response == null) {
+                hedgeCall(call, call.reader, nowNanos);
+            } else {
+                retryCall(call, response, nowNanos);
+            }
+        }
+        if (call.replacements.isEmpty()) {
+            fanOut.requestWakeup(call.reviewNanos);
+            return false;
+        }
+        boolean isAnswered = true;
+        for (Call replacement : call.replacements) {
+            isAnswered &= advanceCall(replacement, nowNanos);
+        }
+        return isAnswered;
+    }
+
+    private void hedgeCall(Call call, ReaderConnection reader, long nowNanos) {
+        if (nowNanos - call.reviewNanos < 0) {
+            return;
+        }
+        call.reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+        boolean isSilent = reader.getSilenceNanos(nowNanos) >= getHedgeDelayNanos();
+        if (isSilent) {
+            reader.markSuspected();
+        }
+        List<Target> targets =
+                chooseTargets(call, candidate -> candidate.isResponsive(nowNanos) && !call.isWaitingFor(candidate));
+        long failoverNanos = fanOut.getDeadline().getTimeoutNanos() / FAILOVER_TIMEOUT_DIVISOR;
+        if (targets.isEmpty()) {
+            if (!reader.isResponsive(nowNanos)) {
+                fanOut.reportStall();
+            }
+        } else if (isSilent || nowNanos - call.startNanos >= failoverNanos) {
+            hedgePolicy.recordFailover();
+            replaceCall(call, targets, nowNanos);
+        } else if (hedgePolicy.tryAcquireHedge()) {
+            replaceCall(call, targets, nowNanos);
+        }
+    }
+
+    /** Replaces a failed call or the root: at once on untried readers, and after a backoff on the others. */
+    private void retryCall(Call call, @Nullable ReaderResponse failed, long nowNanos) {
+        ErrorCode code = failed == null
+                ? ErrorCode.UNAVAILABLE
+                : ErrorCode.parseWireName(failed.getFailure().getCode());
+        if (code == ErrorCode.SNAPSHOT_EXPIRED || code == ErrorCode.INVALID_REQUEST) {
+            throw describeFailure(call, code);
+        }
+        List<Target> targets = chooseTargets(call, candidate -> !call.hasTried(candidate));
+        if (targets.isEmpty()) {
+            if ((code == ErrorCode.OVERLOADED || code == ErrorCode.INTERNAL) && !hasPendingAncestor(call)) {
+                throw describeFailure(call, code);
+            }
+            if (call.isBackingOff && nowNanos - call.reviewNanos < 0) {
+                return;
+            }
+            if (call.isBackingOff) {
+                targets = chooseTargets(call, candidate -> !call.isWaitingFor(candidate));
+            }
+            call.isBackingOff = true;
+            call.reviewNanos = nowNanos + (MIN_BACKOFF_NANOS << Math.min(call.getDepth(), MAX_BACKOFF_DOUBLINGS));
+            if (!hasPendingAncestor(call)) {
+                fanOut.reportStall();
+            }
+        }
+        if (!targets.isEmpty()) {
+            if (failed != null) {
+                hedgePolicy.recordFailover();
+            }
+            replaceCall(call, targets, nowNanos);
+        }
+    }
+
+    private void replaceCall(Call call, List<Target> targets, long nowNanos) {
+        if (call.parent != null) {
+            fanOut.wakeOnEveryResponse();
+        }
+        if (requiresSingleReader && targets.size() > 1) {
+            isAbandoned = true;
+            return;
+        }
+        for (Target target : targets) {
+            Call replacement = new Call(call, target.reader(), target.partitions(), nowNanos);
+            replacement.reviewNanos = nowNanos + getHedgeDelayNanos();
+            call.replacements.add(replacement);
+            replacement.callId = target.reader()
+                    .startCall(
+                            fanOut.prepareCall(requestFactory.createRequest(target.partitions()), target.partitions()),
+                            response -> completeCall(replacement, response));
+        }
+    }
+
+    /** Runs on a gRPC thread. */
+    private void completeCall(Call call, ReaderResponse response) {
+        call.response = response;
+        if (response.hasHits()) {
+            hedgePolicy.recordResponse(System.nanoTime() - call.startNanos);
+        }
+        fanOut.reportResponse(response.hasFailure());
+    }
+
+    private void cancelCall(Call call) {
+        if (call.reader != null && call.isPending()) {
+            call.isCancelled = true;
+            call.reader.cancelCall(call.callId);
+        }
+        call.replacements.forEach(this::cancelCall);
+    }
+
+    private List<Target> chooseTargets(Call call, Predicate<ReaderConnection> isAllowed) {
+        return ReplicaChooser.chooseTargets(fanOut.getPool(), lane, call.partitions, fanOut.getSnapshotTs(), isAllowed);
+    }
+
+    private long getHedgeDelayNanos() {
+        return Math.min(hedgePolicy.getDelayNanos(), fanOut.getDeadline().getTimeoutNanos() / HEDGE_TIMEOUT_DIVISOR);
+    }
+
+    private TidemarkException describeFailure(Call call, ErrorCode code) {
+        ReaderResponse response = call.response;
+        String cause = call.reader == null || response == null
+                ? "no replica is connected"
+                : "reader " + call.reader.getName() + " reported: "
+                        + response.getFailure().getMessage();
+        return new TidemarkException(
+                code,
+                "Cannot read " + describePartition(call) + " at snapshot " + fanOut.getSnapshotTs() + ": " + cause);
+    }
+
+    /** Names a partition without a serving replica if there is one, because that is the one to repair. */
+    private ReplicaSet describePartition(Call call) {
+        long nowNanos = System.nanoTime();
+        ReaderPool pool = fanOut.getPool();
+        int partition = call.partitions.stream()
+                .filter(candidate ->
+                        pool.getReplicaSet(lane, candidate).getServableTs(nowNanos) < fanOut.getSnapshotTs())
+                .findFirst()
+                .orElse(call.partitions.nextSetBit(0));
+        return pool.getReplicaSet(lane, partition);
+    }
+
+    private static boolean hasPendingAncestor(Call call) {
+        return call.parent != null && (call.parent.isPending() || hasPendingAncestor(call.parent));
+    }
+
+    private static @Nullable Call findUnansweredCall(Call call) {
+        if (call.hasSucceeded()) {
+            return null;
+        }
+        if (call.isPending() || call.replacements.isEmpty()) {
+            return call;
+        }
+        return call.replacements.stream()
+                .map(Round::findUnansweredCall)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static void collectResults(Call call, List<Result> results) {
+        ReaderResponse response = call.response;
+        if (response != null && !response.hasFailure()) {
+            results.add(new Result(call.partitions, response));
+        } else {
+            call.replacements.forEach(replacement -> collectResults(replacement, results));
+        }
+    }
+
+    /** Creates the lane-specific part of the request for the partitions that one reader is to answer. */
+    public interface RequestFactory {
+        ReaderRequest.Builder createRequest(BitSet partitions);
+    }
+
+    public record Result(BitSet partitions, ReaderResponse response) {}
+}

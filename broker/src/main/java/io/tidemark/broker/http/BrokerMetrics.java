@@ -1,0 +1,100 @@
+package io.tidemark.broker.http;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.broker.admission.AdmissionController;
+import io.tidemark.broker.fanout.HedgePolicy;
+import io.tidemark.broker.fanout.ReaderPool;
+import io.tidemark.broker.fanout.ReplicaSet;
+import io.tidemark.broker.snapshot.FreshnessProof;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/** The broker's Prometheus metrics; {@code docs/api.md} lists them. */
+public final class BrokerMetrics implements AutoCloseable {
+    private static final double MICROS_PER_SECOND = 1e6;
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Map<ErrorKey, Counter> errorCounters = new ConcurrentHashMap<>();
+
+    public BrokerMetrics(ReaderPool readers, AdmissionController admission, FreshnessProof freshness) {
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        Gauge.builder("tidemark.reads.running", admission::getRunningCount)
+                .description("Reads that hold an admission permit")
+                .register(registry);
+        Gauge.builder("tidemark.reads.limit", admission::getLimit)
+                .description("The adaptive limit on concurrent reads")
+                .register(registry);
+        for (Lane lane : ReaderPool.LANES) {
+            String laneName = ReplicaSet.getLaneName(lane);
+            HedgePolicy policy = readers.getHedgePolicy(lane);
+            FunctionCounter.builder("tidemark.hedges", policy, HedgePolicy::getHedgeCount)
+                    .description("Slow reader calls that were duplicated within the budget")
+                    .tag("lane", laneName)
+                    .register(registry);
+            FunctionCounter.builder("tidemark.failovers", policy, HedgePolicy::getFailoverCount)
+                    .description("Reader calls that were repeated after a failure or silence")
+                    .tag("lane", laneName)
+                    .register(registry);
+        }
+        for (ReplicaSet replicas : readers.getReplicaSets()) {
+            Gauge.builder("tidemark.partition.lag.seconds", () -> computeLagSeconds(replicas, freshness))
+                    .description("The age of the best replica's newest snapshot; +Inf without a replica")
+                    .tag("lane", ReplicaSet.getLaneName(replicas.getLane()))
+                    .tag("partition", Integer.toString(replicas.getPartition()))
+                    .register(registry);
+        }
+    }
+
+    Timer createRequestTimer(String operation) {
+        return Timer.builder("tidemark.request.duration")
+                .description("The latency of successful requests")
+                .tag("operation", operation)
+                .serviceLevelObjectives(LongStream.of(1, 2, 5, 10, 25, 50, 100, 150, 250, 500, 1_000, 5_000)
+                        .mapToObj(Duration::ofMillis)
+                        .toArray(Duration[]::new))
+                .register(registry);
+    }
+
+    void countError(String operation, ErrorCode code) {
+        errorCounters
+                .computeIfAbsent(
+                        new ErrorKey(operation, code),
+                        key -> registry.counter(
+                                "tidemark.request.errors",
+                                "operation",
+                                key.operation(),
+                                "code",
+                                key.code().getWireName()))
+                .increment();
+    }
+
+    String scrapeText() {
+        return registry.scrape();
+    }
+
+    @Override
+    public void close() {
+        registry.close();
+    }
+
+    private static double computeLagSeconds(ReplicaSet replicas, FreshnessProof freshness) {
+        long reportedTs = replicas.getReportedTs();
+        return reportedTs == 0
+                ? Double.POSITIVE_INFINITY
+                : Math.max(0, freshness.estimateCurrentTs() - reportedTs) / MICROS_PER_SECOND;
+    }
+
+    private record ErrorKey(String operation, ErrorCode code) {}
+}

@@ -1,0 +1,121 @@
+package io.tidemark.broker.http;
+
+import io.helidon.http.Method;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.catalog.WriteRequest;
+import io.tidemark.broker.catalog.WriteService;
+import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.broker.json.AdminParser;
+import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.json.ReadParser;
+import io.tidemark.broker.json.Responses;
+import io.tidemark.broker.json.WriteParser;
+import io.tidemark.broker.search.DocumentService;
+import io.tidemark.broker.search.GetRequest;
+import io.tidemark.broker.search.SearchRequest;
+import io.tidemark.broker.search.SearchService;
+import io.tidemark.broker.snapshot.SnapshotRequest;
+import java.util.List;
+
+/** The handlers under {@code /v1/collections}. */
+public record CollectionRoutes(
+        ClusterView view,
+        CollectionService collections,
+        WriteService writes,
+        SearchService searches,
+        DocumentService documents) {
+    private static final int DEFAULT_CHANGE_LIMIT = 1_000;
+    private static final int MAX_CHANGE_LIMIT = 10_000;
+    /** The log bounds a page of changes by size, but the size is unknown until it is read. */
+    private static final int CHANGE_PAGE_BYTES = 4 << 20;
+
+    private static final int DROP_COUNT_TIMEOUT_MS = 1_000;
+
+    public List<Route> listRoutes() {
+        String path = "/v1/collections/*";
+        return List.of(
+                new Route(Method.PUT, path, "create_collection", this::createCollection),
+                new Route(Method.GET, path, "get_collection", this::getCollection),
+                new Route(Method.DELETE, path, "drop_collection", this::dropCollection),
+                new Route(Method.POST, path + "/write", "write", this::commitWrite),
+                new Route(Method.POST, path + "/search", "search", this::searchCollection),
+                new Route(Method.POST, path + "/get", "get", this::getDocuments),
+                new Route(Method.GET, path + "/changes", "changes", List.of("after_ts", "limit"), this::readChanges));
+    }
+
+    private JsonBody createCollection(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        int partitionCount = AdminParser.parseCollectionSettings(exchange.readBody(), view.getPartitionCount());
+        return Responses.describeCollection(
+                collections.createCollection(name, partitionCount, exchange.createDefaultDeadline()));
+    }
+
+    /** Counts at a fresh cut, so that the result reflects every acknowledged write, creation and drop. */
+    private JsonBody getCollection(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        Deadline deadline = exchange.createDefaultDeadline();
+        collections.getCurrentCollection(name, deadline);
+        return countDocuments(name, deadline);
+    }
+
+    private JsonBody dropCollection(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        Deadline deadline = exchange.createDefaultDeadline();
+        Collection collection = collections.getCurrentCollection(name, deadline);
+        JsonBody description = describeBeforeDrop(collection);
+        long droppedTs = collections.dropCollection(collection, deadline);
+        return json -> {
+            description.writeFields(json);
+            json.writeNumberProperty("dropped_ts", droppedTs);
+        };
+    }
+
+    private JsonBody describeBeforeDrop(Collection collection) {
+        try {
+            return countDocuments(collection.getName(), Deadline.startNow(DROP_COUNT_TIMEOUT_MS));
+        } catch (TidemarkException e) {
+            // A drop must work while readers are down; its response then has no count.
+            return Responses.describeCollection(collection);
+        }
+    }
+
+    private JsonBody countDocuments(String name, Deadline deadline) {
+        SnapshotRequest latest = SnapshotRequest.createFresh(view.getLatestCut().getTs());
+        return Responses.describeDocumentCount(documents.countDocuments(name, latest, deadline));
+    }
+
+    private JsonBody commitWrite(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        WriteRequest request = WriteParser.parseWrite(exchange.readBody());
+        // The timeout starts after the upload, so that a slow link cannot use it up.
+        long commitTs = writes.commitWrite(name, request, Deadline.startNow(request.timeoutMs()));
+        return json -> json.writeNumberProperty("commit_ts", commitTs);
+    }
+
+    private JsonBody searchCollection(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        SearchRequest request = ReadParser.parseSearch(exchange.readBody());
+        return Responses.describePage(searches.searchCollection(
+                name, request, exchange.createDeadline(request.timeoutMs()), exchange.memory()));
+    }
+
+    private JsonBody getDocuments(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        GetRequest request = ReadParser.parseGet(exchange.readBody());
+        return Responses.describeDocuments(
+                documents.getDocuments(name, request, exchange.createDeadline(request.timeoutMs()), exchange.memory()));
+    }
+
+    private JsonBody readChanges(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        long afterTs = exchange.getIntegerParameter("after_ts", 0, ReadParser.MAX_TIMESTAMP)
+                .orElse(0);
+        long limit = exchange.getIntegerParameter("limit", 1, MAX_CHANGE_LIMIT).orElse(DEFAULT_CHANGE_LIMIT);
+        exchange.memory().reserveBytes(CHANGE_PAGE_BYTES);
+        return Responses.describeChanges(
+                writes.readChanges(name, afterTs, (int) limit, exchange.createDefaultDeadline()));
+    }
+}

@@ -1,0 +1,185 @@
+package io.tidemark.broker.http;
+
+import io.helidon.common.buffers.DataReader;
+import io.helidon.http.Header;
+import io.helidon.http.HeaderNames;
+import io.helidon.http.HeaderValues;
+import io.helidon.http.Method;
+import io.helidon.http.RequestException;
+import io.helidon.http.Status;
+import io.helidon.webserver.CloseConnectionException;
+import io.helidon.webserver.http.Handler;
+import io.helidon.webserver.http.RoutingResponse;
+import io.helidon.webserver.http.ServerRequest;
+import io.helidon.webserver.http.ServerResponse;
+import io.micrometer.core.instrument.Timer;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.admission.MemoryBudget;
+import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.json.Responses;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.exc.JacksonIOException;
+
+/** Finds a request's route, runs it, and turns every failure into a JSON error. */
+final class RequestDispatcher implements Handler {
+    static final Header JSON_CONTENT_TYPE = HeaderValues.createCached(HeaderNames.CONTENT_TYPE, "application/json");
+    private static final Header RETRY_AFTER = HeaderValues.createCached(HeaderNames.RETRY_AFTER, 1);
+    private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
+    private static final List<String> PARAMETER_PREFIXES = List.of("/v1/collections/", "/v1/pins/");
+    private static final String METRICS_PATH = "/metrics";
+    private static final String UNROUTED_OPERATION = "none";
+
+    private final Map<String, Map<Method, TimedRoute>> routesByPath = new HashMap<>();
+    private final BrowserGuard guard;
+    private final MemoryBudget memoryBudget;
+    private final BrokerMetrics metrics;
+
+    RequestDispatcher(List<Route> routes, BrowserGuard guard, MemoryBudget memoryBudget, BrokerMetrics metrics) {
+        this.guard = guard;
+        this.memoryBudget = memoryBudget;
+        this.metrics = metrics;
+        for (Route route : routes) {
+            routesByPath
+                    .computeIfAbsent(route.path(), path -> new LinkedHashMap<>())
+                    .put(route.method(), new TimedRoute(route, metrics.createRequestTimer(route.operation())));
+        }
+    }
+
+    @Override
+    public void handle(ServerRequest request, ServerResponse response) {
+        long arrivalNanos = System.nanoTime();
+        String operation = UNROUTED_OPERATION;
+        try (Reservation memory = memoryBudget.openReservation()) {
+            guard.checkHeaders(request.headers());
+            Method method = request.prologue().method();
+            String path = request.prologue().uriPath().rawPath();
+            if (path.equals(METRICS_PATH) && method.equals(Method.GET)) {
+                response.header(HeaderNames.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
+                        .send(metrics.scrapeText().getBytes(StandardCharsets.UTF_8));
+                return;
+            }
+            ParsedPath parsedPath = parsePath(path);
+            Map<Method, TimedRoute> routes = routesByPath.getOrDefault(parsedPath.pattern(), Map.of());
+            TimedRoute timedRoute = routes.get(method);
+            if (timedRoute == null) {
+                refuseRoute(request, response, routes);
+                return;
+            }
+            Route route = timedRoute.route();
+            operation = route.operation();
+            checkParameters(request, route);
+            sendJson(
+                    response,
+                    route.handler().apply(new Exchange(request, parsedPath.parameter(), arrivalNanos, memory)));
+            timedRoute.timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
+        } catch (TidemarkException e) {
+            sendError(request, response, operation, Status.create(e.getCode().getHttpStatus()), e);
+        } catch (RequestException | CloseConnectionException e) {
+            throw e;
+        } catch (UncheckedIOException | JacksonIOException | DataReader.InsufficientDataAvailableException e) {
+            throw new CloseConnectionException("The client's connection failed", e);
+        } catch (RuntimeException e) {
+            LOGGER.error("Operation {} failed", operation, e);
+            if (!((RoutingResponse) response).reset()) {
+                throw new CloseConnectionException("The response failed after it began", e);
+            }
+            sendError(
+                    request,
+                    response,
+                    operation,
+                    Status.INTERNAL_SERVER_ERROR_500,
+                    new TidemarkException(ErrorCode.INTERNAL, "The broker failed unexpectedly; see its log"));
+        }
+    }
+
+    private void refuseRoute(ServerRequest request, ServerResponse response, Map<Method, TimedRoute> routes) {
+        String path = request.prologue().uriPath().rawPath();
+        String allowedMethods = path.equals(METRICS_PATH)
+                ? Method.GET.text()
+                : routes.keySet().stream().map(Method::text).collect(Collectors.joining(", "));
+        Status status = Status.NOT_FOUND_404;
+        String message = "Unknown path " + path + "; the API is under /v1/collections/{name}, /v1/pins and /v1/status";
+        if (!allowedMethods.isEmpty()) {
+            response.header(HeaderNames.ALLOW, allowedMethods);
+            status = Status.METHOD_NOT_ALLOWED_405;
+            message = path + " does not accept " + request.prologue().method().text() + "; use " + allowedMethods;
+        }
+        sendError(
+                request,
+                response,
+                UNROUTED_OPERATION,
+                status,
+                new TidemarkException(ErrorCode.INVALID_REQUEST, message));
+    }
+
+    private void sendError(
+            ServerRequest request, ServerResponse response, String operation, Status status, TidemarkException error) {
+        metrics.countError(operation, error.getCode());
+        if (error.getCode() == ErrorCode.OVERLOADED) {
+            response.header(RETRY_AFTER);
+        }
+        // Helidon discards an unread body after the response, which lets a client that is still sending read the
+        // error. A client that waits for 100 Continue will send none.
+        if (request.headers().contains(HeaderNames.EXPECT) && !request.continueSent()) {
+            response.header(HeaderValues.CONNECTION_CLOSE);
+        }
+        response.status(status);
+        if (request.prologue().method().equals(Method.HEAD)) {
+            response.send();
+        } else {
+            sendJson(response, Responses.describeError(error));
+        }
+    }
+
+    private static void sendJson(ServerResponse response, JsonBody body) {
+        ResponseStream output = new ResponseStream(response.header(JSON_CONTENT_TYPE));
+        body.writeObject(output);
+        try {
+            output.finishResponse();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void checkParameters(ServerRequest request, Route route) {
+        if (request.query().isEmpty()) {
+            return;
+        }
+        for (String name : request.query().names()) {
+            if (!route.parameterNames().contains(name)) {
+                String expected = route.parameterNames().isEmpty()
+                        ? "this operation has none, so pass options in the JSON body"
+                        : "expected " + String.join(" or ", route.parameterNames());
+                throw new TidemarkException(
+                        ErrorCode.INVALID_REQUEST, "Unknown query parameter '" + name + "'; " + expected);
+            }
+        }
+    }
+
+    private static ParsedPath parsePath(String path) {
+        for (String prefix : PARAMETER_PREFIXES) {
+            if (path.startsWith(prefix)) {
+                int slash = path.indexOf('/', prefix.length());
+                int end = slash < 0 ? path.length() : slash;
+                return new ParsedPath(prefix + "*" + path.substring(end), path.substring(prefix.length(), end));
+            }
+        }
+        return new ParsedPath(path, "");
+    }
+
+    private record ParsedPath(String pattern, String parameter) {}
+
+    private record TimedRoute(Route route, Timer timer) {}
+}

@@ -1,0 +1,8 @@
+/**
+ * Routing, request guards, error responses and metrics. Handlers are thread-safe and run on the connection's virtual
+ * thread. A response is complete in memory before its first byte is sent, so a failure never yields a partial result.
+ */
+@NullMarked
+package io.tidemark.broker.http;
+
+import org.jspecify.annotations.NullMarked;

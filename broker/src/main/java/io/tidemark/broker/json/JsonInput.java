@@ -1,0 +1,210 @@
+package io.tidemark.broker.json;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamContext;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+
+/** Typed access to the current value of a streaming parser. Each refusal names the path of that value. */
+final class JsonInput {
+    private static final int MAX_NAME_BYTES = 1_024;
+    private static final int MAX_QUOTED_LENGTH = 100;
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(MAX_NAME_BYTES)
+                    .build())
+            .build();
+
+    private final JsonParser parser;
+
+    private JsonInput(JsonParser parser) {
+        this.parser = parser;
+    }
+
+    /** Calls {@code reader} at the start of the body's object, and refuses anything after that object. */
+    static <T> T parseBody(byte[] body, Function<JsonInput, T> reader) {
+        // Jackson accepts overlong forms and encoded surrogates.
+        if (!Utf8.isWellFormed(body)) {
+            throw createFailure("The request body is not valid UTF-8; encode it as UTF-8");
+        }
+        boolean hasByteOrderMark =
+                body.length >= 3 && body[0] == (byte) 0xEF && body[1] == (byte) 0xBB && body[2] == (byte) 0xBF;
+        int start = hasByteOrderMark ? 3 : 0;
+        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body, start, body.length - start)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                throw createFailure("The request body must be a JSON object");
+            }
+            T result = reader.apply(new JsonInput(parser));
+            if (parser.nextToken() != null) {
+                throw createFailure("The request body has content after its JSON object; send one object");
+            }
+            return result;
+        } catch (StreamConstraintsException e) {
+            throw createFailure("The request body has a field name over " + MAX_NAME_BYTES
+                    + " bytes or an oversized number: " + e.getOriginalMessage());
+        } catch (JacksonException e) {
+            String location = e.getLocation() == null
+                    ? ""
+                    : " at byte " + (e.getLocation().getByteOffset() + start);
+            throw createFailure("The request body is not valid JSON" + location + ": " + e.getOriginalMessage());
+        }
+    }
+
+    static TidemarkException createFailure(String message) {
+        return new TidemarkException(ErrorCode.INVALID_REQUEST, message);
+    }
+
+    static String quoteText(String text) {
+        return "'" + Ascii.truncate(text, MAX_QUOTED_LENGTH, "...") + "'";
+    }
+
+    /** Returns a refusal that reads "'path' problem". At the end of an object or array, the path is that container's. */
+    TidemarkException refuseValue(String problem) {
+        return createFailure(quoteText(getPath()) + " " + problem);
+    }
+
+    TidemarkException refuseField(String expectedNames) {
+        return createFailure("Unknown field " + quoteText(getPath()) + "; expected " + expectedNames);
+    }
+
+    JsonToken getToken() {
+        return parser.currentToken();
+    }
+
+    boolean isNull() {
+        return getToken() == JsonToken.VALUE_NULL;
+    }
+
+    void requireObject() {
+        requireToken(JsonToken.START_OBJECT, "an object");
+    }
+
+    void requireArray() {
+        requireToken(JsonToken.START_ARRAY, "an array");
+    }
+
+    /** Moves to the next field's value and returns its name, or returns null at the end of the object. */
+    @Nullable
+    String readFieldName() {
+        String name = parser.nextName();
+        if (name != null) {
+            parser.nextToken();
+        }
+        return name;
+    }
+
+    /** Moves to the next element, or returns false at the end of the array. */
+    boolean advanceElement() {
+        return parser.nextToken() != JsonToken.END_ARRAY;
+    }
+
+    String readString() {
+        requireToken(JsonToken.VALUE_STRING, "a string");
+        String text = parser.getString();
+        measureUtf8(text);
+        return text;
+    }
+
+    ByteString readUtf8(int maxBytes) {
+        requireToken(JsonToken.VALUE_STRING, "a string");
+        String text = parser.getString();
+        int sizeBytes = measureUtf8(text);
+        if (sizeBytes > maxBytes) {
+            throw refuseValue("has " + sizeBytes + " bytes, but the limit is " + maxBytes + "; shorten it");
+        }
+        return ByteString.copyFromUtf8(text);
+    }
+
+    ByteString readId() {
+        ByteString id = readUtf8(Limits.MAX_ID_BYTES);
+        if (id.isEmpty()) {
+            throw refuseValue("must not be empty");
+        }
+        return id;
+    }
+
+    /** Returns the size of {@code text}, which belongs to the current value, after checking that it is Unicode. */
+    int measureUtf8(String text) {
+        try {
+            return Utf8.encodedLength(text);
+        } catch (IllegalArgumentException e) {
+            throw refuseValue("is not valid Unicode; remove its unpaired surrogate escape");
+        }
+    }
+
+    long readInteger() {
+        return readInteger(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    long readInteger(long minimum, long maximum) {
+        if (getToken() != JsonToken.VALUE_NUMBER_INT
+                || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+                || parser.getLongValue() < minimum
+                || parser.getLongValue() > maximum) {
+            throw refuseType("an integer from " + minimum + " to " + maximum);
+        }
+        return parser.getLongValue();
+    }
+
+    boolean readBoolean() {
+        if (!getToken().isBoolean()) {
+            throw refuseType("true or false");
+        }
+        return getToken() == JsonToken.VALUE_TRUE;
+    }
+
+    /** Reads an optional integer, for which null means {@code defaultValue}. */
+    int readOptionalInteger(int minimum, int maximum, int defaultValue) {
+        return isNull() ? defaultValue : Math.toIntExact(readInteger(minimum, maximum));
+    }
+
+    OptionalLong readOptionalLong(long minimum, long maximum) {
+        return isNull() ? OptionalLong.empty() : OptionalLong.of(readInteger(minimum, maximum));
+    }
+
+    TidemarkException refuseType(String expected) {
+        String actual = switch (getToken()) {
+            case START_OBJECT -> "an object";
+            case START_ARRAY -> "an array";
+            case VALUE_STRING -> "the string " + quoteText(parser.getString());
+            default -> Ascii.truncate(parser.getString(), MAX_QUOTED_LENGTH, "...");
+        };
+        return refuseValue("must be " + expected + ", but is " + actual);
+    }
+
+    private void requireToken(JsonToken expected, String description) {
+        if (getToken() != expected) {
+            throw refuseType(description);
+        }
+    }
+
+    private String getPath() {
+        Deque<String> segments = new ArrayDeque<>();
+        for (TokenStreamContext context = parser.streamReadContext(); context != null; context = context.getParent()) {
+            if (context.inArray() && context.hasCurrentIndex()) {
+                segments.addFirst("[" + context.getCurrentIndex() + "]");
+            } else if (context.inObject() && context.currentName() != null) {
+                segments.addFirst("." + context.currentName());
+            }
+        }
+        return segments.isEmpty() ? "" : String.join("", segments).substring(1);
+    }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.broker.json;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.StringList;
+import io.tidemark.api.proto.Value;
+import io.tidemark.broker.catalog.WriteRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import tools.jackson.core.JsonToken;
+
+/** Parses the body of {@code write}. */
+public final class WriteParser {
+    private static final int DEFAULT_TIMEOUT_MS = 5_000;
+    /** A short string takes over ten times more heap than JSON, so the body limit alone does not bound arrays. */
+    private static final int MAX_ARRAY_ELEMENT_COUNT = 100_000;
+
+    private final JsonInput input;
+    private final List<Operation.Builder> operations = new ArrayList<>();
+    private final Set<ByteString> ids = new HashSet<>();
+    private int documentElementCount;
+
+    private WriteParser(JsonInput input) {
+        this.input = input;
+    }
+
+    public static WriteRequest parseWrite(byte[] body) {
+        return JsonInput.parseBody(body, input -> new WriteParser(input).readWrite());
+    }
+
+    private WriteRequest readWrite() {
+        int timeoutMs = DEFAULT_TIMEOUT_MS;
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "upserts" -> readOperations(this::readUpsert);
+                case "deletes" ->
+                    readOperations(
+                            () -> Operation.newBuilder().setId(readDistinctId()).setIsDelete(true));
+                case "timeout_ms" ->
+                    timeoutMs = input.readOptionalInteger(1, Limits.MAX_TIMEOUT_MS, DEFAULT_TIMEOUT_MS);
+                default -> throw input.refuseField("upserts, deletes or timeout_ms");
+            }
+        }
+        return new WriteRequest(operations, timeoutMs);
+    }
+
+    private void readOperations(Supplier<Operation.Builder> operationReader) {
+        if (input.isNull()) {
+            return;
+        }
+        input.requireArray();
+        while (input.advanceElement()) {
+            if (operations.size() == Limits.MAX_OPERATION_COUNT) {
+                throw JsonInput.createFailure("'upserts' and 'deletes' have more than the limit of "
+                        + Limits.MAX_OPERATION_COUNT + " operations; split the write");
+            }
+            operations.add(operationReader.get());
+        }
+    }
+
+    private Operation.Builder readUpsert() {
+        input.requireObject();
+        Operation.Builder operation = Operation.newBuilder();
+        boolean hasText = false;
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "id" -> operation.setId(readDistinctId());
+                case "text" -> {
+                    operation.setText(input.readUtf8(Limits.MAX_TEXT_BYTES));
+                    hasText = true;
+                }
+                case "attributes" -> operation.setAttributes(input.isNull() ? ByteString.EMPTY : readAttributes());
+                default -> throw input.refuseField("id, text or attributes");
+            }
+        }
+        if (operation.getId().isEmpty()) {
+            throw input.refuseValue("lacks 'id'; every document needs one");
+        }
+        if (!hasText) {
+            throw input.refuseValue("lacks 'text'; an upsert replaces the whole document, so pass \"\" for no text");
+        }
+        return operation;
+    }
+
+    private ByteString readDistinctId() {
+        ByteString id = input.readId();
+        if (!ids.add(id)) {
+            throw input.refuseValue(
+                    "repeats the id " + JsonInput.quoteText(id.toStringUtf8()) + "; an id may appear once in a write");
+        }
+        return id;
+    }
+
+    private ByteString readAttributes() {
+        input.requireObject();
+        Attributes.Builder attributes = Attributes.newBuilder();
+        documentElementCount = 0;
+        int attributeCount = 0;
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            if (++attributeCount > Limits.MAX_ATTRIBUTE_COUNT) {
+                throw input.refuseValue("exceeds the limit of " + Limits.MAX_ATTRIBUTE_COUNT
+                        + " attributes in a document; remove some");
+            }
+            input.measureUtf8(name);
+            if (!input.isNull()) {
+                attributes.addEntries(Attribute.newBuilder().setName(name).setValue(readAttributeValue()));
+            }
+        }
+        return attributes.build().toByteString();
+    }
+
+    private Value readAttributeValue() {
+        if (input.getToken() != JsonToken.START_ARRAY) {
+            return FilterParser.readScalar(input, "a string, an integer, a boolean, an array of strings or null");
+        }
+        StringList.Builder list = StringList.newBuilder();
+        while (input.advanceElement()) {
+            if (++documentElementCount > MAX_ARRAY_ELEMENT_COUNT) {
+                throw input.refuseValue("exceeds the limit of " + MAX_ARRAY_ELEMENT_COUNT
+                        + " array elements in a document; remove some");
+            }
+            list.addValues(input.readString());
+        }
+        return Value.newBuilder().setStringList(list).build();
+    }
+}

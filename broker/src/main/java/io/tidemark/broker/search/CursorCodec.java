@@ -1,0 +1,103 @@
+package io.tidemark.broker.search;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.SearchAfter;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Base64;
+
+/** Signs cursors with the cluster's key, so that any broker can continue one and no client can alter one. */
+final class CursorCodec {
+    private static final byte FORMAT_VERSION = 1;
+    private static final int FIXED_BYTES = 1 + 7 * Long.BYTES + Float.BYTES;
+    private static final int SIGNATURE_BYTES = 16;
+    private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
+
+    private final HashFunction signer;
+
+    CursorCodec(ByteString key) {
+        this.signer = Hashing.hmacSha256(key.toByteArray());
+    }
+
+    /** Covers everything that decides which hits a page holds, except the snapshot. */
+    static long computeQueryDigest(String collectionName, SearchRequest request) {
+        Hasher hasher = Hashing.murmur3_128()
+                .newHasher()
+                .putInt(collectionName.length())
+                .putUnencodedChars(collectionName)
+                .putInt(request.mode().name().hashCode())
+                .putInt(request.limit())
+                .putInt(request.rankWindow())
+                .putBoolean(request.exact())
+                .putInt(request.query().size())
+                .putBytes(request.query().asReadOnlyByteBuffer());
+        if (request.filter() != null) {
+            hasher.putBytes(request.filter().toByteArray());
+        }
+        return hasher.hash().asLong();
+    }
+
+    String encodeCursor(Cursor cursor) {
+        ByteString lastId = cursor.lastHit().getId();
+        ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES + lastId.size() + SIGNATURE_BYTES)
+                .put(FORMAT_VERSION)
+                .putLong(cursor.collectionId())
+                .putLong(cursor.snapshotTs())
+                .putLong(cursor.manifestVersion())
+                .putLong(cursor.expiresTs())
+                .putLong(cursor.queryDigest())
+                .putLong(cursor.offset())
+                .putLong(cursor.fusedDigest())
+                .putFloat(cursor.lastHit().getScore());
+        lastId.copyTo(buffer);
+        buffer.put(computeSignature(buffer.array(), buffer.position()));
+        return ENCODER.encodeToString(buffer.array());
+    }
+
+    Cursor decodeCursor(String token) {
+        byte[] bytes;
+        try {
+            bytes = Base64.getUrlDecoder().decode(token);
+        } catch (IllegalArgumentException e) {
+            throw createInvalidCursorFailure();
+        }
+        int payloadBytes = bytes.length - SIGNATURE_BYTES;
+        // Base64 ignores the unused bits of its last character, so the token must also be the canonical encoding.
+        if (payloadBytes < FIXED_BYTES
+                || !MessageDigest.isEqual(
+                        computeSignature(bytes, payloadBytes), Arrays.copyOfRange(bytes, payloadBytes, bytes.length))
+                || bytes[0] != FORMAT_VERSION
+                || !ENCODER.encodeToString(bytes).equals(token)) {
+            throw createInvalidCursorFailure();
+        }
+        ByteBuffer buffer = ByteBuffer.wrap(bytes, 1, payloadBytes - 1);
+        return new Cursor(
+                buffer.getLong(),
+                buffer.getLong(),
+                buffer.getLong(),
+                buffer.getLong(),
+                buffer.getLong(),
+                buffer.getLong(),
+                buffer.getLong(),
+                SearchAfter.newBuilder()
+                        .setScore(buffer.getFloat())
+                        .setId(ByteString.copyFrom(buffer))
+                        .build());
+    }
+
+    private byte[] computeSignature(byte[] bytes, int length) {
+        return Arrays.copyOf(signer.hashBytes(bytes, 0, length).asBytes(), SIGNATURE_BYTES);
+    }
+
+    private static TidemarkException createInvalidCursorFailure() {
+        return new TidemarkException(
+                ErrorCode.INVALID_REQUEST,
+                "'cursor' was not issued by this cluster, or was altered; pass next_cursor unchanged");
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.broker.search;
+
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.broker.snapshot.SnapshotRequest;
+import java.util.BitSet;
+import java.util.List;
+
+/** Reads that need only the keyword lane: documents by id, and document counts. */
+public final class DocumentService {
+    private static final List<Lane> LANES = List.of(Lane.KEYWORD);
+
+    private final ClusterView view;
+    private final ReadOpener opener;
+
+    public DocumentService(ClusterView view, ReadOpener opener) {
+        this.view = view;
+        this.opener = opener;
+    }
+
+    public Documents getDocuments(String name, GetRequest request, Deadline deadline, Reservation memory) {
+        try (SnapshotRead read = opener.openRead(
+                name, request.snapshot(), LANES, deadline, collection -> listPartitions(collection, request))) {
+            return new Documents(read.getSnapshotTs(), read.fetchDocuments(request.ids(), memory));
+        }
+    }
+
+    public DocumentCount countDocuments(String name, SnapshotRequest snapshot, Deadline deadline) {
+        try (SnapshotRead read = opener.openRead(name, snapshot, LANES, deadline)) {
+            long documentCount = read.computeStatistics(List.of()).getDocumentCount();
+            return new DocumentCount(read.getCollection(), read.getSnapshotTs(), documentCount);
+        }
+    }
+
+    private BitSet listPartitions(Collection collection, GetRequest request) {
+        if (request.ids().isEmpty()) {
+            return opener.listPartitions(collection);
+        }
+        BitSet partitions = new BitSet();
+        request.ids()
+                .forEach(id -> partitions.set(Partitioning.getPartition(collection, id, view.getPartitionCount())));
+        return partitions;
+    }
+
+    public record Documents(long snapshotTs, List<StoredDocument> documents) {}
+
+    public record DocumentCount(Collection collection, long snapshotTs, long documentCount) {}
+}

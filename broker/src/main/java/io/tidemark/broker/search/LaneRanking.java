@@ -1,0 +1,162 @@
+package io.tidemark.broker.search;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.broker.fanout.FanOut;
+import io.tidemark.broker.fanout.Round;
+import io.tidemark.text.Embedding;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The top hits of one lane over a whole collection. Each reader is first asked only for the hits that its share of the
+ * partitions is likely to contribute, and is asked again if it may hold more.
+ */
+final class LaneRanking {
+    private static final double DEPTH_STANDARD_DEVIATIONS = 4;
+    private static final int DEPTH_MARGIN = 2;
+    private static final ByteString ZERO_VECTOR = ByteString.copyFrom(new byte[Embedding.DIMENSION_COUNT]);
+
+    private final SnapshotRead read;
+    private final FanOut fanOut;
+    private final SearchRequest request;
+    private final Lane lane;
+    private final int hitCount;
+    private final @Nullable SearchAfter after;
+    private final ByteString vector;
+    private @Nullable Statistics statistics;
+    private @Nullable Round round;
+
+    /** Sends the first requests without waiting for them. */
+    LaneRanking(SnapshotRead read, SearchRequest request, Lane lane, int hitCount, @Nullable SearchAfter after) {
+        this.read = read;
+        this.fanOut = read.getFanOut();
+        this.request = request;
+        this.lane = lane;
+        this.hitCount = hitCount;
+        this.after = after;
+        this.vector = lane == Lane.VECTOR ? ByteString.copyFrom(Embedding.embedText(request.query())) : ZERO_VECTOR;
+        if (lane == Lane.KEYWORD && !request.terms().isEmpty()) {
+            round = fanOut.startSingleReaderRound(lane, read.getPartitions(), this::createShallowRequest);
+        } else if (!vector.equals(ZERO_VECTOR)) {
+            round = fanOut.startRound(lane, read.getPartitions(), this::createShallowRequest);
+        }
+    }
+
+    /** Ids hash uniformly to partitions, so a reader's part of the top hits is binomial. */
+    static int computeDepth(int hitCount, double partitionShare) {
+        double mean = hitCount * partitionShare;
+        double deviation = Math.sqrt(mean * (1 - partitionShare));
+        return Math.min(hitCount, (int) Math.ceil(mean + DEPTH_STANDARD_DEVIATIONS * deviation) + DEPTH_MARGIN);
+    }
+
+    /** Blocks for the ranking, which has fewer than {@code hitCount} hits only if no more match. */
+    List<LaneHit> awaitHits() {
+        Round current = round;
+        if (current == null) {
+            return List.of();
+        }
+        if (!current.isAbandoned()) {
+            fanOut.awaitAllRounds();
+        }
+        if (current.isAbandoned()) {
+            // No single reader has the whole collection, so none knows its statistics.
+            statistics = read.computeStatistics(request.terms());
+            current = fanOut.startRound(lane, read.getPartitions(), this::createShallowRequest);
+            fanOut.awaitAllRounds();
+        }
+        List<Round.Result> results = current.getResults();
+        List<LaneHit> merged = mergeResults(results);
+        List<Round.Result> certainResults = new ArrayList<>();
+        BitSet uncertainPartitions = new BitSet();
+        for (Round.Result result : results) {
+            if (isCertain(result, merged)) {
+                certainResults.add(result);
+            } else {
+                uncertainPartitions.or(result.partitions());
+            }
+        }
+        if (uncertainPartitions.isEmpty()) {
+            return merged;
+        }
+        Round deepRound = fanOut.startRound(lane, uncertainPartitions, partitions -> createRequest(hitCount));
+        fanOut.awaitRound(deepRound);
+        certainResults.addAll(deepRound.getResults());
+        return mergeResults(certainResults);
+    }
+
+    /** Returns true if no hit that the reader withheld can enter {@code merged}. */
+    private boolean isCertain(Round.Result result, List<LaneHit> merged) {
+        Hits hits = result.response().getHits();
+        int depth = getDepth(result.partitions());
+        return depth == hitCount
+                || hits.getIdsCount() < depth
+                || (merged.size() == hitCount && Scored.compareRanks(getHit(hits, depth - 1), merged.getLast()) >= 0);
+    }
+
+    private List<LaneHit> mergeResults(List<Round.Result> results) {
+        List<LaneHit> merged = new ArrayList<>(hitCount);
+        for (Round.Result result : results) {
+            Hits hits = result.response().getHits();
+            for (int i = 0; i < hits.getIdsCount(); i++) {
+                merged.add(getHit(hits, i));
+            }
+        }
+        if (results.size() > 1) {
+            merged.sort(Scored::compareRanks);
+        }
+        return merged.size() > hitCount ? merged.subList(0, hitCount) : merged;
+    }
+
+    private static LaneHit getHit(Hits hits, int index) {
+        return new LaneHit(hits.getIds(index), hits.getScores(index), hits.getCommitTimestamps(index));
+    }
+
+    private int getDepth(BitSet partitions) {
+        return computeDepth(
+                hitCount,
+                (double) partitions.cardinality() / read.getCollection().getPartitionCount());
+    }
+
+    private ReaderRequest.Builder createShallowRequest(BitSet partitions) {
+        return createRequest(getDepth(partitions));
+    }
+
+    private ReaderRequest.Builder createRequest(int depth) {
+        return lane == Lane.KEYWORD
+                ? ReaderRequest.newBuilder().setKeyword(createKeywordRequest(depth))
+                : ReaderRequest.newBuilder().setVector(createVectorRequest(depth));
+    }
+
+    private KeywordRequest.Builder createKeywordRequest(int depth) {
+        KeywordRequest.Builder builder =
+                KeywordRequest.newBuilder().addAllTerms(request.terms()).setHitCount(depth);
+        if (statistics != null) {
+            builder.setStatistics(statistics);
+        }
+        if (request.filter() != null) {
+            builder.setFilter(request.filter());
+        }
+        return after == null ? builder : builder.setAfter(after);
+    }
+
+    private VectorRequest.Builder createVectorRequest(int depth) {
+        VectorRequest.Builder builder = VectorRequest.newBuilder()
+                .setVector(vector)
+                .setHitCount(depth)
+                .setExact(request.exact())
+                .setCollectionPartitionCount(read.getCollection().getPartitionCount());
+        if (request.filter() != null) {
+            builder.setFilter(request.filter());
+        }
+        return after == null ? builder : builder.setAfter(after);
+    }
+}

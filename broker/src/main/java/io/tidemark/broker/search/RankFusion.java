@@ -1,0 +1,65 @@
+package io.tidemark.broker.search;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.broker.search.RankedHit.LaneRank;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reciprocal rank fusion of the two lanes. */
+final class RankFusion {
+    private static final double RANK_CONSTANT = 60;
+    private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private RankFusion() {}
+
+    static List<RankedHit> fuseRankings(List<LaneHit> keywordHits, List<LaneHit> vectorHits) {
+        List<RankedHit> fused = new ArrayList<>(keywordHits.size() + vectorHits.size());
+        Map<ByteString, Integer> keywordRanks = HashMap.newHashMap(keywordHits.size());
+        for (LaneHit hit : keywordHits) {
+            int rank = fused.size() + 1;
+            keywordRanks.put(hit.id(), rank);
+            fused.add(RankedHit.fromLane(Lane.KEYWORD, hit, rank, (float) computeWeight(rank)));
+        }
+        for (int rank = 1; rank <= vectorHits.size(); rank++) {
+            LaneHit hit = vectorHits.get(rank - 1);
+            Integer keywordRank = keywordRanks.get(hit.id());
+            if (keywordRank == null) {
+                fused.add(RankedHit.fromLane(Lane.VECTOR, hit, rank, (float) computeWeight(rank)));
+                continue;
+            }
+            RankedHit keywordHit = fused.get(keywordRank - 1);
+            if (keywordHit.commitTs() != hit.commitTs()) {
+                throw new TidemarkException(
+                        ErrorCode.UNAVAILABLE,
+                        "The lanes disagree on document '" + hit.id().toStringUtf8() + "': commit_ts "
+                                + keywordHit.commitTs() + " and " + hit.commitTs() + "; retry");
+            }
+            float score = (float) (computeWeight(keywordRank) + computeWeight(rank));
+            fused.set(
+                    keywordRank - 1,
+                    new RankedHit(
+                            hit.id(), hit.commitTs(), score, keywordHit.keyword(), new LaneRank(rank, hit.score())));
+        }
+        fused.sort(Scored::compareRanks);
+        return fused;
+    }
+
+    /** Identifies a fused list, so that a later page can detect that replicas ranked differently. */
+    static long computeDigest(List<RankedHit> fused) {
+        long digest = fused.size();
+        for (RankedHit hit : fused) {
+            digest = (digest + hit.id().hashCode()) * DIGEST_MULTIPLIER;
+            digest = (digest + hit.commitTs()) * DIGEST_MULTIPLIER;
+        }
+        return digest;
+    }
+
+    private static double computeWeight(int rank) {
+        return 1 / (RANK_CONSTANT + rank);
+    }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.broker.search;
+
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.broker.admission.AdmissionController;
+import io.tidemark.broker.admission.AdmissionController.Permit;
+import io.tidemark.broker.catalog.CollectionService;
+import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.broker.fanout.FanOut;
+import io.tidemark.broker.fanout.ReaderPool;
+import io.tidemark.broker.snapshot.SnapshotRequest;
+import io.tidemark.broker.snapshot.SnapshotSelector;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+
+/** The steps that every read starts with: find the collection, select a snapshot, and pass admission control. */
+public final class ReadOpener {
+    private final ClusterView view;
+    private final CollectionService collections;
+    private final SnapshotSelector selector;
+    private final AdmissionController admission;
+    private final ReaderPool readers;
+
+    public ReadOpener(
+            ClusterView view,
+            CollectionService collections,
+            SnapshotSelector selector,
+            AdmissionController admission,
+            ReaderPool readers) {
+        this.view = view;
+        this.collections = collections;
+        this.selector = selector;
+        this.admission = admission;
+        this.readers = readers;
+    }
+
+    /** Opens a read of all of the collection's partitions. */
+    SnapshotRead openRead(String name, SnapshotRequest snapshot, List<Lane> lanes, Deadline deadline) {
+        return openRead(name, snapshot, lanes, deadline, this::listPartitions);
+    }
+
+    SnapshotRead openRead(
+            String name,
+            SnapshotRequest snapshot,
+            List<Lane> lanes,
+            Deadline deadline,
+            Function<Collection, BitSet> partitionSelector) {
+        while (true) {
+            Collection collection = collections.getCollection(name, deadline);
+            BitSet partitions = partitionSelector.apply(collection);
+            // Selection comes first, so that a read that waits for a slow partition holds no permit.
+            long snapshotTs = selector.selectSnapshot(snapshot, collection.getCreatedTs(), lanes, partitions, deadline);
+            if (view.isCollectionDropped(collection.getId())) {
+                continue;
+            }
+            Permit permit = admission.acquirePermit(deadline);
+            FanOut fanOut = new FanOut(readers, collection.getId(), snapshotTs, deadline, permit::releaseEarly);
+            return new SnapshotRead(collection, partitions, view.getPartitionCount(), fanOut, permit);
+        }
+    }
+
+    BitSet listPartitions(Collection collection) {
+        BitSet partitions = new BitSet();
+        for (int partition : Partitioning.listPartitions(collection, view.getPartitionCount())) {
+            partitions.set(partition);
+        }
+        return partitions;
+    }
+}

@@ -1,0 +1,84 @@
+package io.tidemark.broker.snapshot;
+
+import com.google.common.base.Ticker;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.broker.fanout.TimestampWaiters;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Bounds staleness without synchronized clocks. A cut that was proposed after local time t covers every write that was
+ * acknowledged before t. A broker that is paused or cut off gets no new proofs, and so refuses by itself.
+ */
+public final class FreshnessProof {
+    public static final long NO_PROOF = Long.MAX_VALUE;
+    /** The contract's 2 s, less a margin for clock rate error. */
+    private static final long MAX_STALENESS_NANOS = Duration.ofMillis(1_950).toNanos();
+    /** A slower reply may have been delayed after its cut, so it says little about the current timestamp. */
+    private static final long MAX_CLOCK_ROUND_TRIP_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final ControllerClient controller;
+    private final Ticker ticker;
+    private final TimestampWaiters waiters = new TimestampWaiters();
+    private volatile List<Proof> proofs = List.of();
+    private volatile long clockOffsetMicros;
+
+    public FreshnessProof(ControllerClient controller, Ticker ticker) {
+        this.controller = controller;
+        this.ticker = ticker;
+        this.clockOffsetMicros = controller.getView().getLatestCut().getTs() - readMicros();
+    }
+
+    /** Call it periodically. Requests overlap, so one that is stuck on a failed leader does not delay the next. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed request only means that no proof is added.
+    public void requestProof() {
+        long requestNanos = ticker.read();
+        controller.awaitFreshCut().thenAccept(cutTs -> addProof(new Proof(requestNanos, cutTs)));
+    }
+
+    /** Returns the lowest timestamp that is provably fresh for a read that arrived then, or {@link #NO_PROOF}. */
+    public long getFreshTs(long arrivalNanos) {
+        long freshTs = NO_PROOF;
+        for (Proof proof : proofs) {
+            if (proof.isValidAt(arrivalNanos)) {
+                freshTs = Math.min(freshTs, proof.cutTs());
+            }
+        }
+        return freshTs;
+    }
+
+    /**
+     * Returns the cluster's current timestamp, extrapolated with the monotonic clock, so that it advances even while
+     * this broker is cut off.
+     */
+    public long estimateCurrentTs() {
+        return Math.max(controller.getView().getLatestCut().getTs(), readMicros() + clockOffsetMicros);
+    }
+
+    void awaitProof(long arrivalNanos, long timeoutNanos) {
+        waiters.awaitTimestamp(0, timeoutNanos, () -> getFreshTs(arrivalNanos) != NO_PROOF);
+    }
+
+    private synchronized void addProof(Proof proof) {
+        long nowNanos = ticker.read();
+        // A read that arrived earlier and loses its proof here uses a newer one, which is stricter.
+        proofs = Stream.concat(proofs.stream().filter(older -> older.isValidAt(nowNanos)), Stream.of(proof))
+                .toList();
+        if (nowNanos - proof.requestNanos() < MAX_CLOCK_ROUND_TRIP_NANOS) {
+            clockOffsetMicros = proof.cutTs() - readMicros();
+        }
+        waiters.publishTimestamp(proof.cutTs());
+    }
+
+    private long readMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(ticker.read());
+    }
+
+    private record Proof(long requestNanos, long cutTs) {
+        boolean isValidAt(long arrivalNanos) {
+            return arrivalNanos - requestNanos < MAX_STALENESS_NANOS;
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.tidemark.broker.snapshot;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.broker.fanout.ReaderPool;
+import io.tidemark.broker.fanout.ReplicaSet;
+import io.tidemark.broker.fanout.TimestampWaiters;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Picks a timestamp that the needed partitions can serve now. See {@code journal/snapshot-selection.md}. */
+public final class SnapshotSelector {
+    /** The freshness that a read gives up so that a second replica can serve it too. */
+    private static final long MAX_REDUNDANCY_LAG_MICROS = 100_000;
+    /** Bounds one wait, because a placement change wakes no waiter. */
+    private static final long MAX_WAIT_NANOS = Duration.ofMillis(250).toNanos();
+
+    private final ClusterView view;
+    private final ReaderPool readers;
+    private final FreshnessProof freshness;
+    private final TimestampWaiters cutWaiters = new TimestampWaiters();
+
+    public SnapshotSelector(ControllerClient controller, ReaderPool readers, FreshnessProof freshness) {
+        this.view = controller.getView();
+        this.readers = readers;
+        this.freshness = freshness;
+        controller.addCutListener(cut -> cutWaiters.publishTimestamp(cut.getTs()));
+    }
+
+    /**
+     * Blocks until a snapshot satisfies {@code request}. The result is at or below the view's latest cut, so the view
+     * knows of every collection that was dropped before it.
+     *
+     * @param createdTs the collection's creation, which a fresh snapshot includes
+     */
+    public long selectSnapshot(
+            SnapshotRequest request, long createdTs, List<Lane> lanes, BitSet partitions, Deadline deadline) {
+        List<ReplicaSet> needed = new ArrayList<>(lanes.size() * partitions.cardinality());
+        for (Lane lane : lanes) {
+            for (int index = partitions.nextSetBit(0); index >= 0; index = partitions.nextSetBit(index + 1)) {
+                needed.add(readers.getReplicaSet(lane, index));
+            }
+        }
+        if (request.exactTs().isPresent()) {
+            long snapshotTs = request.exactTs().getAsLong();
+            checkRetained(snapshotTs);
+            awaitCut("snapshot_ts", snapshotTs, deadline);
+            awaitWatermark(needed, snapshotTs, ErrorCode.UNAVAILABLE, deadline);
+            return snapshotTs;
+        }
+        awaitCut("min_ts", request.minTs(), deadline);
+        long freshTs = Math.max(awaitFreshTs(deadline), Math.max(createdTs, view.getGcHorizonTs()));
+        long floorTs = Math.max(freshTs, request.minTs());
+        ErrorCode lagCode = request.minTs() >= freshTs ? ErrorCode.MIN_TS_NOT_REACHED : ErrorCode.TOO_STALE;
+        long watermarkTs = awaitWatermark(needed, floorTs, lagCode, deadline);
+        return preferRedundantTs(
+                needed, floorTs, Math.min(watermarkTs, view.getLatestCut().getTs()));
+    }
+
+    private void checkRetained(long snapshotTs) {
+        long horizonTs = view.getGcHorizonTs();
+        if (snapshotTs < horizonTs) {
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    "snapshot_ts " + snapshotTs + " is below the oldest retained snapshot " + horizonTs
+                            + "; read a newer snapshot, and pin it with POST /v1/pins for long work");
+        }
+    }
+
+    /** Throws a refusal that names the cause unless a hybrid search of every partition could run now. */
+    public void checkReady() {
+        if (view.getLogShards().isEmpty()) {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The log has no shards yet; start three log nodes");
+        }
+        Deadline expired = Deadline.startNow(0);
+        awaitWatermark(readers.getReplicaSets(), awaitFreshTs(expired), ErrorCode.TOO_STALE, expired);
+    }
+
+    private void awaitCut(String fieldName, long targetTs, Deadline deadline) {
+        while (view.getLatestCut().getTs() < targetTs) {
+            long waitNanos = getWaitNanos(deadline);
+            if (waitNanos <= 0) {
+                throw new TidemarkException(
+                        ErrorCode.MIN_TS_NOT_REACHED,
+                        fieldName + " " + targetTs + " is above the latest timestamp "
+                                + view.getLatestCut().getTs() + " after " + deadline.timeoutMs()
+                                + " ms; pass a commit_ts or snapshot_ts from this cluster, or raise timeout_ms");
+            }
+            cutWaiters.awaitTimestamp(
+                    targetTs, waitNanos, () -> view.getLatestCut().getTs() >= targetTs);
+        }
+    }
+
+    private long awaitFreshTs(Deadline deadline) {
+        while (true) {
+            long freshTs = freshness.getFreshTs(deadline.arrivalNanos());
+            if (freshTs != FreshnessProof.NO_PROOF) {
+                return freshTs;
+            }
+            long waitNanos = getWaitNanos(deadline);
+            if (waitNanos <= 0) {
+                throw new TidemarkException(
+                        ErrorCode.TOO_STALE,
+                        "This broker has had no cut from the controller for 2 s, so it cannot prove that a snapshot"
+                                + " is fresh; retry on another broker, and check the controller nodes");
+            }
+            freshness.awaitProof(deadline.arrivalNanos(), waitNanos);
+        }
+    }
+
+    /** Returns the safe watermark once it is at or above {@code floorTs}. */
+    private static long awaitWatermark(List<ReplicaSet> needed, long floorTs, ErrorCode lagCode, Deadline deadline) {
+        // A servable timestamp of 0 means that there is no replica.
+        long targetTs = Math.max(1, floorTs);
+        while (true) {
+            long nowNanos = System.nanoTime();
+            ReplicaSet slowest = needed.getFirst();
+            long watermarkTs = Long.MAX_VALUE;
+            for (ReplicaSet replicaSet : needed) {
+                long servableTs = replicaSet.getServableTs(nowNanos);
+                if (servableTs < watermarkTs) {
+                    watermarkTs = servableTs;
+                    slowest = replicaSet;
+                }
+            }
+            if (watermarkTs >= targetTs) {
+                return watermarkTs;
+            }
+            long waitNanos = getWaitNanos(deadline);
+            if (waitNanos <= 0) {
+                throw describeLag(slowest, targetTs, lagCode, deadline);
+            }
+            slowest.awaitTimestamp(targetTs, waitNanos);
+        }
+    }
+
+    /** Partitions whose second replica is missing or far behind do not hold the snapshot back. */
+    private static long preferRedundantTs(List<ReplicaSet> needed, long floorTs, long watermarkTs) {
+        long nowNanos = System.nanoTime();
+        long lowestAcceptedTs = Math.max(floorTs, watermarkTs - MAX_REDUNDANCY_LAG_MICROS);
+        long snapshotTs = watermarkTs;
+        for (ReplicaSet replicaSet : needed) {
+            long redundantTs = replicaSet.getRedundantTs(nowNanos);
+            if (redundantTs >= lowestAcceptedTs) {
+                snapshotTs = Math.min(snapshotTs, redundantTs);
+            }
+        }
+        return snapshotTs;
+    }
+
+    private static TidemarkException describeLag(
+            ReplicaSet slowest, long targetTs, ErrorCode lagCode, Deadline deadline) {
+        long reportedTs = slowest.getReportedTs();
+        String advice = " after " + deadline.timeoutMs() + " ms; retry, and check its readers in GET /v1/status";
+        if (reportedTs == 0 || reportedTs >= targetTs) {
+            return new TidemarkException(ErrorCode.UNAVAILABLE, "No replica of " + slowest + " responds" + advice);
+        }
+        return new TidemarkException(
+                lagCode,
+                "The read needs snapshot " + targetTs + ", but " + slowest + " has applied only " + reportedTs
+                        + advice);
+    }
+
+    /** An interrupt, which means that the broker is stopping, ends the wait like a timeout. */
+    private static long getWaitNanos(Deadline deadline) {
+        return Thread.currentThread().isInterrupted() ? 0 : Math.min(MAX_WAIT_NANOS, deadline.getRemainingNanos());
+    }
+}

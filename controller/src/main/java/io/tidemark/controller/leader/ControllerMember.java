@@ -95,8 +95,10 @@ public final class ControllerMember {
             PendingWork.Proposal proposal = leadership.proposal;
             if (proposal != null && proposal.id() == entry.getProposalId()) {
                 publishCut(leadership, state, proposal, transition);
-            } else {
-                // Another leader, or an abandoned proposal, intervened. Subscribers start again from a full view.
+            } else if (leadership.isConfirmed) {
+                // Another leader intervened, so subscribers start again from a full view. Before confirmation there are
+                // none,
+                // and starting again would make each abandoned proposal cause another.
                 leadership = null;
             }
         }
@@ -155,7 +157,7 @@ public final class ControllerMember {
         if (current.proposal != null || (resumeTs != 0 && nowMicros - current.startMicros < RESUME_DELAY_MICROS)) {
             return pollMicros;
         }
-        if (state != null && nowMicros >= current.nextPlacementMicros) {
+        if (current.isConfirmed && state != null && nowMicros >= current.nextPlacementMicros) {
             current.nextPlacementMicros = nowMicros + PLACEMENT_INTERVAL_MICROS;
             planPlacement(current, state);
         }

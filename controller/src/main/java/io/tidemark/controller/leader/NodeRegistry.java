@@ -25,6 +25,9 @@ final class NodeRegistry {
     /** Downloading a partition takes far longer than noticing a failure, and another replica would be no faster. */
     private static final int LOADING_TIMEOUT_FACTOR = 30;
 
+    /** A slow node looks idle once its replicas have moved away; without this delay they would move straight back. */
+    private static final int LAG_MEMORY_FACTOR = 6;
+
     private final long replicaTimeoutMicros;
     private final LongSupplier monotonicMicros;
     private final Map<String, NodeRecord> nodes = new TreeMap<>();
@@ -36,6 +39,7 @@ final class NodeRegistry {
         final long registeredMicros;
         NodeReport report = NodeReport.getDefaultInstance();
         long heartbeatMicros;
+        long lagExpiryMicros = Long.MIN_VALUE;
         /** The replicas that have finished loading, and whether each one is caught up. */
         Map<Replica, Boolean> loadedReplicas = Map.of();
         /** When the planner first saw each assigned replica behind. */
@@ -129,7 +133,16 @@ final class NodeRegistry {
         long timeoutMicros =
                 replicaTimeoutMicros * (node.loadedReplicas.containsKey(replica) ? 1 : LOADING_TIMEOUT_FACTOR);
         long behindSinceMicros = node.behindSinceMicros.computeIfAbsent(replica, _ -> nowMicros);
-        return nowMicros - behindSinceMicros > timeoutMicros ? ReplicaHealth.LAGGING : ReplicaHealth.PENDING;
+        if (nowMicros - behindSinceMicros <= timeoutMicros) {
+            return ReplicaHealth.PENDING;
+        }
+        node.lagExpiryMicros = nowMicros + LAG_MEMORY_FACTOR * replicaTimeoutMicros;
+        return ReplicaHealth.LAGGING;
+    }
+
+    boolean hasLaggedRecently(String nodeName) {
+        NodeRecord node = nodes.get(nodeName);
+        return node != null && monotonicMicros.getAsLong() < node.lagExpiryMicros;
     }
 
     /** Clears the lag timeout of an unassigned replica, so that a later assignment starts afresh. */

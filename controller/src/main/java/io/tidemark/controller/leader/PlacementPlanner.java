@@ -36,7 +36,7 @@ final class PlacementPlanner {
         /** The number of partitions that remain here once the moves in progress are complete. */
         int load;
 
-        boolean hasLaggingReplica;
+        boolean hasLaggedRecently;
 
         Host(NodeInfo node) {
             this.node = node;
@@ -136,7 +136,7 @@ final class PlacementPlanner {
         hosts.remove(source);
         Host destination = findSpareHost(partition, hosts).orElse(source);
         int zoneGain = countZonePeers(source, hosts) - countZonePeers(destination, hosts);
-        if (destination.hasLaggingReplica || zoneGain < 0 || (zoneGain == 0 && source.load - destination.load < 2)) {
+        if (destination.hasLaggedRecently || zoneGain < 0 || (zoneGain == 0 && source.load - destination.load < 2)) {
             return Optional.empty();
         }
         addReplica(partition, destination);
@@ -164,7 +164,7 @@ final class PlacementPlanner {
     }
 
     private static Comparator<Host> orderByCost(List<Host> peers) {
-        return Comparator.<Host, Boolean>comparing(host -> host.hasLaggingReplica)
+        return Comparator.<Host, Boolean>comparing(host -> host.hasLaggedRecently)
                 .thenComparingInt(host -> countZonePeers(host, peers))
                 .thenComparingInt(host -> host.load);
     }
@@ -192,13 +192,14 @@ final class PlacementPlanner {
     private void addReplica(int partition, Host host) {
         ReplicaHealth health = registry.assessReplica(host.node.getName(), role, partition);
         replicasByPartition.get(partition).put(host, health);
-        host.hasLaggingReplica |= health == ReplicaHealth.LAGGING;
+
         host.load++;
     }
 
     private Host updateHost(NodeInfo node) {
         Host host = hostsByName.computeIfAbsent(node.getName(), _ -> new Host(node));
         host.node = node;
+        host.hasLaggedRecently = registry.hasLaggedRecently(node.getName());
         return host;
     }
 }

@@ -1,0 +1,175 @@
+package io.tidemark.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.raft.RaftHost;
+import io.tidemark.raft.RaftMember;
+import io.tidemark.raft.RatisHost;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three controllers on real Raft and gRPC, in one process. */
+@Timeout(120)
+class ControllerClusterTest {
+    @TempDir
+    Path directory;
+
+    private final List<Integer> ports = new ArrayList<>();
+    private final Map<Integer, Member> members = new TreeMap<>();
+    private final List<Throwable> raftFailures = new CopyOnWriteArrayList<>();
+    private NodeContext clientContext;
+    private RemoteControllerClient client;
+
+    private record Member(NodeContext context, ControllerServer server, RaftMember raft) {}
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (ServerSocket first = new ServerSocket(0, 1, loopback);
+                ServerSocket second = new ServerSocket(0, 1, loopback);
+                ServerSocket third = new ServerSocket(0, 1, loopback)) {
+            Stream.of(first, second, third).forEach(socket -> ports.add(socket.getLocalPort()));
+        }
+        for (int port : ports) {
+            startMember(port);
+        }
+        clientContext = createContext(Role.BROKER, 0);
+        client = RemoteControllerClient.connect(clientContext);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        client.close();
+        clientContext.close();
+        for (int port : List.copyOf(members.keySet())) {
+            stopMember(port);
+        }
+        assertThat(raftFailures).isEmpty();
+    }
+
+    @Test
+    void stateSurvivesLeaderLossAndFullRestart() throws Exception {
+        ByteString cursorKey = client.getView().getCursorKey();
+        Collection collection = client.submitCommand(ControllerFixtures.createCollection("tickets", 2))
+                .get()
+                .getCollection();
+        assertThat(client.getView().findCollection("tickets")).isEqualTo(collection);
+
+        int leaderPort = ports.stream()
+                .filter(port -> members.get(port).raft().isLeader())
+                .findFirst()
+                .orElse(ports.getFirst());
+        stopMember(leaderPort);
+        assertThat(awaitFreshCut()).isGreaterThan(collection.getCreatedTs());
+        assertThatThrownBy(() -> client.submitCommand(ControllerFixtures.createCollection("tickets", 3))
+                        .get())
+                .cause()
+                .isInstanceOfSatisfying(
+                        TidemarkException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.COLLECTION_EXISTS));
+
+        for (int port : List.copyOf(members.keySet())) {
+            stopMember(port);
+        }
+        for (int port : ports) {
+            startMember(port);
+        }
+        long freshTs = awaitFreshCut();
+        try (RemoteControllerClient newClient = RemoteControllerClient.connect(clientContext)) {
+            assertThat(newClient.getView().getCursorKey()).isEqualTo(cursorKey);
+            assertThat(newClient.getView().findCollection("tickets")).isEqualTo(collection);
+            assertThat(newClient.getStatus().get().getLatestTs()).isGreaterThanOrEqualTo(freshTs);
+        }
+    }
+
+    @Test
+    void blockedSubscriberIsDisconnectedAndCatchesUp() throws Exception {
+        try (NodeContext context = createContext(Role.INDEXER, 0);
+                RemoteControllerClient blockedClient = RemoteControllerClient.connect(context)) {
+            CompletableFuture<Void> release = new CompletableFuture<>();
+            List<Cut> cuts = new CopyOnWriteArrayList<>();
+            blockedClient.addCutListener(cut -> {
+                cuts.add(cut);
+                release.join();
+            });
+            // 24 MiB exceeds the flow-control window plus the send budget.
+            String prefix = "x".repeat(1 << 20);
+            for (int i = 0; i < 24; i++) {
+                client.submitCommand(ControllerFixtures.createCollection(prefix + i, 1))
+                        .get();
+            }
+            release.complete(null);
+            while (blockedClient.getView().findCollection(prefix + 23) == null) {
+                awaitFreshCut();
+            }
+            blockedClient.requestFreshCut().get();
+            assertThat(IntStream.range(0, 24))
+                    .allMatch(i -> blockedClient.getView().findCollection(prefix + i) != null);
+            assertThat(IntStream.range(1, cuts.size()))
+                    .as("a gap in the cuts shows the reconnection")
+                    .anyMatch(i -> cuts.get(i).getPreviousTs() > cuts.get(i - 1).getTs());
+        }
+    }
+
+    private long awaitFreshCut() throws InterruptedException {
+        while (true) {
+            try {
+                return client.awaitFreshCut().get();
+            } catch (ExecutionException e) {
+                assertThat(e.getCause()).isInstanceOf(TidemarkException.class);
+            }
+        }
+    }
+
+    private NodeContext createContext(Role role, int port) throws IOException {
+        String name = role.getWireName() + "-" + port;
+        List<String> controllers = ports.stream()
+                .map(controllerPort -> "127.0.0.1:" + controllerPort)
+                .toList();
+        return new NodeContext(ControllerFixtures.createConfig(
+                name, Set.of(role), port, directory.resolve(name), controllers, Map.of()));
+    }
+
+    private void startMember(int port) throws IOException {
+        NodeContext context = createContext(Role.CONTROLLER, port);
+        RaftHost host = new RatisHost(context, raftFailures::add);
+        AtomicReference<RaftMember> raft = new AtomicReference<>();
+        ControllerServer server = ControllerServer.start(context, (groupName, addresses, stateMachine) -> {
+            raft.set(host.startMember(groupName, addresses, stateMachine));
+            return raft.get();
+        });
+        members.put(port, new Member(context, server, raft.get()));
+    }
+
+    private void stopMember(int port) throws IOException {
+        Member member = members.remove(port);
+        member.context().close();
+        member.server().close();
+    }
+}

@@ -1,0 +1,156 @@
+package io.tidemark.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.Role;
+import io.tidemark.controller.ControllerFixtures;
+import io.tidemark.controller.proto.ClientMessage;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.Heartbeat;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.proto.ServerMessage;
+import io.tidemark.controller.proto.StateSnapshot;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class ControllerMemberTest implements MemberEnvironment {
+    private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
+    private static final long START_TS = 1_800_000_000_000_000L;
+    private static final NodeConfig CONFIG =
+            ControllerFixtures.createConfig("controller", Set.of(Role.CONTROLLER), 0, Path.of(""), List.of(), Map.of());
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final List<Entry> log = new ArrayList<>();
+    private final List<ServerMessage> messages = new ArrayList<>();
+    private final Session session = messages::add;
+    private ControllerMember member = new ControllerMember(CONFIG, this, Integer.MAX_VALUE);
+    private long nowMicros;
+    private long wallClockOffsetMicros = START_TS;
+    private int appliedCount;
+
+    @Test
+    void cutsArePacedByDemand() {
+        sendHeartbeat(0);
+        runFor(10_000, () -> {});
+        assertThat(log).as("idle cuts in 10 s").hasSize(50);
+
+        runFor(50, () -> {});
+        int idleCount = log.size();
+        requestFreshCut(false);
+        runFor(1, () -> {});
+        assertThat(log).hasSize(idleCount);
+        requestFreshCut(true);
+        runFor(1, () -> {});
+        assertThat(messages.getLast().getRepliesList()).hasSize(2);
+
+        runFor(10_000, () -> requestFreshCut(true));
+        assertThat(log.size() - idleCount).as("cuts in 10 s of demand").isBetween(500, 500 + CutPacer.BURST_CUT_COUNT);
+    }
+
+    @Test
+    void timestampsSkipLongDowntimeOfWholeCluster() {
+        restartMember(DAY_MICROS);
+        sendHeartbeat(0);
+        runFor(2_000, () -> {});
+        assertThat(getLatestTs()).isBetween(START_TS + DAY_MICROS, readWallClockMicros());
+    }
+
+    @Test
+    void timestampsIgnoreWallClockIfAnyProcessSurvived() {
+        restartMember(DAY_MICROS);
+        runFor(400, () -> {});
+        sendHeartbeat(START_TS);
+        runFor(2_000, () -> {});
+        assertThat(getLatestTs() - START_TS).isBetween(2_000_000L, nowMicros);
+    }
+
+    @Test
+    void timestampsRiseAfterRestartWithEarlierWallClock() {
+        restartMember(-DAY_MICROS);
+        sendHeartbeat(0);
+        runFor(2_000, () -> {});
+        assertThat(getLatestTs() - START_TS).isBetween(1_500_000L, nowMicros);
+    }
+
+    private void restartMember(long wallClockStepMicros) {
+        runFor(100, () -> {});
+        wallClockOffsetMicros += wallClockStepMicros;
+        member = new ControllerMember(CONFIG, this, Integer.MAX_VALUE);
+        appliedCount = 0;
+        applyLog();
+    }
+
+    private long getLatestTs() {
+        return messages.getLast().getUpdate().getCut().getTs();
+    }
+
+    private void sendHeartbeat(long knownTs) {
+        member.handleMessage(
+                session,
+                ClientMessage.newBuilder()
+                        .setHeartbeat(Heartbeat.newBuilder().setKnownTs(knownTs))
+                        .build());
+    }
+
+    private void requestFreshCut(boolean isUrgent) {
+        member.handleMessage(
+                session,
+                ClientMessage.newBuilder()
+                        .setRequest(Request.newBuilder()
+                                .setFreshCut(Request.FreshCut.newBuilder().setIsUrgent(isUrgent)))
+                        .build());
+    }
+
+    private void runFor(int durationMillis, Runnable actionPerMillisecond) {
+        for (int i = 0; i < durationMillis; i++) {
+            actionPerMillisecond.run();
+            member.runTimers();
+            applyLog();
+            nowMicros += 1_000;
+        }
+    }
+
+    private void applyLog() {
+        for (; appliedCount < log.size(); appliedCount++) {
+            member.applyEntry(1, appliedCount, log.get(appliedCount));
+        }
+    }
+
+    @Override
+    public long readMonotonicMicros() {
+        return nowMicros;
+    }
+
+    @Override
+    public long readWallClockMicros() {
+        return wallClockOffsetMicros + nowMicros;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    public void proposeEntry(Entry entry) {
+        log.add(entry);
+    }
+
+    @Override
+    public void compactLog(long term, long index, StateSnapshot snapshot) {
+        throw new AssertionError("No snapshot is expected");
+    }
+}

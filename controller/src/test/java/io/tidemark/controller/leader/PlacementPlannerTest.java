@@ -1,0 +1,177 @@
+package io.tidemark.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.controller.proto.Placement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementPlannerTest {
+    private static final int PARTITION_COUNT = 24;
+    private static final int REPLICA_COUNT = 2;
+    private static final String READER = "keyword-reader";
+
+    private final Map<String, NodeInfo> liveNodes = new TreeMap<>();
+    private final Set<String> loadingNodes = new HashSet<>();
+    private final Set<String> laggingNodes = new HashSet<>();
+    private long nowMicros;
+    private NodeRegistry registry = createRegistry();
+    private Placement placement = Placement.getDefaultInstance();
+
+    @Test
+    void deadReplicaIsRemovedOnlyAfterItsReplacementCaughtUp() {
+        startReaders("a", "b");
+        liveNodes.remove("a");
+        runSeconds(30);
+        assertThat(countPartitions()).as("without a spare").isEqualTo(Map.of("a", 24, "b", 24));
+        loadingNodes.add("c");
+        startReaders("c");
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", 24));
+        loadingNodes.clear();
+        runSeconds(1);
+        assertThat(countPartitions()).isEqualTo(Map.of("b", 24, "c", 24));
+    }
+
+    @Test
+    void laggingReplicaIsReplacedAfterReplicaTimeout() {
+        startReaders("a", "b", "c");
+        laggingNodes.add("a");
+        runSeconds(9);
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 16, "b", 16, "c", 16));
+        runSeconds(3);
+        assertThat(countPartitions()).isEqualTo(Map.of("b", 24, "c", 24));
+        runSeconds(5);
+        assertThat(countPartitions()).as("no move back to the slow node").isEqualTo(Map.of("b", 24, "c", 24));
+        laggingNodes.clear();
+        runSeconds(120);
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 16, "b", 16, "c", 16));
+    }
+
+    @Test
+    void newLeaderGivesSilentIndexerFullTimeoutAndThenMovesItsPartitions() {
+        addNode("x", "indexer", "");
+        runSeconds(1);
+        addNode("y", "indexer", "");
+        runSeconds(1);
+        assertThat(countPartitions()).isEqualTo(Map.of("x", 12, "y", 12));
+        liveNodes.remove("x");
+        runSeconds(8);
+        registry = createRegistry();
+        runSeconds(9);
+        assertThat(countPartitions()).isEqualTo(Map.of("x", 12, "y", 12));
+        runSeconds(2);
+        assertThat(countPartitions()).isEqualTo(Map.of("y", 24));
+    }
+
+    @Test
+    void placementConvergesToBalanceAcrossZones() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            liveNodes.clear();
+            registry = createRegistry();
+            placement = Placement.getDefaultInstance();
+            int zoneCount = 1 + random.nextInt(3);
+            List<Integer> indexes = new ArrayList<>(IntStream.range(0, zoneCount * (2 + random.nextInt(3)))
+                    .boxed()
+                    .toList());
+            Collections.shuffle(indexes, random);
+            for (int index : indexes) {
+                addNode("reader-" + index, READER, "zone-" + index % zoneCount);
+                runSeconds(random.nextInt(2));
+            }
+            runSeconds(10);
+            Placement converged = placement;
+            assertThat(planRound()).as("placement for seed %d", seed).isEqualTo(converged);
+            assertThat(Collections.max(countPartitions().values())
+                            - Collections.min(countPartitions().values()))
+                    .as("imbalance for seed %d", seed)
+                    .isLessThanOrEqualTo(2);
+            assertThat(countPartitions()).hasSameSizeAs(indexes);
+            for (int partition : IntStream.range(0, PARTITION_COUNT).toArray()) {
+                List<String> zones = placement.getAssignmentsList().stream()
+                        .filter(assignment -> assignment.getPartitionsList().contains(partition))
+                        .map(assignment -> assignment.getNode().getZone())
+                        .toList();
+                assertThat(zones).as("replicas for seed %d", seed).hasSize(REPLICA_COUNT);
+                assertThat(Set.copyOf(zones)).as("zones for seed %d", seed).hasSize(Math.min(REPLICA_COUNT, zoneCount));
+            }
+        }
+    }
+
+    @Test
+    void logShardsSpanZonesAndUseEveryNode() {
+        IntStream.range(0, 6).forEach(index -> addNode(index / 2 + "-" + index, "log", "zone-" + index / 2));
+        List<NodeInfo> nodes = List.copyOf(liveNodes.values());
+        assertThat(LogShardPlanner.planShards(nodes.subList(0, 2), 2)).isEmpty();
+        assertThat(LogShardPlanner.planShards(nodes, 2))
+                .extracting(shard -> Set.copyOf(shard.getMembersList()))
+                .containsExactly(Set.of("0-0", "1-2", "2-4"), Set.of("0-1", "1-3", "2-5"));
+    }
+
+    private NodeRegistry createRegistry() {
+        NodeRegistry created = new NodeRegistry(Duration.ofSeconds(10), () -> nowMicros);
+        created.startGracePeriod();
+        return created;
+    }
+
+    private void startReaders(String... names) {
+        Arrays.stream(names).forEach(name -> addNode(name, READER, ""));
+        runSeconds(5);
+    }
+
+    private void addNode(String name, String role, String zone) {
+        liveNodes.put(
+                name,
+                NodeInfo.newBuilder()
+                        .setName(name)
+                        .setAddress(name)
+                        .addRoles(role)
+                        .setZone(zone)
+                        .build());
+    }
+
+    private void runSeconds(int secondCount) {
+        for (int round = 0; round < 2 * secondCount; round++) {
+            placement = planRound();
+        }
+    }
+
+    private Placement planRound() {
+        nowMicros += 500_000;
+        liveNodes.forEach((name, node) -> {
+            NodeReport.Builder report = NodeReport.newBuilder().setNode(node);
+            for (Assignment assignment : placement.getAssignmentsList()) {
+                if (assignment.getNode().equals(node) && !loadingNodes.contains(name)) {
+                    report.addProgress(PartitionProgress.newBuilder()
+                            .setLane(Lane.KEYWORD)
+                            .addAllPartitions(assignment.getPartitionsList())
+                            .setAppliedTs(laggingNodes.contains(name) ? 0 : nowMicros));
+                }
+            }
+            registry.recordHeartbeat(report.build(), nowMicros);
+        });
+        return PlacementPlanner.planPlacement(placement, PARTITION_COUNT, REPLICA_COUNT, registry);
+    }
+
+    private Map<String, Integer> countPartitions() {
+        return placement.getAssignmentsList().stream()
+                .collect(
+                        Collectors.toMap(assignment -> assignment.getNode().getName(), Assignment::getPartitionsCount));
+    }
+}

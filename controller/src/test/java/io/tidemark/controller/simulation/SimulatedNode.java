@@ -1,0 +1,137 @@
+package io.tidemark.controller.simulation;
+
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.controller.client.ClientProtocol;
+import io.tidemark.controller.client.MemberStream;
+import io.tidemark.controller.leader.Session;
+import io.tidemark.controller.proto.ClientMessage;
+import io.tidemark.controller.proto.IdentifiedCommand;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.proto.ServerMessage;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A client process with a stream to each member. */
+final class SimulatedNode {
+    final String name;
+    private final Scheduler scheduler;
+    private final SimulatedGroup group;
+    private final Invariants invariants;
+    private final ClientProtocol protocol;
+    private final NodeReport report;
+    private final Connection[] connections = new Connection[3];
+    private long latestTs;
+
+    SimulatedNode(String name, Scheduler scheduler, SimulatedGroup group, Invariants invariants) {
+        this.name = name;
+        this.scheduler = scheduler;
+        this.group = group;
+        this.invariants = invariants;
+        protocol = new ClientProtocol(scheduler.getRandom().nextLong(), scheduler::getNowMicros, this::handleCut);
+        report = NodeReport.newBuilder()
+                .setNode(NodeInfo.newBuilder()
+                        .setName(name)
+                        .setAddress(name)
+                        .addRoles("log")
+                        .addRoles("indexer"))
+                .build();
+        maintainConnections();
+        scheduler.repeatAction(() -> 200_000, this::maintainConnections);
+        scheduler.repeatAction(
+                () -> ClientProtocol.HEARTBEAT_INTERVAL_MICROS,
+                () -> Arrays.stream(connections)
+                        .forEach(connection -> connection.sendMessage(protocol.buildHeartbeat(report))));
+    }
+
+    boolean hasView() {
+        return latestTs != 0;
+    }
+
+    ClusterView getView() {
+        return protocol.getView();
+    }
+
+    void reportShard(ShardReport shardReport) {
+        protocol.reportShard(shardReport);
+    }
+
+    /** Calls {@code handler} on success, as an event of its own, so that a future cannot swallow a failed assertion. */
+    void sendRequest(Request.Builder request, Consumer<Reply> handler) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        var _ = reply.thenAccept(value -> scheduler.scheduleAt(0, () -> handler.accept(value)));
+        protocol.submitRequest(request, reply);
+    }
+
+    void submitCommand(Command command, Consumer<CommandResult> handler) {
+        sendRequest(
+                Request.newBuilder().setCommand(IdentifiedCommand.newBuilder().setCommand(command)), reply -> {
+                    Invariants.checkInvariant(
+                            "ViewIncludesReply",
+                            latestTs >= reply.getCommandResult().getTs());
+                    handler.accept(reply.getCommandResult());
+                });
+    }
+
+    void breakConnection(int index) {
+        Connection connection = connections[index];
+        connection.isClosed = true;
+        connection.outbound.deliverInOrder(
+                () -> connection.process.runAction(member -> member.closeSession(connection)));
+    }
+
+    void stallConnection(int index, long durationMicros) {
+        Connection connection = connections[index];
+        (scheduler.getRandom().nextBoolean() ? connection.inbound : connection.outbound).stallLink(durationMicros);
+    }
+
+    private void handleCut(Cut cut) {
+        Invariants.checkInvariant("MonotonicView", cut.getTs() > latestTs);
+        latestTs = cut.getTs();
+        invariants.checkView(getView());
+    }
+
+    private void maintainConnections() {
+        protocol.expireRequests();
+        for (int i = 0; i < connections.length; i++) {
+            if (connections[i] == null || connections[i].isClosed || !connections[i].process.isRunning) {
+                connections[i] = new Connection(group.processes.get(i));
+                connections[i].sendMessage(protocol.buildHeartbeat(report));
+            }
+        }
+    }
+
+    private final class Connection implements MemberStream, Session {
+        final SimulatedGroup.Process process;
+        final Scheduler.Link outbound = scheduler.new Link();
+        final Scheduler.Link inbound = scheduler.new Link();
+        boolean isClosed;
+
+        Connection(SimulatedGroup.Process process) {
+            this.process = process;
+        }
+
+        @Override
+        public void sendMessage(ClientMessage message) {
+            if (!isClosed) {
+                outbound.deliverInOrder(() -> process.runAction(member -> member.handleMessage(this, message)));
+            }
+        }
+
+        @Override
+        public void sendMessage(ServerMessage message) {
+            inbound.deliverInOrder(() -> {
+                if (!isClosed && process.isRunning) {
+                    protocol.handleMessage(this, message);
+                }
+            });
+        }
+    }
+}

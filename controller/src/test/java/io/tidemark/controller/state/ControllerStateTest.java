@@ -1,0 +1,233 @@
+package io.tidemark.controller.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.controller.ControllerFixtures;
+import io.tidemark.controller.proto.CommandId;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.Genesis;
+import io.tidemark.controller.proto.IdentifiedCommand;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.proto.ViewUpdate;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ControllerStateTest {
+    private static final long MINUTE_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private ControllerState state = ControllerState.createCluster(
+            Genesis.newBuilder().setPartitionCount(4).build());
+    private long clockTs = 1_800_000_000_000_000L;
+    private long nextRequestId;
+
+    @Test
+    void collectionsSpreadOverPartitionsAndKeepTheirSettings() {
+        List<Integer> firstPartitions = IntStream.range(0, 6)
+                .mapToObj(index -> executeCommand(ControllerFixtures.createCollection("c" + index, 1))
+                        .getCommandResult()
+                        .getCollection()
+                        .getFirstPartition())
+                .toList();
+        assertThat(firstPartitions).containsExactly(0, 1, 2, 3, 0, 1);
+        Collection all = executeCommand(ControllerFixtures.createCollection("all", 0))
+                .getCommandResult()
+                .getCollection();
+        assertThat(executeCommand(ControllerFixtures.createCollection("all", 4))
+                        .getCommandResult()
+                        .getCollection())
+                .isEqualTo(all);
+        assertThat(executeCommand(ControllerFixtures.createCollection("all", 2))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo("collection_exists");
+        assertThat(executeCommand(ControllerFixtures.createCollection("wide", 5))
+                        .getFailure()
+                        .getMessage())
+                .isEqualTo("partitions must be from 1 to 4, but is 5");
+        executeCommand(ControllerFixtures.dropCollection(all.getId()));
+        assertThat(executeCommand(ControllerFixtures.dropCollection(all.getId()))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo("collection_not_found");
+        assertThat(executeCommand(ControllerFixtures.createCollection("all", 2))
+                        .getCommandResult()
+                        .getCollection()
+                        .getId())
+                .isGreaterThan(all.getId());
+    }
+
+    @Test
+    void catalogIsResentOnlyToClientThatMissedAnExpiredDrop() {
+        long id = executeCommand(ControllerFixtures.createCollection("dropped", 0))
+                .getCommandResult()
+                .getCollection()
+                .getId();
+        executeCommand(ControllerFixtures.createCollection("kept", 0));
+        long knownTs = state.getLatestTs();
+        executeCommand(ControllerFixtures.dropCollection(id));
+        assertThat(state.buildFullView(knownTs).getCollectionsList()).isEmpty();
+
+        advanceClock(20);
+        assertThat(state.buildFullView(knownTs).getDropsList())
+                .as("drops while the log is unflushed")
+                .hasSize(1);
+        long attemptId = beginAttempt();
+        IntStream.range(0, 4)
+                .forEach(partition -> applyEdit(ManifestEdit.newBuilder()
+                        .setPartition(partition)
+                        .setAttemptId(attemptId)
+                        .setFlushedTs(clockTs)));
+        ViewUpdate view = state.buildFullView(knownTs);
+        assertThat(view.getDropsList()).isEmpty();
+        assertThat(view.getIsCatalogComplete()).isTrue();
+        assertThat(view.getCollectionsList()).extracting(Collection::getName).containsExactly("kept");
+    }
+
+    @Test
+    void retransmittedCommandRunsOnceEvenAfterItsOutcomeExpired() {
+        advanceClock(0);
+        IdentifiedCommand command = identifyCommand(ControllerFixtures.beginAttempt("indexer"));
+        Reply reply = applyCommand(command);
+        state = new ControllerState(state.buildSnapshot());
+        assertThat(applyCommand(command)).isEqualTo(reply);
+        advanceClock(1);
+        assertThat(applyCommand(command).getFailure().getCode()).isEqualTo("unavailable");
+        assertThat(state.buildSnapshot().getNextAttemptId()).isEqualTo(2);
+    }
+
+    @Test
+    void abortedAttemptIsFencedAndItsSegmentsAreGarbage() {
+        long abortedId = beginAttempt();
+        long activeId = beginAttempt();
+        assertThat(applyEdit(createFlush(abortedId, "a1-0"))).isFalse();
+        assertThat(applyEdit(createFlush(activeId, "a1-1"))).isFalse();
+        assertThat(applyEdit(createFlush(activeId, "a2-0"))).isTrue();
+        assertThat(applyEdit(createFlush(activeId, "a2-0"))).isFalse();
+        assertThat(listGarbage()).containsExactly("a1-0.rows", "a1-1.rows");
+    }
+
+    @Test
+    void pinDelaysDeletionUntilItIsReleased() {
+        long attemptId = beginAttempt();
+        applyEdit(createFlush(attemptId, "a1-0"));
+        long pinnedTs = state.getLatestTs();
+        executeCommand(ControllerFixtures.setPin("export", pinnedTs, 3_600_000));
+        applyEdit(ManifestEdit.newBuilder().setAttemptId(attemptId).addRemovedSegments("a1-0"));
+        advanceClock(30);
+        assertThat(state.buildFullView(0).getGcHorizonTs()).isEqualTo(pinnedTs);
+        assertThat(listGarbage()).isEmpty();
+
+        executeCommand(ControllerFixtures.setPin("export", 0, 0));
+        assertThat(listGarbage()).containsExactly("a1-0.rows");
+        assertThat(executeCommand(ControllerFixtures.setPin("export", pinnedTs, 1_000))
+                        .getFailure()
+                        .getCode())
+                .isEqualTo("snapshot_expired");
+    }
+
+    @Test
+    void skippedDowntimeDoesNotCountAgainstRetention() {
+        advanceClock(0);
+        long shutdownTs = state.getLatestTs();
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            state.applyEntry(
+                    1,
+                    createEntry().setResumeTs(clockTs + 1_440 * MINUTE_MICROS).build());
+            clockTs = state.getLatestTs();
+            advanceClock(2);
+            assertThat(state.buildFullView(0).getGcHorizonTs()).isLessThan(shutdownTs);
+        }
+        advanceClock(4);
+        assertThat(state.buildFullView(0).getGcHorizonTs()).isEqualTo(clockTs - 5 * MINUTE_MICROS);
+    }
+
+    @Test
+    void longCutHistoryIsPaged() {
+        state.applyEntry(
+                1,
+                createEntry()
+                        .addNewLogShards(LogShard.newBuilder().setSequencedIndex(-1))
+                        .build());
+        for (int index = 0; index < 2_500; index++) {
+            state.applyEntry(
+                    1,
+                    createEntry()
+                            .addShardReports(
+                                    ShardReport.newBuilder().setLastIndex(index).setNextSequence(index + 1L))
+                            .build());
+        }
+        Reply.Cuts first = state.readCuts(0);
+        Reply.Cuts second = state.readCuts(first.getThroughTs());
+        assertThat(List.of(first.getCutsCount(), second.getCutsCount())).containsExactly(2_000, 500);
+        assertThat(second.getThroughTs()).isEqualTo(state.getLatestTs());
+    }
+
+    @Test
+    void unknownFormatVersionIsRefused() {
+        assertThatThrownBy(() -> StoredFormat.parseEntry(
+                        Entry.newBuilder().setFormatVersion(2).build().toByteString()))
+                .hasMessageContaining("format version 2");
+    }
+
+    private ManifestEdit.Builder createFlush(long attemptId, String segmentName) {
+        return ManifestEdit.newBuilder()
+                .setAttemptId(attemptId)
+                .setFlushedTs(clockTs)
+                .addAddedSegments(ControllerFixtures.createSegment(segmentName, 0, clockTs));
+    }
+
+    private List<String> listGarbage() {
+        return state.listGarbage(Request.GetGarbage.getDefaultInstance()).getObjectKeysList();
+    }
+
+    private long beginAttempt() {
+        return executeCommand(ControllerFixtures.beginAttempt("indexer"))
+                .getCommandResult()
+                .getAttemptId();
+    }
+
+    private boolean applyEdit(ManifestEdit.Builder edit) {
+        return executeCommand(ControllerFixtures.editManifest(edit))
+                .getCommandResult()
+                .getEditApplied(0);
+    }
+
+    private Reply executeCommand(Command command) {
+        return applyCommand(identifyCommand(command));
+    }
+
+    private IdentifiedCommand identifyCommand(Command command) {
+        return IdentifiedCommand.newBuilder()
+                .setId(CommandId.newBuilder().setRequestId(nextRequestId++))
+                .setIssuedTs(clockTs)
+                .setCommand(command)
+                .build();
+    }
+
+    private Reply applyCommand(IdentifiedCommand command) {
+        return state.applyEntry(1, createEntry().addCommands(command).build())
+                .replies()
+                .getFirst();
+    }
+
+    private void advanceClock(int minuteCount) {
+        clockTs += minuteCount * MINUTE_MICROS;
+        state.applyEntry(1, createEntry().build());
+    }
+
+    private Entry.Builder createEntry() {
+        return Entry.newBuilder()
+                .setClockTs(clockTs)
+                .setSnapshotRetentionMicros(5 * MINUTE_MICROS)
+                .setLogRetentionMicros(10 * MINUTE_MICROS);
+    }
+}

@@ -1,6 +1,10 @@
 package io.tidemark.cli;
 
+import io.tidemark.benchmarks.BenchCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.node.ExcludeMemberCommand;
+import io.tidemark.cli.node.NodeCommand;
+import io.tidemark.verifier.VerifyCommand;
 import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -13,7 +17,13 @@ import picocli.CommandLine.ScopeType;
         version = "Tidemark 0.1.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class})
+        subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
+            ExcludeMemberCommand.class,
+            BenchCommand.class,
+            VerifyCommand.class
+        })
 public final class Main {
     private Main() {}
 

@@ -18,10 +18,18 @@ import picocli.CommandLine.Option;
             "Acknowledged writes can be lost if the restarted node's disk was also lost or rolled back."
         })
 public final class ExcludeMemberCommand implements Callable<Integer> {
-    @Option(names = "--node", required = true, paramLabel = "HOST:PORT", description = "The waiting node's RPC address.")
+    @Option(
+            names = "--node",
+            required = true,
+            paramLabel = "HOST:PORT",
+            description = "The waiting node's RPC address.")
     private String nodeAddress = "";
 
-    @Option(names = "--lost-member", required = true, paramLabel = "HOST:PORT", description = "The lost node's RPC address.")
+    @Option(
+            names = "--lost-member",
+            required = true,
+            paramLabel = "HOST:PORT",
+            description = "The lost node's RPC address.")
     private String lostAddress = "";
 
     @Override
@@ -30,7 +38,9 @@ public final class ExcludeMemberCommand implements Callable<Integer> {
         try {
             List<String> groupNames = RaftServiceGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(Duration.ofSeconds(10))
-                    .excludeMember(ExcludeMemberRequest.newBuilder().setAddress(lostAddress).build())
+                    .excludeMember(ExcludeMemberRequest.newBuilder()
+                            .setAddress(lostAddress)
+                            .build())
                     .getGroupNamesList();
             if (groupNames.isEmpty()) {
                 throw new IllegalArgumentException(nodeAddress + " is not waiting for " + lostAddress);

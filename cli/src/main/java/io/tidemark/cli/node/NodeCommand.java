@@ -1,0 +1,173 @@
+package io.tidemark.cli.node;
+
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.NodeContext;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.node.Settings;
+import io.tidemark.broker.Broker;
+import io.tidemark.controller.ControllerServer;
+import io.tidemark.controller.RemoteControllerClient;
+import io.tidemark.indexer.Indexer;
+import io.tidemark.log.LogServer;
+import io.tidemark.log.RemoteLogClient;
+import io.tidemark.raft.RaftHost;
+import io.tidemark.raft.RatisHost;
+import io.tidemark.reader.ReaderServer;
+import io.tidemark.storage.ObjectStore;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tidemark node}. */
+@Command(name = "node", description = "Runs one node until it is killed.")
+public final class NodeCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+
+    @Option(
+            names = "--roles",
+            required = true,
+            split = ",",
+            paramLabel = "ROLE",
+            description = "controller, log, indexer, keyword-reader, vector-reader or broker.")
+    private List<String> roleNames = List.of();
+
+    @Option(
+            names = "--controllers",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "The controllers' RPC addresses, in the same order on every node.")
+    private List<String> controllers = List.of();
+
+    @Option(names = "--data-directory", required = true, paramLabel = "DIR", description = "This node's own files.")
+    private Path dataDirectory = Path.of("");
+
+    @Option(
+            names = "--object-store",
+            paramLabel = "LOCATION",
+            description = "Where segments are stored; needed by indexers and readers.")
+    private String objectStore = "";
+
+    @Option(names = "--name", description = "Unique in the cluster. Default: HOST:RPC_PORT.")
+    private String name = "";
+
+    @Option(names = "--zone", description = "The failure domain; replicas are spread over zones.")
+    private String zone = "";
+
+    @Option(names = "--host", description = "The address to listen on and advertise. Default: ${DEFAULT-VALUE}.")
+    private String host = "127.0.0.1";
+
+    @Option(names = "--rpc-port", paramLabel = "PORT", description = "For other nodes. Default: ${DEFAULT-VALUE}.")
+    private int rpcPort = 7600;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "A broker's HTTP port. Default: ${DEFAULT-VALUE}.")
+    private int httpPort = 7700;
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "COUNT",
+            description = "Read by the controllers when they create the cluster. Default: ${DEFAULT-VALUE}.")
+    private int partitionCount = 8;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; see docs/configuration.md.")
+    private Map<String, String> settings = new HashMap<>();
+
+    @Option(
+            names = "--trust-network",
+            description =
+                    "Allows a --host other than loopback. Whoever can reach the node can then read and change all data.")
+    private boolean isNetworkTrusted;
+
+    @Override
+    public Integer call() throws Exception {
+        NodeConfig config = createConfig();
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+        try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
+            startRoles(new NodeContext(config));
+            LOG.info("{} is running as {} at {}", config.name(), roleNames, config.getAddress());
+            Thread.currentThread().join();
+        }
+        return 0;
+    }
+
+    private NodeConfig createConfig() throws UnknownHostException {
+        Set<Role> roles = roleNames.stream().map(Role::parseWireName).collect(Collectors.toUnmodifiableSet());
+        if (roles.containsAll(Set.of(Role.KEYWORD_READER, Role.VECTOR_READER))) {
+            throw new IllegalArgumentException("--roles has both reader roles; run one process for each lane");
+        }
+        if (objectStore.isEmpty() && (isReader(roles) || roles.contains(Role.INDEXER))) {
+            throw new IllegalArgumentException("--object-store is required for --roles " + String.join(",", roleNames));
+        }
+        if (!isNetworkTrusted && !InetAddress.getByName(host).isLoopbackAddress()) {
+            throw new IllegalArgumentException("--host " + host + " is not a loopback address, and nodes have no"
+                    + " authentication; pass --trust-network if only trusted machines can reach it");
+        }
+        return new NodeConfig(
+                name.isEmpty() ? host + ":" + rpcPort : name,
+                roles,
+                zone,
+                host,
+                rpcPort,
+                httpPort,
+                dataDirectory.toAbsolutePath(),
+                List.copyOf(controllers),
+                objectStore,
+                partitionCount,
+                Settings.parseOverrides(settings));
+    }
+
+    private static void startRoles(NodeContext context) throws Exception {
+        Set<Role> roles = context.getConfig().roles();
+        RaftHost raftHost = new RatisHost(context, NodeCommand::haltProcess);
+        if (roles.contains(Role.CONTROLLER)) {
+            ControllerServer.start(context, raftHost);
+        }
+        ControllerClient controller = RemoteControllerClient.connect(context);
+        if (roles.contains(Role.LOG)) {
+            LogServer.start(context, raftHost, controller);
+        }
+        LogClient log = new RemoteLogClient(context, controller);
+        if (roles.contains(Role.INDEXER)) {
+            Indexer.start(
+                    context,
+                    controller,
+                    log,
+                    ObjectStore.open(context.getConfig().objectStore()));
+        }
+        if (isReader(roles)) {
+            ReaderServer.start(
+                    context,
+                    controller,
+                    log,
+                    ObjectStore.open(context.getConfig().objectStore()));
+        }
+        if (roles.contains(Role.BROKER)) {
+            Broker.start(context, controller, log);
+        }
+    }
+
+    private static boolean isReader(Set<Role> roles) {
+        return roles.contains(Role.KEYWORD_READER) || roles.contains(Role.VECTOR_READER);
+    }
+
+    /** The other nodes tolerate a dead node better than one that has lost a thread. */
+    private static void haltProcess(Throwable failure) {
+        try {
+            LOG.error("Stopping after an unrecoverable failure", failure);
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

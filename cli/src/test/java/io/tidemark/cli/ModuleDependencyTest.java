@@ -1,0 +1,51 @@
+package io.tidemark.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+class ModuleDependencyTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.tidemark");
+
+    @Test
+    void modulesHaveNoCycles() {
+        slices().matching("io.tidemark.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void rolesMeetOnlyThroughTheApi() {
+        slices().matching("io.tidemark.([controller|log|indexer|reader|broker])..")
+                .should()
+                .notDependOnEachOther()
+                .check(CLASSES);
+    }
+
+    @Test
+    void indexUsesNoNetwork() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.tidemark.index..", "io.tidemark.text..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.grpc..", "java.net..", "io.tidemark.api.node..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void verifierSharesNoSearchCode() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.tidemark.verifier..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.tidemark.index..", "io.tidemark.text..", "io.tidemark.broker..", "org.apache.lucene..")
+                .check(CLASSES);
+    }
+}

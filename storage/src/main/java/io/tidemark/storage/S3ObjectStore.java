@@ -83,7 +83,13 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public void putObject(String key, Path source) throws IOException {
+    public void putObjects(Map<String, Path> sources) throws IOException {
+        for (Map.Entry<String, Path> source : sources.entrySet()) {
+            putObject(source.getKey(), source.getValue());
+        }
+    }
+
+    private void putObject(String key, Path source) throws IOException {
         long sizeBytes = Files.size(source);
         runRequests("upload " + key, () -> {
             if (sizeBytes <= PART_BYTES) {

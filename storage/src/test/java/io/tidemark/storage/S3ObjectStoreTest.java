@@ -97,7 +97,7 @@ class S3ObjectStoreTest {
         Path source = Files.write(directory.resolve("large"), content);
         Path target = Files.writeString(directory.resolve("large-copy"), "old");
         try (ObjectStore store = openStore("s3://test/multipart")) {
-            store.putObject("a1-0.text", source);
+            store.putObjects(Map.of("a1-0.text", source));
             store.getObject("a1-0.text", target);
         }
         assertThat(Files.mismatch(source, target)).isEqualTo(-1);
@@ -112,7 +112,7 @@ class S3ObjectStoreTest {
                         client.putObject(request -> request.bucket("test").key("pages/" + key), RequestBody.empty()));
         client.createMultipartUpload(request -> request.bucket("test").key("pages/a2-0"));
         try (ObjectStore store = openStore("s3://test/pages/")) {
-            store.putObject("b", Files.writeString(directory.resolve("small"), "content"));
+            store.putObjects(Map.of("b", Files.writeString(directory.resolve("small"), "content")));
             assertThat(store.listKeys("a1")).isEqualTo(keys);
             assertThat(store.listKeys("a2")).containsExactly("a2-0");
             store.deleteObjects(store.listKeys("a"));

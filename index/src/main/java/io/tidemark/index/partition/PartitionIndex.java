@@ -1,5 +1,13 @@
 package io.tidemark.index.partition;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.index.segment.RowSource;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.stream.Stream;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import java.io.IOException;
@@ -10,13 +18,27 @@ import java.util.List;
  * One partition on one reader. It starts empty at timestamp 0. Install the current manifest, subscribe to the log after
  * {@link #getAppliedTs()}, and install later manifests from another thread as their files arrive. Thread-safe.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class PartitionIndex implements AutoCloseable {
+    /** Bounds the heap of a partition whose background sealing falls behind. */
+    private static final int MAX_FROZEN_HEAD_COUNT = 8;
+
+    private final PartitionOptions options;
+    private final PartitionState state;
+    private final SourceInstaller installer;
+    private final DeltaCompactor compactor;
+    private final Object manifestLock = new Object();
+
     /**
      * @param segmentDirectory where the caller downloads segment files; never modified here, and may be shared
      * @param runDirectory private to this partition; emptied now and on close, and created on first use
      */
-    public PartitionIndex(Path segmentDirectory, Path runDirectory, PartitionOptions options) throws IOException {}
+    public PartitionIndex(Path segmentDirectory, Path runDirectory, PartitionOptions options) throws IOException {
+if (Files.exists(runDirectory)) { MoreFiles.deleteDirectoryContents(runDirectory, RecursiveDeleteOption.ALLOW_INSECURE); }
+this.options = options;
+state = new PartitionState(options);
+installer = new SourceInstaller(segmentDirectory, runDirectory, options, state);
+compactor = new DeltaCompactor(runDirectory, options, state, installer);
+}
 
     /**
      * Applies whole write requests of this partition in commit order, skipping those at or below {@link
@@ -24,7 +46,11 @@ public final class PartitionIndex implements AutoCloseable {
      * calling thread seals, which is the backpressure. After an exception, the call can be repeated.
      */
     public void applyMutations(List<Mutation> mutations, long throughTs) throws IOException {
-        throw new UnsupportedOperationException();
+        int index = state.applyMutations(mutations, 0, throughTs);
+while (index < mutations.size()) {
+if (state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT) { compactor.compactDelta(); } else { compactor.scheduleCompaction(); }
+index = state.applyMutations(mutations, index, throughTs);
+}
     }
 
     /**
@@ -36,34 +62,53 @@ public final class PartitionIndex implements AutoCloseable {
      * @throws io.tidemark.index.segment.CorruptSegmentException if a new file is damaged; nothing was installed
      */
     public void installManifest(PartitionManifest manifest) throws IOException {
-        throw new UnsupportedOperationException();
+        synchronized (manifestLock) {
+if (manifest.getFlushedTs() < getFlushedTs()) { return; }
+installer.verifyManifest(manifest);
+if (state.freezeHeadAt(manifest.getFlushedTs())) { compactor.sealFrozenHeads(); }
+installer.installManifest(manifest);
+}
     }
 
     /**
      * Returns the partition at {@code snapshotTs}, without blocking. The caller closes it, on any thread.
      *
-     * @throws io.tidemark.api.TidemarkException {@code snapshot_expired} below the GC horizon; {@code unavailable}
+     * @throws TidemarkException {@code snapshot_expired} below the GC horizon; {@code unavailable}
      *     above {@link #getAppliedTs()} or after {@link #close()}
      */
     public PartitionSnapshot acquireSnapshot(long snapshotTs) {
-        throw new UnsupportedOperationException();
+        // In this order: a list has what was applied before it was acquired, and no merge in it used a later horizon.
+long appliedTs = state.getAppliedTs();
+if (snapshotTs > appliedTs) {
+throw new TidemarkException(ErrorCode.UNAVAILABLE, "Cannot serve snapshot_ts " + snapshotTs + ": the partition has applied only " + appliedTs);
+}
+SourceList sources = state.acquireSources();
+long gcHorizonTs = options.retention().get().gcHorizonTs();
+if (snapshotTs < gcHorizonTs) {
+sources.close();
+throw new TidemarkException(ErrorCode.SNAPSHOT_EXPIRED, "snapshot_ts " + snapshotTs + " is below the oldest retained snapshot, " + gcHorizonTs);
+}
+return new PartitionSnapshot(sources, snapshotTs);
     }
 
     public long getAppliedTs() {
-        throw new UnsupportedOperationException();
+        return state.getAppliedTs();
     }
 
     /** Returns the installed manifest's {@code flushed_ts}. */
     public long getFlushedTs() {
-        throw new UnsupportedOperationException();
+        return state.peekSources().flushedTs;
     }
 
     /** Returns the number of applied operations above {@link #getFlushedTs()}. */
     public long countDeltaOperations() {
-        throw new UnsupportedOperationException();
+        SourceList sources = state.peekSources();
+return Stream.concat(sources.runs.stream(), sources.heads.stream()).mapToLong(RowSource::getOperationCount).sum();
     }
 
     /** Open snapshots stay valid until they are closed. */
     @Override
-    public void close() {}
+    public void close() {
+try { installer.closeSources(); } catch (IOException exception) { throw new UncheckedIOException(exception); }
+}
 }

@@ -26,6 +26,7 @@ public final class SegmentFiles {
     static final String ROWS_EXTENSION = "rows";
 
     private static final int HEADER_BYTES = 64;
+    private static final int CRC32_ALGORITHM_ID = 0;
     private static final int BUFFER_BYTES = 1 << 15;
     private static final long CHECKSUM_CHUNK_BYTES = 1 << 20;
     private static final ValueLayout.OfLong CHECKSUM = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -69,22 +70,27 @@ public final class SegmentFiles {
         return segmentName + "." + extension;
     }
 
-    /** Does not fsync: a local file is a cache, and the object store makes its copy durable. */
-    static SegmentFile writeFile(Path path, String extension, int formatVersion, IOConsumer<IndexOutput> bodyWriter)
+    /** Opens a new file at the start of its body. Nothing is fsynced: a local file is only a cache. */
+    static IndexOutput createFile(Path directory, String segmentName, String extension, int formatVersion)
             throws IOException {
-        long sizeBytes;
-        try (IndexOutput output = new OutputStreamIndexOutput(
-                path.toString(), path.getFileName().toString(), Files.newOutputStream(path), BUFFER_BYTES)) {
-            CodecUtil.writeHeader(output, getCodecName(extension), formatVersion);
-            output.alignFilePointer(HEADER_BYTES);
-            bodyWriter.accept(output);
-            CodecUtil.writeFooter(output);
-            sizeBytes = output.getFilePointer();
-        }
+        Path path = directory.resolve(getFileName(segmentName, extension));
+        IndexOutput output = new OutputStreamIndexOutput(
+                path.toString(), getFileName(segmentName, extension), Files.newOutputStream(path), BUFFER_BYTES);
+        CodecUtil.writeHeader(output, getCodecName(extension), formatVersion);
+        output.alignFilePointer(HEADER_BYTES);
+        return output;
+    }
+
+    /** Writes the footer that Lucene's {@code CodecUtil} defines. */
+    static SegmentFile finishFile(IndexOutput output, String extension) throws IOException {
+        CodecUtil.writeBEInt(output, CodecUtil.FOOTER_MAGIC);
+        CodecUtil.writeBEInt(output, CRC32_ALGORITHM_ID);
+        long checksum = output.getChecksum();
+        CodecUtil.writeBELong(output, checksum);
         return SegmentFile.newBuilder()
                 .setExtension(extension)
-                .setSizeBytes(sizeBytes)
-                .setChecksum(readChecksum(path, sizeBytes))
+                .setSizeBytes(output.getFilePointer())
+                .setChecksum(checksum)
                 .build();
     }
 
@@ -115,13 +121,6 @@ public final class SegmentFiles {
             return channel.map(FileChannel.MapMode.READ_ONLY, 0, file.getSizeBytes(), arena);
         } catch (NoSuchFileException _) {
             throw new CorruptSegmentException(path, "the file does not exist");
-        }
-    }
-
-    private static long readChecksum(Path path, long sizeBytes) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            file.seek(sizeBytes - Long.BYTES);
-            return file.readLong();
         }
     }
 

@@ -4,7 +4,9 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,20 +17,161 @@ import java.util.List;
  * segment named {@code name + "-history"}; none if nothing is left. Their files are {@link SegmentFiles#getFileName} in
  * the directory, and the caller uploads and deletes them. A failed call leaves no file.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class SegmentWriter {
-    public SegmentWriter(Path directory, List<IndexComponent<?>> components) {}
+    private static final int DEFAULT_MIN_HISTORY_ROW_COUNT = 1024;
+    /** Ended rows move to a history segment if they are at least one in this many of the retained rows. */
+    private static final int HISTORY_FRACTION_DIVISOR = 8;
+
+    private static final int FLUSH_HEAD_OPERATION_LIMIT = 16_384;
+
+    private final Path directory;
+    private final List<IndexComponent<?>> components;
+    private final int minHistoryRowCount;
+
+    public SegmentWriter(Path directory, List<IndexComponent<?>> components) {
+        this(directory, components, DEFAULT_MIN_HISTORY_ROW_COUNT);
+    }
+
+    /** @param minHistoryRowCount fewer ended rows than this stay in the ordinary segment */
+    public SegmentWriter(Path directory, List<IndexComponent<?>> components, int minHistoryRowCount) {
+        this.directory = directory;
+        this.components = List.copyOf(components);
+        this.minHistoryRowCount = minHistoryRowCount;
+    }
 
     /** Writes one partition's {@code mutations}, which are all of those in (afterTs, throughTs], in commit order. */
     public List<SegmentInfo> flushMutations(
             String name, List<Mutation> mutations, long afterTs, long throughTs, Retention retention)
             throws IOException {
-        throw new UnsupportedOperationException();
+        List<HeadSource> heads = new ArrayList<>();
+        long previousTs = afterTs + 1;
+        for (Mutation mutation : mutations) {
+            long commitTs = mutation.commitTs();
+            if (commitTs < previousTs || commitTs > throughTs) {
+                throw new IllegalArgumentException(
+                        "commitTs " + commitTs + " is outside [" + previousTs + ", " + throughTs + "]");
+            }
+            previousTs = commitTs;
+            if (heads.isEmpty() || heads.getLast().isFull(commitTs, FLUSH_HEAD_OPERATION_LIMIT)) {
+                heads.add(new HeadSource(name, commitTs - 1, components));
+            }
+            heads.getLast()
+                    .appendMutation(
+                            new DocumentKey(
+                                    mutation.collectionId(),
+                                    mutation.operation().getId()),
+                            mutation);
+        }
+        return heads.isEmpty() ? List.of() : writeSegments(new Job(name, heads, afterTs, throughTs, 1, retention));
     }
 
     /** Merges segments whose files are in the directory; throws {@link CorruptSegmentException} for a damaged input. */
     public List<SegmentInfo> mergeSegments(String name, MergePolicy.Merge merge, Retention retention)
             throws IOException {
-        throw new UnsupportedOperationException();
+        List<Segment> inputs = new ArrayList<>();
+        try {
+            for (SegmentInfo info : merge.inputs()) {
+                inputs.add(Segment.openSegment(directory, info, components));
+            }
+            return writeSegments(Job.coverInputs(name, inputs, 0, merge.includesOldest() ? 0 : 1, retention));
+        } finally {
+            inputs.forEach(Segment::close);
+        }
+    }
+
+    /**
+     * Writes a reader's run from adjacent heads and runs, or from history runs, whose rows through {@code flushedTs}
+     * are hidden. A run keeps every operation timestamp, because a later {@code flushed_ts} can fall inside its range.
+     */
+    public List<SegmentInfo> writeRun(
+            String name, List<? extends RowSource> inputs, long flushedTs, Retention retention) throws IOException {
+        return writeSegments(Job.coverInputs(name, inputs, flushedTs, Integer.MAX_VALUE, retention));
+    }
+
+    private List<SegmentInfo> writeSegments(Job job) throws IOException {
+        Files.createDirectories(directory);
+        boolean hasHistory = job.inputs().getFirst().isHistory() || hasSignificantHistory(job);
+        try (SegmentBuilder ordinary = new SegmentBuilder(directory, job.name(), job.inputs(), components);
+                SegmentBuilder history = hasHistory
+                        ? new SegmentBuilder(directory, job.name() + "-history", job.inputs(), components)
+                        : null) {
+            RowsFileWriter liveRows = ordinary.getRowsWriter();
+            RowsFileWriter endedRows = history == null ? liveRows : history.getRowsWriter();
+            distributeVersions(job, liveRows, endedRows);
+            List<SegmentInfo> segments = new ArrayList<>();
+            if (liveRows.getKeyCount() > 0) {
+                segments.add(ordinary.finishSegment(job.afterTs(), job.throughTs(), 0));
+            }
+            if (history != null && endedRows.getRowCount() > 0) {
+                segments.add(history.finishSegment(job.afterTs(), job.throughTs(), endedRows.getMaxEndTs()));
+                history.keepFiles();
+            }
+            if (liveRows.getKeyCount() > 0) {
+                ordinary.keepFiles();
+            }
+            return segments;
+        }
+    }
+
+    /** The two writers may be one; finishing a key twice has no effect. */
+    private static void distributeVersions(Job job, RowsFileWriter liveRows, RowsFileWriter endedRows)
+            throws IOException {
+        VersionMerger.VersionConsumer distributor = (input, row, commitTs, endTs) ->
+                (endTs == RowTable.NOT_ENDED ? liveRows : endedRows).appendRow(input, row, commitTs, endTs);
+        for (VersionMerger merger = job.createMerger(); merger.advanceKey(); ) {
+            merger.visitVersions(distributor);
+            merger.visitOperations(job.afterTs(), job.operationsPerKey(), liveRows::appendOperation);
+            liveRows.finishKey(merger.getKey());
+            endedRows.finishKey(merger.getKey());
+        }
+    }
+
+    private boolean hasSignificantHistory(Job job) {
+        long inputRowCount = job.inputs().stream()
+                .mapToLong(input -> input.getRows().getRowCount())
+                .sum();
+        if (inputRowCount <= minHistoryRowCount) {
+            return false;
+        }
+        VersionCounter counter = new VersionCounter();
+        for (VersionMerger merger = job.createMerger(); merger.advanceKey(); ) {
+            merger.visitVersions(counter);
+        }
+        return counter.endedCount >= Math.max(minHistoryRowCount, counter.rowCount / HISTORY_FRACTION_DIVISOR);
+    }
+
+    /** @param operationsPerKey how many of each key's operation timestamps above {@code afterTs} are recorded */
+    private record Job(
+            String name,
+            List<? extends RowSource> inputs,
+            long afterTs,
+            long throughTs,
+            int operationsPerKey,
+            Retention retention) {
+        static Job coverInputs(
+                String name,
+                List<? extends RowSource> inputs,
+                long flushedTs,
+                int operationsPerKey,
+                Retention retention) {
+            long afterTs = inputs.stream().mapToLong(RowSource::getAfterTs).min().orElseThrow();
+            long throughTs = inputs.stream().mapToLong(RowSource::getThroughTs).max().orElseThrow();
+            return new Job(name, inputs, Math.max(afterTs, flushedTs), throughTs, operationsPerKey, retention);
+        }
+
+        VersionMerger createMerger() {
+            return new VersionMerger(inputs, throughTs, retention);
+        }
+    }
+
+    private static final class VersionCounter implements VersionMerger.VersionConsumer {
+        long rowCount;
+        long endedCount;
+
+        @Override
+        public void acceptVersion(int input, int row, long commitTs, long endTs) {
+            rowCount++;
+            endedCount += endTs == RowTable.NOT_ENDED ? 0 : 1;
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
@@ -16,9 +17,6 @@ import org.apache.lucene.store.IndexOutput;
 /** Stores each row as a length and its bytes, in input order, followed by one offset for each row. */
 public final class StoredTextComponent implements IndexComponent<StoredText> {
     public static final StoredTextComponent INSTANCE = new StoredTextComponent();
-
-    private static final ValueLayout.OfLong OFFSET = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfInt LENGTH = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private StoredTextComponent() {}
 
@@ -42,7 +40,7 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
         long bodyStart = output.getFilePointer();
         byte[] buffer = new byte[0];
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment offsets = arena.allocate(OFFSET, rows.getRowCount());
+            MemorySegment offsets = arena.allocate(Columns.LONG, rows.getRowCount());
             for (Input<StoredText> input : inputs) {
                 int[] rowMap = input.rowMap();
                 for (int row = 0; row < rowMap.length; row++) {
@@ -54,13 +52,13 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
                         buffer = new byte[2 * text.size()];
                     }
                     text.copyTo(buffer, 0);
-                    offsets.setAtIndex(OFFSET, rowMap[row], output.getFilePointer() - bodyStart);
+                    offsets.setAtIndex(Columns.LONG, rowMap[row], output.getFilePointer() - bodyStart);
                     output.writeInt(text.size());
                     output.writeBytes(buffer, text.size());
                 }
             }
             for (int row = 0; row < rows.getRowCount(); row++) {
-                output.writeLong(offsets.getAtIndex(OFFSET, row));
+                output.writeLong(offsets.getAtIndex(Columns.LONG, row));
             }
         }
     }
@@ -69,10 +67,9 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
     public StoredText openSegment(Rows rows, MemorySegment body) {
         MemorySegment offsets = body.asSlice(body.byteSize() - (long) Long.BYTES * rows.getRowCount());
         return row -> {
-            long offset = offsets.getAtIndex(OFFSET, row);
-            byte[] text = new byte[body.get(LENGTH, offset)];
-            MemorySegment.copy(body, ValueLayout.JAVA_BYTE, offset + Integer.BYTES, text, 0, text.length);
-            return UnsafeByteOperations.unsafeWrap(text);
+            long offset = Columns.getLong(offsets, row);
+            long start = offset + Integer.BYTES;
+            return Columns.copyByteString(body, start, start + body.get(Columns.INT, offset));
         };
     }
 

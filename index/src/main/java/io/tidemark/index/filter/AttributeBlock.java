@@ -1,0 +1,131 @@
+package io.tidemark.index.filter;
+
+import static io.tidemark.index.io.Columns.SHORT;
+import static io.tidemark.index.io.Columns.getInt;
+
+import io.tidemark.index.io.Columns;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+import org.apache.lucene.util.FixedBitSet;
+
+/**
+ * The attribute index of up to {@link #MAX_ROW_COUNT} consecutive rows: sorted terms, their postings, and a column of
+ * term ordinals for each dense single-valued field. The row limit keeps rows and ordinals in 16 bits and bounds the
+ * writer's heap.
+ */
+final class AttributeBlock {
+    static final int MAX_ROW_COUNT = 1 << 15;
+
+    private static final VectorSpecies<Short> SPECIES = ShortVector.SPECIES_PREFERRED;
+    /** A column scan reads this many rows in the time that one posting takes. */
+    private static final int ROWS_PER_POSTING = 16;
+
+    private final int rowCount;
+    private final int termCount;
+    private final int columnCount;
+    private final MemorySegment postingStarts;
+    private final MemorySegment termOffsets;
+    private final MemorySegment columnTerms;
+    private final MemorySegment columns;
+    private final MemorySegment postings;
+    private final MemorySegment termBytes;
+
+    AttributeBlock(MemorySegment data, int rowCount) {
+        this.rowCount = rowCount;
+        termCount = getInt(data, 0);
+        columnCount = getInt(data, 1);
+        long tableBytes = (termCount + 1L) * Integer.BYTES;
+        postingStarts = data.asSlice(2L * Integer.BYTES);
+        termOffsets = postingStarts.asSlice(tableBytes);
+        columnTerms = termOffsets.asSlice(tableBytes);
+        columns = columnTerms.asSlice(2L * Integer.BYTES * columnCount);
+        postings = columns.asSlice((long) Short.BYTES * columnCount * rowCount);
+        termBytes = postings.asSlice((long) Short.BYTES * getInt(postingStarts, termCount));
+    }
+
+    /** Sets bit {@code row + bitOffset} for each row in [startRow, endRow) with a term in [minimum, maximum]. */
+    void addMatches(byte[] minimum, byte[] maximum, int startRow, int endRow, FixedBitSet bits, int bitOffset) {
+        int firstTerm = Columns.findFirst(0, termCount, term -> compareTerm(term, minimum) >= 0);
+        if (firstTerm == termCount || compareTerm(firstTerm, maximum) > 0) {
+            return;
+        }
+        int endTerm = Arrays.equals(minimum, maximum)
+                ? firstTerm + 1
+                : Columns.findFirst(firstTerm, termCount, term -> compareTerm(term, maximum) > 0);
+        int startPosting = getInt(postingStarts, firstTerm);
+        int endPosting = getInt(postingStarts, endTerm);
+        if (endPosting - startPosting > (endRow - startRow) / ROWS_PER_POSTING) {
+            int column = Columns.findFirst(0, columnCount, index -> getInt(columnTerms, 2L * index + 1) > firstTerm);
+            if (column < columnCount && getInt(columnTerms, 2L * column) <= firstTerm) {
+                int baseTerm = getInt(columnTerms, 2L * column);
+                scanColumn(
+                        columns.asSlice((long) Short.BYTES * column * rowCount),
+                        (short) (firstTerm - baseTerm),
+                        (short) (endTerm - 1 - baseTerm),
+                        startRow,
+                        endRow,
+                        bits,
+                        bitOffset);
+                return;
+            }
+        }
+        if (endTerm == firstTerm + 1) {
+            // One term's rows ascend, so a small collection skips the postings of its neighbours.
+            startPosting = Columns.findFirst(startPosting, endPosting, index -> getPosting(index) >= startRow);
+            endPosting = Columns.findFirst(startPosting, endPosting, index -> getPosting(index) >= endRow);
+        }
+        for (int index = startPosting; index < endPosting; index++) {
+            int row = getPosting(index);
+            if (row >= startRow && row < endRow) {
+                bits.set(row + bitOffset);
+            }
+        }
+    }
+
+    private int getPosting(int index) {
+        return postings.getAtIndex(SHORT, index);
+    }
+
+    private int compareTerm(int term, byte[] other) {
+        return Columns.compareBytes(termBytes, getInt(termOffsets, term), getInt(termOffsets, term + 1L), other);
+    }
+
+    private static void scanColumn(
+            MemorySegment column,
+            short minimum,
+            short maximum,
+            int startRow,
+            int endRow,
+            FixedBitSet bits,
+            int bitOffset) {
+        long[] words = bits.getBits();
+        int row = startRow;
+        for (; row + Long.SIZE <= endRow; row += Long.SIZE) {
+            long matches = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += SPECIES.length()) {
+                ShortVector ordinals = ShortVector.fromMemorySegment(
+                        SPECIES, column, (long) Short.BYTES * (row + lane), ByteOrder.LITTLE_ENDIAN);
+                matches |= ordinals.compare(VectorOperators.GE, minimum)
+                                .and(ordinals.compare(VectorOperators.LE, maximum))
+                                .toLong()
+                        << lane;
+            }
+            int bit = row + bitOffset;
+            int shift = bit % Long.SIZE;
+            words[bit / Long.SIZE] |= matches << shift;
+            if (shift != 0) {
+                words[bit / Long.SIZE + 1] |= matches >>> (Long.SIZE - shift);
+            }
+        }
+        for (; row < endRow; row++) {
+            short ordinal = column.getAtIndex(SHORT, row);
+            if (ordinal >= minimum && ordinal <= maximum) {
+                bits.set(row + bitOffset);
+            }
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.tidemark.index.filter;
+
+import static io.tidemark.index.filter.AttributeBlock.MAX_ROW_COUNT;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Filter;
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.spi.Rows.RowFilter;
+import io.tidemark.index.spi.Rows.RowRange;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates filters on a segment, whose rows are indexed in {@link AttributeBlock}s. */
+public final class AttributeIndex {
+    /** A smaller bitmap is built about as fast as it is found in the cache. */
+    private static final int MIN_CACHED_ROW_COUNT = 1 << 14;
+    /** The heap that a parsed filter takes for each serialized byte, roughly. */
+    private static final int FILTER_HEAP_FACTOR = 16;
+
+    private static final AtomicLong NEXT_INDEX_ID = new AtomicLong();
+    /** Shared by the process. Entries of closed segments reference no file, and age out. */
+    private static final Cache<CacheKey, Matches> BITMAPS = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
+            .weigher((CacheKey key, Matches matches) -> matches.bits().length() / Byte.SIZE
+                    + FILTER_HEAP_FACTOR * key.filter().getSerializedSize())
+            .executor(Runnable::run)
+            .build();
+
+    private final long indexId = NEXT_INDEX_ID.getAndIncrement();
+    private final AttributeBlock[] blocks;
+
+    public AttributeIndex(MemorySegment data, int rowCount) {
+        blocks = new AttributeBlock[Math.ceilDiv(rowCount, MAX_ROW_COUNT)];
+        MemorySegment offsets = data.asSlice(data.byteSize() - (long) Long.BYTES * blocks.length);
+        for (int block = 0; block < blocks.length; block++) {
+            blocks[block] = new AttributeBlock(
+                    data.asSlice(Columns.getLong(offsets, block)),
+                    Math.min(MAX_ROW_COUNT, rowCount - block * MAX_ROW_COUNT));
+        }
+    }
+
+    /** Writes the blocks, then their offsets. {@code attributes} returns a row's serialized attributes. */
+    public static void writeIndex(int rowCount, IntFunction<ByteString> attributes, IndexOutput output)
+            throws IOException {
+        long start = output.getFilePointer();
+        long[] offsets = new long[Math.ceilDiv(rowCount, MAX_ROW_COUNT)];
+        for (int block = 0; block < offsets.length; block++) {
+            AttributeBlockWriter writer = new AttributeBlockWriter();
+            int endRow = (int) Math.min(rowCount, (block + 1L) * MAX_ROW_COUNT);
+            for (int row = block * MAX_ROW_COUNT; row < endRow; row++) {
+                writer.appendRow(AttributeTerms.encodeTerms(attributes.apply(row)));
+            }
+            offsets[block] = output.alignFilePointer(Long.BYTES) - start;
+            writer.writeBlock(output);
+        }
+        for (long offset : offsets) {
+            output.writeLong(offset);
+        }
+    }
+
+    /** Returns a filter that evaluates all of {@code range} on first use. */
+    public RowFilter compileFilter(RowRange range, Filter filter) {
+        return new BitmapFilter(range, filter);
+    }
+
+    private Matches findMatches(RowRange range, Filter filter) {
+        if (range.getRowCount() < MIN_CACHED_ROW_COUNT) {
+            return computeMatches(range, filter);
+        }
+        return BITMAPS.get(new CacheKey(indexId, range.startRow(), filter), _ -> computeMatches(range, filter));
+    }
+
+    private Matches computeMatches(RowRange range, Filter filter) {
+        FixedBitSet bits = range.getRowCount() == 0
+                ? new FixedBitSet(0)
+                : evaluateCondition(Condition.compileFilter(filter), range);
+        return new Matches(bits, bits.cardinality());
+    }
+
+    private FixedBitSet evaluateCondition(Condition condition, RowRange range) {
+        FixedBitSet bits = new FixedBitSet(range.getRowCount());
+        switch (condition) {
+            case Condition.And and -> {
+                bits.set(0, bits.length());
+                for (Condition child : and.children()) {
+                    bits.and(evaluateCondition(child, range));
+                }
+            }
+            case Condition.Not not -> {
+                addMatches(not.child(), range, bits);
+                bits.flip(0, bits.length());
+            }
+            case Condition.Or _, Condition.TermRanges _ -> addMatches(condition, range, bits);
+        }
+        return bits;
+    }
+
+    private void addMatches(Condition condition, RowRange range, FixedBitSet bits) {
+        switch (condition) {
+            case Condition.TermRanges terms -> addTermMatches(terms, range, bits);
+            case Condition.Or or -> or.children().forEach(child -> addMatches(child, range, bits));
+            case Condition.And _, Condition.Not _ -> bits.or(evaluateCondition(condition, range));
+        }
+    }
+
+    private void addTermMatches(Condition.TermRanges terms, RowRange range, FixedBitSet bits) {
+        for (int block = range.startRow() / MAX_ROW_COUNT; block <= (range.endRow() - 1) / MAX_ROW_COUNT; block++) {
+            int baseRow = block * MAX_ROW_COUNT;
+            for (int index = 0; index < terms.minimums().length; index++) {
+                blocks[block].addMatches(
+                        terms.minimums()[index],
+                        terms.maximums()[index],
+                        Math.max(0, range.startRow() - baseRow),
+                        Math.min(MAX_ROW_COUNT, range.endRow() - baseRow),
+                        bits,
+                        baseRow - range.startRow());
+            }
+        }
+    }
+
+    private record CacheKey(long indexId, int startRow, Filter filter) {}
+
+    private record Matches(FixedBitSet bits, int rowCount) {}
+
+    private final class BitmapFilter implements RowFilter {
+        private final RowRange range;
+        private final Filter filter;
+        /** A race only repeats the evaluation: the record's final fields publish it safely. */
+        private @Nullable Matches matches;
+
+        BitmapFilter(RowRange range, Filter filter) {
+            this.range = range;
+            this.filter = filter;
+        }
+
+        @Override
+        public boolean test(int row) {
+            return getBits().get(row - range.startRow());
+        }
+
+        @Override
+        public int estimateRowCount() {
+            return getMatches().rowCount();
+        }
+
+        @Override
+        public FixedBitSet getBits() {
+            return getMatches().bits();
+        }
+
+        private Matches getMatches() {
+            Matches result = matches;
+            if (result == null) {
+                result = findMatches(range, filter);
+                matches = result;
+            }
+            return result;
+        }
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * Attribute filters. An attribute value is a term, and a filter is a tree over term ranges. A head tests each row's
+ * terms; a segment evaluates postings and ordinal columns into a bitmap. All results are immutable and thread-safe.
+ */
+@NullMarked
+package io.tidemark.index.filter;
+
+import org.jspecify.annotations.NullMarked;

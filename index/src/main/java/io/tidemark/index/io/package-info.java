@@ -1,0 +1,5 @@
+/** Primitive arrays outside the Java heap. Nothing here synchronizes. */
+@NullMarked
+package io.tidemark.index.io;
+
+import org.jspecify.annotations.NullMarked;

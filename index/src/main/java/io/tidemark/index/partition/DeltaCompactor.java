@@ -1,0 +1,175 @@
+package io.tidemark.index.partition;
+
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.HeadSource;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.SegmentWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.lucene.util.IORunnable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Seals frozen heads into runs and merges runs. Sealing and small merges share one task, so that they continue during a
+ * large merge. Its monitor serializes them; the inputs of a large merge are reserved under it. See
+ * journal/delta-store.md.
+ */
+final class DeltaCompactor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DeltaCompactor.class);
+    /** A merge that reads more entries than this many heads have is large. */
+    private static final int LARGE_MERGE_HEAD_COUNT = 32;
+
+    private final PartitionOptions options;
+    private final PartitionState state;
+    private final SourceInstaller installer;
+    private final SegmentWriter writer;
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+    /** The inputs of the running large merge. */
+    private volatile List<SegmentInfo> reservedRuns = List.of();
+
+    DeltaCompactor(Path runDirectory, PartitionOptions options, PartitionState state, SourceInstaller installer) {
+        this.options = options;
+        this.state = state;
+        this.installer = installer;
+        this.writer = new SegmentWriter(runDirectory, options.components(), options.headOperationLimit());
+    }
+
+    /** Ensures that a compaction starts after this call. A failed one is repeated when the next head is frozen. */
+    void scheduleCompaction() {
+        if (isScheduled.compareAndSet(false, true)) {
+            boolean isSubmitted = submitTask(options.sealExecutor(), () -> {
+                isScheduled.set(false);
+                compactDelta();
+            });
+            if (!isSubmitted) {
+                isScheduled.set(false);
+            }
+        }
+    }
+
+    /** Seals the heads that are frozen now, then runs the small merges and starts a large one, if any are due. */
+    void compactDelta() throws IOException {
+        List<SegmentInfo> largeMerge;
+        synchronized (this) {
+            sealFrozenHeads();
+            largeMerge = mergeSmallRuns();
+        }
+        if (!largeMerge.isEmpty() && !submitTask(options.mergeExecutor(), () -> runLargeMerge(largeMerge))) {
+            reservedRuns = List.of();
+        }
+    }
+
+    /** Writes the heads that are frozen now as one run. */
+    synchronized void sealFrozenHeads() throws IOException {
+        List<HeadSource> heads = state.listFrozenHeads();
+        if (!heads.isEmpty()) {
+            installer.replaceRuns(
+                    heads,
+                    writer.writeRun(
+                            PartitionState.createSourceName(),
+                            heads,
+                            0,
+                            options.retention().get()));
+        }
+    }
+
+    /** Returns the inputs of a large merge that it has reserved, or an empty list. */
+    private List<SegmentInfo> mergeSmallRuns() throws IOException {
+        while (true) {
+            List<SegmentInfo> reserved = reservedRuns;
+            List<SegmentInfo> runs = SourceInstaller.listInfos(state.peekSources().runs);
+            List<SegmentInfo> inputs = selectMerge(reserved.isEmpty() ? runs : listSmallNewerRuns(runs, reserved));
+            if (inputs.isEmpty()) {
+                return inputs;
+            }
+            if (reserved.isEmpty() && isLarge(inputs)) {
+                reservedRuns = inputs;
+                return inputs;
+            }
+            mergeRuns(inputs);
+        }
+    }
+
+    /** Returns the small history runs and the newest adjacent small runs, none of them reserved. */
+    private List<SegmentInfo> listSmallNewerRuns(List<SegmentInfo> runs, List<SegmentInfo> reserved) {
+        List<SegmentInfo> candidates = new ArrayList<>();
+        boolean isAdjacent = true;
+        for (SegmentInfo run : runs.reversed()) {
+            boolean isHistory = run.getExpiresTs() != 0;
+            if (reserved.contains(run) || isLarge(List.of(run))) {
+                isAdjacent &= isHistory;
+            } else if (isHistory || isAdjacent) {
+                candidates.add(run);
+            }
+        }
+        return candidates;
+    }
+
+    private List<SegmentInfo> selectMerge(List<SegmentInfo> runs) {
+        return MergePolicy.selectMerge(runs, options.retention().get().gcHorizonTs())
+                .map(MergePolicy.Merge::inputs)
+                .orElse(List.of());
+    }
+
+    private boolean isLarge(List<SegmentInfo> runs) {
+        long entryCount = runs.stream()
+                .mapToLong(run -> Math.max(run.getRowCount(), run.getKeyCount()))
+                .sum();
+        return entryCount > (long) LARGE_MERGE_HEAD_COUNT * options.headOperationLimit();
+    }
+
+    private void runLargeMerge(List<SegmentInfo> inputs) throws IOException {
+        try {
+            mergeRuns(inputs);
+        } finally {
+            reservedRuns = List.of();
+        }
+        scheduleCompaction();
+    }
+
+    private void mergeRuns(List<SegmentInfo> infos) throws IOException {
+        try (SourceList sources = state.acquireSources()) {
+            Map<String, Segment> runs = SourceInstaller.indexByName(sources.runs);
+            // An input is gone if it has expired or a manifest has covered it since it was selected.
+            List<Segment> inputs = infos.stream()
+                    .flatMap(info -> Optional.ofNullable(runs.get(info.getName())).stream())
+                    .toList();
+            if (inputs.size() > 1) {
+                installer.replaceRuns(
+                        inputs,
+                        writer.writeRun(
+                                PartitionState.createSourceName(),
+                                inputs,
+                                sources.flushedTs,
+                                options.retention().get()));
+            }
+        }
+    }
+
+    /** Returns false if the executor has shut down. */
+    private boolean submitTask(Executor executor, IORunnable task) {
+        try {
+            executor.execute(() -> {
+                try {
+                    task.run();
+                } catch (IOException | RuntimeException exception) {
+                    if (!state.isClosed()) {
+                        LOGGER.error("Delta compaction failed; its inputs stay in use", exception);
+                    }
+                }
+            });
+            return true;
+        } catch (RejectedExecutionException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package io.tidemark.index.partition;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.index.segment.DocumentKey;
+import io.tidemark.index.segment.HeadSource;
+import io.tidemark.index.segment.RowSource;
+import io.tidemark.index.segment.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current sources and the applied timestamp. Its monitor is the writer lock: it is held to append mutations and to
+ * swap the list, and never for file I/O. Readers do not take it.
+ */
+final class PartitionState {
+    /** Unique in the process, so that a closed partition's merge cannot overwrite a file of its successor. */
+    private static final AtomicLong NEXT_SOURCE_ID = new AtomicLong();
+
+    private final PartitionOptions options;
+    private volatile SourceList sources = new SourceList(0, List.of(), List.of(), List.of());
+    private volatile long appliedTs;
+    private volatile boolean isClosed;
+    /** The last head, unless that one is frozen. */
+    private @Nullable HeadSource activeHead;
+    /** No head that starts below this timestamp may grow past it. */
+    private long boundaryTs;
+
+    PartitionState(PartitionOptions options) {
+        this.options = options;
+    }
+
+    static String createSourceName() {
+        return "run-" + NEXT_SOURCE_ID.getAndIncrement();
+    }
+
+    long getAppliedTs() {
+        return appliedTs;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Returns the current list without a reference, so only the metadata of its segments may be read. */
+    SourceList peekSources() {
+        return sources;
+    }
+
+    /** Returns the current list, which the caller closes. It has everything that was applied before this call. */
+    SourceList acquireSources() {
+        while (true) {
+            SourceList current = sources;
+            checkOpen();
+            if (current.tryRetain()) {
+                return current;
+            }
+        }
+    }
+
+    /**
+     * Applies mutations from index {@code start} until a head is frozen, and returns the next index. At the end of the
+     * list, it advances the applied timestamp to {@code throughTs}.
+     */
+    synchronized int applyMutations(List<Mutation> mutations, int start, long throughTs) {
+        checkOpen();
+        for (int index = start; index < mutations.size(); index++) {
+            Mutation mutation = mutations.get(index);
+            long commitTs = mutation.commitTs();
+            if (commitTs <= appliedTs) {
+                continue;
+            }
+            HeadSource head = activeHead == null ? addHead(commitTs - 1) : activeHead;
+            if (head.isFull(commitTs, options.headOperationLimit())
+                    || (head.getAfterTs() < boundaryTs && commitTs > boundaryTs)) {
+                activeHead = null;
+                appliedTs = Math.max(appliedTs, head.getThroughTs());
+                return index;
+            }
+            applyMutation(head, mutation);
+        }
+        appliedTs = Math.max(appliedTs, throughTs);
+        return mutations.size();
+    }
+
+    private void applyMutation(HeadSource head, Mutation mutation) {
+        DocumentKey key =
+                new DocumentKey(mutation.collectionId(), mutation.operation().getId());
+        if (head.appendMutation(key, mutation)) {
+            return;
+        }
+        List<RowSource> newestFirst = sources.newestFirst;
+        for (int index = 1; index < newestFirst.size(); index++) {
+            if (newestFirst.get(index).endLiveRow(key, mutation.commitTs())) {
+                return;
+            }
+        }
+    }
+
+    private HeadSource addHead(long afterTs) {
+        HeadSource head = new HeadSource(createSourceName(), afterTs, options.components());
+        List<HeadSource> heads = new ArrayList<>(sources.heads);
+        heads.add(head);
+        swapSources(new SourceList(sources.flushedTs, sources.segments, sources.runs, heads));
+        activeHead = head;
+        return head;
+    }
+
+    /** Returns the heads that will never be appended to, oldest first. */
+    synchronized List<HeadSource> listFrozenHeads() {
+        return sources.heads.subList(0, sources.heads.size() - (activeHead == null ? 0 : 1));
+    }
+
+    /**
+     * Ensures that from now on only a frozen head has operations on both sides of {@code flushedTs}. Returns true if
+     * there is such a head.
+     */
+    synchronized boolean freezeHeadAt(long flushedTs) {
+        boundaryTs = flushedTs;
+        Predicate<HeadSource> isStraddling = head -> head.getAfterTs() < flushedTs && head.getThroughTs() > flushedTs;
+        if (activeHead != null && isStraddling.test(activeHead)) {
+            activeHead = null;
+        }
+        return sources.heads.stream().anyMatch(isStraddling);
+    }
+
+    /**
+     * Publishes new segments and runs, and removes the heads through {@code flushedTs} and those in {@code
+     * removedNames}.
+     *
+     * @param opened those that are not published yet; they have the ends from every newer segment and run
+     */
+    synchronized void publishSources(
+            long flushedTs, List<Segment> segments, List<Segment> runs, List<Segment> opened, Set<String> removedNames) {
+        checkOpen();
+        if (flushedTs > appliedTs) {
+            // The skipped operations can have ended rows of the segments that stay.
+            List<Segment> ordered = SourceList.sortByTimestamp(segments);
+            for (Segment segment : segments) {
+                segment.markResolved(appliedTs);
+                segment.resolveEnds(ordered);
+            }
+        }
+        List<HeadSource> heads = sources.heads.stream()
+                .filter(head -> head.getThroughTs() > flushedTs && !removedNames.contains(head.getName()))
+                .toList();
+        opened.forEach(segment -> segment.resolveEnds(heads));
+        if (heads.isEmpty()) {
+            activeHead = null;
+        }
+        swapSources(new SourceList(flushedTs, segments, runs, heads));
+        appliedTs = Math.max(appliedTs, flushedTs);
+    }
+
+    synchronized void close() {
+        isClosed = true;
+        activeHead = null;
+        swapSources(new SourceList(sources.flushedTs, List.of(), List.of(), List.of()));
+    }
+
+    private void swapSources(SourceList replacement) {
+        SourceList previous = sources;
+        sources = replacement;
+        previous.close();
+    }
+
+    private void checkOpen() {
+        if (isClosed) {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The partition is closed on this reader");
+        }
+    }
+}

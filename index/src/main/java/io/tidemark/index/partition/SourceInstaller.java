@@ -1,0 +1,148 @@
+package io.tidemark.index.partition;
+
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.RowSource;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.SegmentFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Opens segments and runs and swaps them into the source list. Its monitor serializes those changes, so the end
+ * timestamps of a new segment are resolved against the other segments without the writer lock; only the heads need it.
+ */
+final class SourceInstaller {
+    private final Path segmentDirectory;
+    private final Path runDirectory;
+    private final PartitionOptions options;
+    private final PartitionState state;
+
+    SourceInstaller(Path segmentDirectory, Path runDirectory, PartitionOptions options, PartitionState state) {
+        this.segmentDirectory = segmentDirectory;
+        this.runDirectory = runDirectory;
+        this.options = options;
+        this.state = state;
+    }
+
+    /** Verifies the files of the manifest's segments that are not open yet. */
+    void verifyManifest(PartitionManifest manifest) throws IOException {
+        Map<String, Segment> openSegments = indexByName(state.peekSources().segments);
+        for (SegmentInfo info : manifest.getSegmentsList()) {
+            if (!openSegments.containsKey(info.getName())) {
+                SegmentFiles.verifyFiles(segmentDirectory, info, options.components());
+            }
+        }
+    }
+
+    /** Requires verified files, and no head with operations on both sides of the manifest's {@code flushed_ts}. */
+    synchronized void installManifest(PartitionManifest manifest) throws IOException {
+        try (SourceList current = state.acquireSources()) {
+            replaceSources(
+                    current, manifest.getFlushedTs(), manifest.getSegmentsList(), listInfos(current.runs), Set.of());
+        }
+    }
+
+    /** Replaces the heads or runs {@code inputs} with the runs written from them, and takes over their files. */
+    void replaceRuns(List<? extends RowSource> inputs, List<SegmentInfo> outputs) throws IOException {
+        Set<String> inputNames = inputs.stream().map(RowSource::getName).collect(Collectors.toSet());
+        try {
+            for (SegmentInfo output : outputs) {
+                SegmentFiles.verifyFiles(runDirectory, output, options.components());
+            }
+            synchronized (this) {
+                try (SourceList current = state.acquireSources()) {
+                    List<SegmentInfo> runs = new ArrayList<>(listInfos(current.runs));
+                    runs.removeIf(run -> inputNames.contains(run.getName()));
+                    runs.addAll(outputs);
+                    replaceSources(current, current.flushedTs, listInfos(current.segments), runs, inputNames);
+                }
+            }
+        } finally {
+            deleteUnusedRuns(outputs);
+        }
+    }
+
+    private void replaceSources(
+            SourceList current,
+            long flushedTs,
+            List<SegmentInfo> segmentInfos,
+            List<SegmentInfo> runInfos,
+            Set<String> removedNames)
+            throws IOException {
+        long gcHorizonTs = options.retention().get().gcHorizonTs();
+        Map<String, Segment> openRuns = indexByName(current.runs);
+        Map<String, Segment> openSegments = indexByName(current.segments);
+        List<Segment> opened = new ArrayList<>();
+        List<Segment> runs = new ArrayList<>();
+        List<Segment> segments = new ArrayList<>();
+        try {
+            for (SegmentInfo info : sortNewestFirst(runInfos)) {
+                if (info.getThroughTs() <= flushedTs || MergePolicy.isExpired(info, gcHorizonTs)) {
+                    continue;
+                }
+                // The manifest has the older rows of a run that straddles flushedTs, so a new view hides them.
+                long hiddenThroughTs = info.getAfterTs() < flushedTs ? flushedTs : 0;
+                Segment run = openRuns.get(info.getName());
+                if (run == null || run.getHiddenThroughTs() != hiddenThroughTs) {
+                    run = Segment.mapSegment(runDirectory, info, options.components(), hiddenThroughTs, runs);
+                    opened.add(run);
+                }
+                runs.addFirst(run);
+            }
+            for (SegmentInfo info : sortNewestFirst(segmentInfos)) {
+                Segment segment = openSegments.get(info.getName());
+                if (segment == null) {
+                    List<Segment> newerSources =
+                            Stream.concat(segments.stream(), runs.stream()).toList();
+                    segment = Segment.mapSegment(segmentDirectory, info, options.components(), 0, newerSources);
+                    opened.add(segment);
+                }
+                segments.addFirst(segment);
+            }
+            state.publishSources(flushedTs, segments, runs, opened, removedNames);
+        } finally {
+            opened.forEach(Segment::close);
+        }
+        deleteUnusedRuns(listInfos(current.runs));
+    }
+
+    private void deleteUnusedRuns(List<SegmentInfo> candidates) throws IOException {
+        Map<String, Segment> usedRuns = indexByName(state.peekSources().runs);
+        for (SegmentInfo info : candidates) {
+            if (!usedRuns.containsKey(info.getName())) {
+                SegmentFiles.deleteFiles(runDirectory, info);
+            }
+        }
+    }
+
+    /** Closes the partition and deletes its runs. */
+    synchronized void closeSources() throws IOException {
+        List<SegmentInfo> runs = listInfos(state.peekSources().runs);
+        state.close();
+        deleteUnusedRuns(runs);
+    }
+
+    static List<SegmentInfo> listInfos(List<Segment> segments) {
+        return segments.stream().map(Segment::getInfo).toList();
+    }
+
+    static Map<String, Segment> indexByName(List<Segment> segments) {
+        return segments.stream().collect(Collectors.toMap(Segment::getName, Function.identity()));
+    }
+
+    private static List<SegmentInfo> sortNewestFirst(List<SegmentInfo> infos) {
+        return infos.stream()
+                .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs).reversed())
+                .toList();
+    }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.index.partition;
+
+import io.tidemark.index.segment.HeadSource;
+import io.tidemark.index.segment.RowSource;
+import io.tidemark.index.segment.Segment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * An immutable set of sources, each list in timestamp order. It holds a reference to each of its segments until its own
+ * last reference is closed.
+ */
+final class SourceList implements AutoCloseable {
+    final long flushedTs;
+    final List<Segment> segments;
+    final List<Segment> runs;
+    final List<HeadSource> heads;
+    /** The order in which a lane raises its score threshold soonest. */
+    final List<RowSource> largestFirst;
+    /** The order in which a recently edited key is found soonest. */
+    final List<RowSource> newestFirst;
+
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    SourceList(long flushedTs, List<Segment> segments, List<Segment> runs, List<HeadSource> heads) {
+        this.flushedTs = flushedTs;
+        this.segments = sortByTimestamp(segments);
+        this.runs = sortByTimestamp(runs);
+        this.heads = List.copyOf(heads);
+        this.segments.forEach(Segment::retain);
+        this.runs.forEach(Segment::retain);
+        List<RowSource> sources = Stream.of(this.segments, this.runs, this.heads)
+                .<RowSource>flatMap(List::stream)
+                .toList();
+        newestFirst = List.copyOf(sources.reversed());
+        largestFirst = sources.stream()
+                .sorted(Comparator.comparingInt(source -> -source.getRows().getRowCount()))
+                .toList();
+    }
+
+    static List<Segment> sortByTimestamp(List<Segment> segments) {
+        return segments.stream()
+                .sorted(Comparator.comparingLong(Segment::getThroughTs))
+                .toList();
+    }
+
+    /** Adds a reference, unless the last one was closed. */
+    boolean tryRetain() {
+        return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    @Override
+    public void close() {
+        if (referenceCount.decrementAndGet() == 0) {
+            segments.forEach(Segment::close);
+            runs.forEach(Segment::close);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.tidemark.index.segment;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+
+/** A collection and an id, in the order of a segment's rows. */
+public final class DocumentKey implements Comparable<DocumentKey> {
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+    final long collectionId;
+    final byte[] id;
+    /** Part of the file format. */
+    final long hash;
+
+    public DocumentKey(long collectionId, ByteString id) {
+        this(collectionId, id.toByteArray());
+    }
+
+    DocumentKey(long collectionId, byte[] id) {
+        this.collectionId = collectionId;
+        this.id = id;
+        this.hash = Hashing.farmHashFingerprint64().hashBytes(id).asLong() + collectionId * GOLDEN_RATIO;
+    }
+
+    @Override
+    public int compareTo(DocumentKey other) {
+        return collectionId != other.collectionId
+                ? Long.compare(collectionId, other.collectionId)
+                : Arrays.compareUnsigned(id, other.id);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof DocumentKey key && compareTo(key) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(hash);
+    }
+}

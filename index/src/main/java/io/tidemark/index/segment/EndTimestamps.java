@@ -1,0 +1,87 @@
+package io.tidemark.index.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.tidemark.index.io.Columns;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+
+/**
+ * The mutable state of a segment: each row's end timestamp, and the ended rows by end timestamp, both for the segment
+ * and for each collection. It takes 16 bytes of native memory and one bit of heap a row.
+ *
+ * <p>One thread writes. An end that races with a reader is above the reader's snapshot, so either value is right.
+ */
+final class EndTimestamps {
+    /** One bit a row, so that testing a live row rarely misses the cache. */
+    private final long[] endedWords;
+    /** Zero for a row that is not ended. */
+    private final MemorySegment timestamps;
+
+    private final MemorySegment log;
+    /** A collection's log starts at the index of its first row. */
+    private final MemorySegment collectionLogs;
+
+    private final MemorySegment collectionLogLengths;
+    private volatile int logLength;
+
+    EndTimestamps(int rowCount, int collectionCount, Arena arena) {
+        endedWords = new long[Math.ceilDiv(rowCount, Long.SIZE)];
+        timestamps = arena.allocate(JAVA_LONG, rowCount);
+        log = arena.allocate(JAVA_INT, rowCount);
+        collectionLogs = arena.allocate(JAVA_INT, rowCount);
+        collectionLogLengths = arena.allocate(JAVA_INT, collectionCount);
+    }
+
+    void endRow(int row, long endTs, int collection, int collectionFirstRow) {
+        int index = logLength;
+        int collectionIndex = collectionLogLengths.getAtIndex(JAVA_INT, collection);
+        timestamps.setAtIndex(JAVA_LONG, row, endTs);
+        endedWords[row >> 6] |= 1L << row;
+        log.setAtIndex(JAVA_INT, index, row);
+        collectionLogs.setAtIndex(JAVA_INT, (long) collectionFirstRow + collectionIndex, row);
+        VarHandle.releaseFence();
+        collectionLogLengths.setAtIndex(JAVA_INT, collection, collectionIndex + 1);
+        logLength = index + 1;
+    }
+
+    long getEndTs(int row) {
+        if ((endedWords[row >> 6] & (1L << row)) == 0) {
+            return RowTable.NOT_ENDED;
+        }
+        long endTs = timestamps.getAtIndex(JAVA_LONG, row);
+        return endTs == 0 ? RowTable.NOT_ENDED : endTs;
+    }
+
+    int getLogLength() {
+        return logLength;
+    }
+
+    int getEndedRow(int logIndex) {
+        return log.getAtIndex(JAVA_INT, logIndex);
+    }
+
+    int countEndedRows(long snapshotTs) {
+        return countEntries(log, 0, logLength, snapshotTs);
+    }
+
+    int countEndedRows(int collection, int collectionFirstRow, long snapshotTs) {
+        int length = collectionLogLengths.getAtIndex(JAVA_INT, collection);
+        VarHandle.acquireFence();
+        return countEntries(collectionLogs, collectionFirstRow, length, snapshotTs);
+    }
+
+    /** Searches exponentially from the end, where a fresh snapshot is. */
+    private int countEntries(MemorySegment rows, long start, int length, long snapshotTs) {
+        int low = length - 1;
+        int high = length;
+        for (long step = 1; low >= 0 && getEndTs(rows.getAtIndex(JAVA_INT, start + low)) > snapshotTs; step *= 4) {
+            high = low;
+            low = (int) Math.max(-1, low - step);
+        }
+        return Columns.findFirst(
+                low + 1, high, index -> getEndTs(rows.getAtIndex(JAVA_INT, start + index)) > snapshotTs);
+    }
+}

@@ -1,0 +1,174 @@
+package io.tidemark.index.segment;
+
+import static io.tidemark.index.io.Columns.getInt;
+import static io.tidemark.index.io.Columns.getLong;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.NativeLongList;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Iterator;
+import java.util.stream.IntStream;
+
+/**
+ * The sorted keys of a segment, with a linear-probing hash table over them. A slot holds 32 bits of the key's hash and
+ * its index plus one, so the lookup of an absent key, which every insert does in every segment, reads one cache line.
+ */
+final class KeyTable {
+    private final MemorySegment collectionIds;
+    private final MemorySegment collectionFirstKeys;
+    private final MemorySegment idBytes;
+    private final MemorySegment idOffsets;
+    private final MemorySegment firstRows;
+    private final MemorySegment firstOperations;
+    private final MemorySegment operationTimestamps;
+    private final MemorySegment slots;
+    private final int slotCount;
+
+    KeyTable(MemorySegment body) {
+        collectionIds = RowsSection.COLLECTION_IDS.sliceBody(body);
+        collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(body);
+        idBytes = RowsSection.ID_BYTES.sliceBody(body);
+        idOffsets = RowsSection.KEY_ID_OFFSETS.sliceBody(body);
+        firstRows = RowsSection.KEY_FIRST_ROWS.sliceBody(body);
+        firstOperations = RowsSection.KEY_FIRST_OPERATIONS.sliceBody(body);
+        operationTimestamps = RowsSection.OPERATION_TIMESTAMPS.sliceBody(body);
+        slots = RowsSection.KEY_SLOTS.sliceBody(body);
+        slotCount = Columns.countLongs(slots);
+    }
+
+    /** Returns the hash table for keys with these {@code hashes}, two thirds full. */
+    static MemorySegment buildSlots(NativeLongList hashes, Arena arena) {
+        int slotCount = Math.addExact(hashes.size(), hashes.size() / 2 + 1);
+        MemorySegment slots = arena.allocate(Columns.LONG, slotCount);
+        for (int key = 0; key < hashes.size(); key++) {
+            long hash = hashes.get(key);
+            int slot = getHomeSlot(hash, slotCount);
+            while (getLong(slots, slot) != 0) {
+                slot = slot + 1 == slotCount ? 0 : slot + 1;
+            }
+            slots.setAtIndex(Columns.LONG, slot, (hash << Integer.SIZE) | (key + 1L));
+        }
+        return slots;
+    }
+
+    private static int getHomeSlot(long hash, int slotCount) {
+        return (int) (((hash >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
+    }
+
+    /** Returns the key's index, or -1. */
+    int findKey(DocumentKey key) {
+        for (int slot = getHomeSlot(key.hash, slotCount); ; slot = slot + 1 == slotCount ? 0 : slot + 1) {
+            long entry = getLong(slots, slot);
+            int index = (int) entry - 1;
+            if (entry == 0 || ((int) (entry >>> Integer.SIZE) == (int) key.hash && isKeyAt(index, key))) {
+                return index;
+            }
+        }
+    }
+
+    private boolean isKeyAt(int index, DocumentKey key) {
+        return Columns.compareBytes(idBytes, getLong(idOffsets, index), getLong(idOffsets, index + 1L), key.id) == 0
+                && getKeyCollectionId(index) == key.collectionId;
+    }
+
+    int getCollectionCount() {
+        return Columns.countLongs(collectionIds);
+    }
+
+    long getCollectionId(int collection) {
+        return getLong(collectionIds, collection);
+    }
+
+    /** Returns the collection's index, or -1. */
+    int findCollection(long collectionId) {
+        int count = getCollectionCount();
+        int collection = Columns.findFirst(0, count, index -> getCollectionId(index) >= collectionId);
+        return collection < count && getCollectionId(collection) == collectionId ? collection : -1;
+    }
+
+    private long getKeyCollectionId(int key) {
+        return getCollectionId(
+                Columns.findFirst(1, getCollectionCount(), index -> getInt(collectionFirstKeys, index) > key) - 1);
+    }
+
+    int getFirstRow(int key) {
+        return getInt(firstRows, key);
+    }
+
+    ByteString getId(int key) {
+        return Columns.copyByteString(idBytes, getLong(idOffsets, key), getLong(idOffsets, key + 1L));
+    }
+
+    int compareId(int key, ByteString id) {
+        long start = getLong(idOffsets, key);
+        int length = (int) (getLong(idOffsets, key + 1L) - start);
+        int commonLength = Math.min(length, id.size());
+        for (int index = 0; index < commonLength; index++) {
+            int order = Byte.compareUnsigned(idBytes.get(ValueLayout.JAVA_BYTE, start + index), id.byteAt(index));
+            if (order != 0) {
+                return order;
+            }
+        }
+        return length - id.size();
+    }
+
+    long countOperations(long afterTs) {
+        long count = 0;
+        for (int index = Columns.countLongs(operationTimestamps) - 1; index >= 0; index--) {
+            count += getLong(operationTimestamps, index) > afterTs ? 1 : 0;
+        }
+        return count;
+    }
+
+    Iterator<KeyEntry> iterateKeys() {
+        return IntStream.range(0, Columns.countLongs(idOffsets) - 1)
+                .<KeyEntry>mapToObj(StoredKeyEntry::new)
+                .iterator();
+    }
+
+    private final class StoredKeyEntry implements KeyEntry {
+        private final DocumentKey key;
+        private final int firstRow;
+        private final int rowCount;
+        private final int firstOperation;
+        private final int operationCount;
+
+        StoredKeyEntry(int index) {
+            key = new DocumentKey(
+                    getKeyCollectionId(index),
+                    Columns.copyBytes(idBytes, getLong(idOffsets, index), getLong(idOffsets, index + 1L)));
+            firstRow = getFirstRow(index);
+            rowCount = getFirstRow(index + 1) - firstRow;
+            firstOperation = getInt(firstOperations, index);
+            operationCount = getInt(firstOperations, index + 1L) - firstOperation;
+        }
+
+        @Override
+        public DocumentKey getKey() {
+            return key;
+        }
+
+        @Override
+        public int getRowCount() {
+            return rowCount;
+        }
+
+        @Override
+        public int getRow(int index) {
+            return firstRow + index;
+        }
+
+        @Override
+        public int getOperationCount() {
+            return operationCount;
+        }
+
+        @Override
+        public long getOperationTs(int index) {
+            return getLong(operationTimestamps, (long) firstOperation + index);
+        }
+    }
+}

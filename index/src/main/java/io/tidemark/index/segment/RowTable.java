@@ -1,0 +1,31 @@
+package io.tidemark.index.segment;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.spi.Rows;
+import java.util.Iterator;
+
+/** What writers and merges need from rows, beyond what components see. */
+sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
+    /** The end timestamp of a row that no known operation has replaced or deleted. */
+    long NOT_ENDED = Long.MAX_VALUE;
+
+    long getEndTs(int row);
+
+    /** Returns a serialized {@code Attributes} message. */
+    ByteString getAttributes(int row);
+
+    /** Returns the key's newest row that committed at or below {@code timestamp}, or -1. */
+    int findRow(DocumentKey key, long timestamp);
+
+    /** Requires a row that is not ended, and an {@code endTs} at or above every earlier one. */
+    void endRow(int row, long endTs);
+
+    /** Returns the keys in ascending order. No row may be appended meanwhile. */
+    Iterator<KeyEntry> iterateKeys();
+
+    /** Returns the key's row that is not ended, or -1. */
+    default int findLiveRow(DocumentKey key) {
+        int row = findRow(key, Long.MAX_VALUE);
+        return row >= 0 && getEndTs(row) == NOT_ENDED ? row : -1;
+    }
+}

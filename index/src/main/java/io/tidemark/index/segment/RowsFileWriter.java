@@ -1,0 +1,207 @@
+package io.tidemark.index.segment;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.filter.AttributeIndex;
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.NativeLongList;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IORunnable;
+
+/**
+ * Writes the body of a rows file from keys in ascending order. Ids stream to the output and the other columns wait in
+ * native memory, so the heap holds only the row maps: four bytes for each input row.
+ */
+final class RowsFileWriter {
+    private final List<? extends RowSource> inputs;
+    private final IndexOutput output;
+    private final Arena arena;
+    private final long bodyStart;
+    private final long[] sectionBounds = new long[2 * RowsSection.COUNT];
+    private final int[][] rowMaps;
+
+    private final NativeLongList collectionIds;
+    private final NativeLongList collectionFirstKeys;
+    private final NativeLongList idOffsets;
+    private final NativeLongList keyHashes;
+    private final NativeLongList keyFirstRows;
+    private final NativeLongList keyFirstOperations;
+    private final NativeLongList operationTimestamps;
+    private final NativeLongList commitTimestamps;
+    /** For each row, its input in the high half and its row there in the low half. */
+    private final NativeLongList rowOrigins;
+
+    private final PendingEnds ends;
+    private long maxEndTs;
+
+    RowsFileWriter(List<? extends RowSource> inputs, IndexOutput output, Arena arena) {
+        this.inputs = inputs;
+        this.output = output;
+        this.arena = arena;
+        bodyStart = output.getFilePointer();
+        rowMaps = new int[inputs.size()][];
+        for (int input = 0; input < rowMaps.length; input++) {
+            rowMaps[input] = new int[inputs.get(input).getRows().getRowCount()];
+            Arrays.fill(rowMaps[input], -1);
+        }
+        collectionIds = new NativeLongList(arena);
+        collectionFirstKeys = new NativeLongList(arena);
+        idOffsets = new NativeLongList(arena);
+        keyHashes = new NativeLongList(arena);
+        keyFirstRows = new NativeLongList(arena);
+        keyFirstOperations = new NativeLongList(arena);
+        operationTimestamps = new NativeLongList(arena);
+        commitTimestamps = new NativeLongList(arena);
+        rowOrigins = new NativeLongList(arena);
+        ends = new PendingEnds(arena);
+        idOffsets.add(0);
+        keyFirstRows.add(0);
+        keyFirstOperations.add(0);
+    }
+
+    void appendRow(int input, int inputRow, long commitTs, long endTs) {
+        int row = getRowCount();
+        rowMaps[input][inputRow] = row;
+        rowOrigins.add(((long) input << Integer.SIZE) | inputRow);
+        commitTimestamps.add(commitTs);
+        if (endTs != RowTable.NOT_ENDED) {
+            ends.addEnd(row, endTs);
+            maxEndTs = Math.max(maxEndTs, endTs);
+        }
+    }
+
+    void appendOperation(long commitTs) {
+        operationTimestamps.add(commitTs);
+    }
+
+    /** Assigns the rows and operations since the previous call to {@code key}. A key with neither is left out. */
+    void finishKey(DocumentKey key) throws IOException {
+        int index = getKeyCount();
+        if (keyFirstRows.get(index) == getRowCount() && keyFirstOperations.get(index) == operationTimestamps.size()) {
+            return;
+        }
+        if (index == 0 || collectionIds.get(collectionIds.size() - 1) != key.collectionId) {
+            collectionIds.add(key.collectionId);
+            collectionFirstKeys.add(index);
+        }
+        output.writeBytes(key.id, key.id.length);
+        idOffsets.add(output.getFilePointer() - bodyStart);
+        keyHashes.add(key.hash);
+        keyFirstRows.add(getRowCount());
+        keyFirstOperations.add(operationTimestamps.size());
+    }
+
+    void finishFile() throws IOException {
+        sectionBounds[2 * RowsSection.ID_BYTES.getIndex() + 1] = output.getFilePointer() - bodyStart;
+        collectionFirstKeys.add(getKeyCount());
+        writeKeySections();
+        writeRowSections();
+        writeAttributeSections();
+        for (long bound : sectionBounds) {
+            output.writeLong(bound);
+        }
+    }
+
+    int getRowCount() {
+        return commitTimestamps.size();
+    }
+
+    int getKeyCount() {
+        return keyHashes.size();
+    }
+
+    long getMaxEndTs() {
+        return maxEndTs;
+    }
+
+    int[] getRowMap(int input) {
+        return rowMaps[input];
+    }
+
+    private void writeKeySections() throws IOException {
+        writeLongs(RowsSection.COLLECTION_IDS, collectionIds);
+        writeInts(RowsSection.COLLECTION_FIRST_KEYS, collectionFirstKeys);
+        writeLongs(RowsSection.KEY_ID_OFFSETS, idOffsets);
+        writeInts(RowsSection.KEY_FIRST_ROWS, keyFirstRows);
+        writeInts(RowsSection.KEY_FIRST_OPERATIONS, keyFirstOperations);
+        writeLongs(RowsSection.OPERATION_TIMESTAMPS, operationTimestamps);
+        writeSection(RowsSection.KEY_SLOTS, () -> {
+            MemorySegment slots = KeyTable.buildSlots(keyHashes, arena);
+            for (int slot = 0; slot < Columns.countLongs(slots); slot++) {
+                output.writeLong(Columns.getLong(slots, slot));
+            }
+        });
+    }
+
+    private void writeRowSections() throws IOException {
+        writeSection(RowsSection.COLLECTION_FIRST_ROWS, () -> {
+            for (int collection = 0; collection <= collectionIds.size(); collection++) {
+                output.writeInt(getFirstRow(collection));
+            }
+        });
+        writeSection(RowsSection.ROW_KEYS, () -> {
+            for (int key = 0; key < getKeyCount(); key++) {
+                for (long row = keyFirstRows.get(key); row < keyFirstRows.get(key + 1); row++) {
+                    output.writeInt(key);
+                }
+            }
+        });
+        writeLongs(RowsSection.COMMIT_TIMESTAMPS, commitTimestamps);
+        for (int collection = 0; collection < collectionIds.size(); collection++) {
+            commitTimestamps.sortRecords(getFirstRow(collection), getFirstRow(collection + 1), 1);
+        }
+        writeLongs(RowsSection.SORTED_COMMIT_TIMESTAMPS, commitTimestamps);
+        writeLongs(RowsSection.END_LOG, ends.sortPairs());
+    }
+
+    private void writeAttributeSections() throws IOException {
+        NativeLongList offsets = new NativeLongList(arena);
+        offsets.add(0);
+        writeSection(RowsSection.ATTRIBUTE_BYTES, () -> {
+            for (int row = 0; row < getRowCount(); row++) {
+                byte[] attributes = getAttributes(row).toByteArray();
+                output.writeBytes(attributes, attributes.length);
+                offsets.add(offsets.get(row) + attributes.length);
+            }
+        });
+        writeLongs(RowsSection.ATTRIBUTE_OFFSETS, offsets);
+        writeSection(
+                RowsSection.ATTRIBUTE_INDEX,
+                () -> AttributeIndex.writeIndex(getRowCount(), this::getAttributes, output));
+    }
+
+    private int getFirstRow(int collection) {
+        return (int) keyFirstRows.get((int) collectionFirstKeys.get(collection));
+    }
+
+    private ByteString getAttributes(int row) {
+        long origin = rowOrigins.get(row);
+        return inputs.get((int) (origin >>> Integer.SIZE)).getAttributes((int) origin);
+    }
+
+    private void writeLongs(RowsSection section, NativeLongList values) throws IOException {
+        writeSection(section, () -> {
+            for (int index = 0; index < values.size(); index++) {
+                output.writeLong(values.get(index));
+            }
+        });
+    }
+
+    private void writeInts(RowsSection section, NativeLongList values) throws IOException {
+        writeSection(section, () -> {
+            for (int index = 0; index < values.size(); index++) {
+                output.writeInt((int) values.get(index));
+            }
+        });
+    }
+
+    private void writeSection(RowsSection section, IORunnable contentWriter) throws IOException {
+        sectionBounds[2 * section.getIndex()] = output.alignFilePointer(Long.BYTES) - bodyStart;
+        contentWriter.run();
+        sectionBounds[2 * section.getIndex() + 1] = output.getFilePointer() - bodyStart;
+    }
+}

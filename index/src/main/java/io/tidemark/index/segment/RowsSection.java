@@ -1,0 +1,41 @@
+package io.tidemark.index.segment;
+
+import io.tidemark.index.io.Columns;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The sections of a rows file. Its body ends with the start and end offset of each, in this order. An array of offsets
+ * or first indexes has one more element than it has items. docs/storage-format.md describes the contents.
+ */
+enum RowsSection {
+    COLLECTION_IDS,
+    COLLECTION_FIRST_KEYS,
+    COLLECTION_FIRST_ROWS,
+    ID_BYTES,
+    KEY_ID_OFFSETS,
+    KEY_FIRST_ROWS,
+    KEY_FIRST_OPERATIONS,
+    OPERATION_TIMESTAMPS,
+    KEY_SLOTS,
+    ROW_KEYS,
+    COMMIT_TIMESTAMPS,
+    SORTED_COMMIT_TIMESTAMPS,
+    END_LOG,
+    ATTRIBUTE_BYTES,
+    ATTRIBUTE_OFFSETS,
+    ATTRIBUTE_INDEX;
+
+    static final int FORMAT_VERSION = 1;
+    static final int COUNT = values().length;
+
+    @SuppressWarnings("EnumOrdinal")
+    int getIndex() {
+        return ordinal();
+    }
+
+    MemorySegment sliceBody(MemorySegment body) {
+        MemorySegment bounds = body.asSlice(body.byteSize() - 2L * Long.BYTES * (COUNT - getIndex()));
+        long start = Columns.getLong(bounds, 0);
+        return body.asSlice(start, Columns.getLong(bounds, 1) - start);
+    }
+}

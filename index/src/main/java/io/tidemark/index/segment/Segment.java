@@ -1,0 +1,163 @@
+package io.tidemark.index.segment;
+
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.spi.IndexComponent;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A memory-mapped segment. It starts with one reference and is unmapped when the last one is closed; a later access
+ * throws {@link IllegalStateException} instead of reading freed memory.
+ */
+public final class Segment extends RowSource implements AutoCloseable {
+    private final SegmentInfo info;
+    private final Arena arena;
+    private final SegmentRows rows;
+    private final long hiddenThroughTs;
+    private final long operationCount;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    /** Every operation through this timestamp has ended its row here. Not advanced by {@link #endLiveRow}. */
+    private long resolvedTs;
+
+    private Segment(SegmentInfo info, Arena arena, SegmentRows rows, long hiddenThroughTs) {
+        this.info = info;
+        this.arena = arena;
+        this.rows = rows;
+        this.hiddenThroughTs = hiddenThroughTs;
+        this.operationCount = rows.countOperations(hiddenThroughTs);
+        this.resolvedTs = info.getThroughTs();
+    }
+
+    /** Verifies and opens a segment; throws {@link CorruptSegmentException} for a missing or damaged file. */
+    public static Segment openSegment(Path directory, SegmentInfo info, List<IndexComponent<?>> components)
+            throws IOException {
+        SegmentFiles.verifyFiles(directory, info, components);
+        return mapSegment(directory, info, components, 0, List.of());
+    }
+
+    /**
+     * Opens files that {@link SegmentFiles#verifyFiles} has accepted.
+     *
+     * @param hiddenThroughTs rows that committed at or below it are in no snapshot, because another segment has them
+     * @param newerSources passed to {@link #resolveEnds} before the components open, so that no query has to catch up
+     */
+    public static Segment mapSegment(
+            Path directory,
+            SegmentInfo info,
+            List<IndexComponent<?>> components,
+            long hiddenThroughTs,
+            List<? extends RowSource> newerSources)
+            throws IOException {
+        Arena arena = Arena.ofShared();
+        try {
+            MemorySegment rowsBody = SegmentFiles.mapBody(
+                    directory, info, SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION, arena);
+            Segment segment =
+                    new Segment(info, arena, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
+            segment.resolveEnds(newerSources);
+            // A segment of tombstones has only a rows file.
+            if (info.getRowCount() > 0) {
+                for (IndexComponent<?> component : components) {
+                    MemorySegment body = SegmentFiles.mapBody(
+                            directory, info, component.getFileExtension(), component.getFormatVersion(), arena);
+                    segment.indexes.put(component, component.openSegment(segment.rows, body));
+                }
+            }
+            return segment;
+        } catch (IOException | RuntimeException | Error failure) {
+            arena.close();
+            throw failure;
+        }
+    }
+
+    /**
+     * Ends each live row at the first later operation on its key. {@code sources} are in timestamp order and do not
+     * change meanwhile. With those of earlier calls, they have every operation after this segment; older ones are skipped.
+     */
+    public void resolveEnds(List<? extends RowSource> sources) {
+        for (RowSource source : sources) {
+            if (source.isHistory() || source.getThroughTs() <= resolvedTs) {
+                continue;
+            }
+            if (rows.countEndedRows() < rows.getRowCount()) {
+                applyOperations(source.getRowTable());
+            }
+            resolvedTs = source.getThroughTs();
+        }
+    }
+
+    /** Records that the writer has passed every operation through {@code appliedTs} to {@link #endLiveRow}. */
+    public void markResolved(long appliedTs) {
+        resolvedTs = Math.max(resolvedTs, appliedTs);
+    }
+
+    private void applyOperations(RowTable newerRows) {
+        try (Arena scratch = Arena.ofConfined()) {
+            PendingEnds pendingEnds = new PendingEnds(scratch);
+            for (Iterator<KeyEntry> entries = newerRows.iterateKeys(); entries.hasNext(); ) {
+                KeyEntry entry = entries.next();
+                int operation = entry.findOperationAfter(resolvedTs);
+                int row = operation < entry.getOperationCount() ? rows.findLiveRow(entry.getKey()) : -1;
+                if (row >= 0) {
+                    pendingEnds.addEnd(row, entry.getOperationTs(operation));
+                }
+            }
+            pendingEnds.applyEnds(rows);
+        }
+    }
+
+    public SegmentInfo getInfo() {
+        return info;
+    }
+
+    public long getHiddenThroughTs() {
+        return hiddenThroughTs;
+    }
+
+    /** Adds a reference. The caller must hold one already. */
+    public void retain() {
+        referenceCount.incrementAndGet();
+    }
+
+    @Override
+    public void close() {
+        if (referenceCount.decrementAndGet() == 0) {
+            arena.close();
+        }
+    }
+
+    @Override
+    RowTable getRowTable() {
+        return rows;
+    }
+
+    @Override
+    public String getName() {
+        return info.getName();
+    }
+
+    @Override
+    public long getAfterTs() {
+        return info.getAfterTs();
+    }
+
+    @Override
+    public long getThroughTs() {
+        return info.getThroughTs();
+    }
+
+    @Override
+    public boolean isHistory() {
+        return info.getExpiresTs() != 0;
+    }
+
+    @Override
+    public long getOperationCount() {
+        return operationCount;
+    }
+}

@@ -1,0 +1,94 @@
+package io.tidemark.index.segment;
+
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.spi.Rows;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IOUtils;
+
+/** Writes the files of one segment. Closing it before {@link #keepFiles()} deletes them. */
+final class SegmentBuilder implements AutoCloseable {
+    private final Path directory;
+    private final String name;
+    private final List<? extends RowSource> inputs;
+    private final List<IndexComponent<?>> components;
+    private final IndexOutput rowsOutput;
+    private final Arena arena;
+    private final RowsFileWriter rowsWriter;
+    private boolean areFilesKept;
+
+    SegmentBuilder(Path directory, String name, List<? extends RowSource> inputs, List<IndexComponent<?>> components)
+            throws IOException {
+        this.directory = directory;
+        this.name = name;
+        this.inputs = inputs;
+        this.components = components;
+        rowsOutput = SegmentFiles.createFile(directory, name, SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION);
+        arena = Arena.ofConfined();
+        rowsWriter = new RowsFileWriter(inputs, rowsOutput, arena);
+    }
+
+    RowsFileWriter getRowsWriter() {
+        return rowsWriter;
+    }
+
+    SegmentInfo finishSegment(long afterTs, long throughTs, long expiresTs) throws IOException {
+        rowsWriter.finishFile();
+        SegmentInfo.Builder info = SegmentInfo.newBuilder()
+                .setName(name)
+                .setAfterTs(afterTs)
+                .setThroughTs(throughTs)
+                .setExpiresTs(expiresTs)
+                .setRowCount(rowsWriter.getRowCount())
+                .setKeyCount(rowsWriter.getKeyCount())
+                .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION));
+        rowsOutput.close();
+        if (info.getRowCount() > 0) {
+            try (Segment segment = Segment.mapSegment(directory, info.build(), List.of(), 0, List.of())) {
+                for (IndexComponent<?> component : components) {
+                    info.addFiles(writeComponent(component, segment.getRows()));
+                }
+            }
+        }
+        return info.build();
+    }
+
+    private <I> SegmentFile writeComponent(IndexComponent<I> component, Rows rows) throws IOException {
+        List<IndexComponent.Input<I>> componentInputs = new ArrayList<>();
+        for (int input = 0; input < inputs.size(); input++) {
+            int[] rowMap = rowsWriter.getRowMap(input);
+            if (rowMap.length > 0) {
+                componentInputs.add(new IndexComponent.Input<>(inputs.get(input).getIndex(component), rowMap));
+            }
+        }
+        String extension = component.getFileExtension();
+        try (IndexOutput output = SegmentFiles.createFile(directory, name, extension, component.getFormatVersion())) {
+            component.writeSegment(rows, componentInputs, output);
+            return SegmentFiles.finishFile(output, extension);
+        }
+    }
+
+    void keepFiles() {
+        areFilesKept = true;
+    }
+
+    @Override
+    public void close() {
+        arena.close();
+        if (!areFilesKept) {
+            IOUtils.closeWhileHandlingException(rowsOutput);
+            IOUtils.deleteFilesIgnoringExceptions(getPath(SegmentFiles.ROWS_EXTENSION));
+            components.forEach(component -> IOUtils.deleteFilesIgnoringExceptions(getPath(component.getFileExtension())));
+        }
+    }
+
+    private Path getPath(String extension) {
+        return directory.resolve(SegmentFiles.getFileName(name, extension));
+    }
+}

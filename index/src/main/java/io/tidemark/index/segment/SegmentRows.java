@@ -1,0 +1,191 @@
+package io.tidemark.index.segment;
+
+import static io.tidemark.index.io.Columns.getInt;
+import static io.tidemark.index.io.Columns.getLong;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Filter;
+import io.tidemark.index.filter.AttributeIndex;
+import io.tidemark.index.io.Columns;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Iterator;
+
+/** The rows of a segment, by collection, id and commit timestamp, read from the body of its rows file. */
+final class SegmentRows implements RowTable {
+    private static final RowRange EMPTY_RANGE = new RowRange(0, 0);
+
+    private final KeyTable keys;
+    private final MemorySegment collectionFirstRows;
+    private final MemorySegment rowKeys;
+    private final MemorySegment commitTimestamps;
+    private final MemorySegment sortedCommitTimestamps;
+    private final MemorySegment attributeBytes;
+    private final MemorySegment attributeOffsets;
+    private final AttributeIndex attributeIndex;
+    private final EndTimestamps ends;
+    private final int rowCount;
+    private final int collectionCount;
+    private final long maxCommitTs;
+
+    /** Rows that committed at or below {@code hiddenThroughTs} end at their own commit timestamp: no snapshot has them. */
+    SegmentRows(MemorySegment body, long hiddenThroughTs, Arena arena) {
+        keys = new KeyTable(body);
+        collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
+        rowKeys = RowsSection.ROW_KEYS.sliceBody(body);
+        commitTimestamps = RowsSection.COMMIT_TIMESTAMPS.sliceBody(body);
+        sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.sliceBody(body);
+        attributeBytes = RowsSection.ATTRIBUTE_BYTES.sliceBody(body);
+        attributeOffsets = RowsSection.ATTRIBUTE_OFFSETS.sliceBody(body);
+        rowCount = Columns.countLongs(commitTimestamps);
+        collectionCount = keys.getCollectionCount();
+        attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);
+        ends = new EndTimestamps(rowCount, collectionCount, arena);
+        maxCommitTs = loadEnds(RowsSection.END_LOG.sliceBody(body), hiddenThroughTs);
+    }
+
+    /** Returns the highest commit timestamp. */
+    private long loadEnds(MemorySegment storedLog, long hiddenThroughTs) {
+        long highestTs = 0;
+        try (Arena scratch = Arena.ofConfined()) {
+            PendingEnds hiddenRows = new PendingEnds(scratch);
+            for (int row = 0; row < rowCount; row++) {
+                long commitTs = getCommitTs(row);
+                highestTs = Math.max(highestTs, commitTs);
+                if (commitTs <= hiddenThroughTs) {
+                    hiddenRows.addEnd(row, commitTs);
+                }
+            }
+            hiddenRows.applyEnds(this);
+        }
+        for (long index = 0; index < Columns.countLongs(storedLog); index += 2) {
+            int row = (int) getLong(storedLog, index + 1);
+            if (getEndTs(row) == NOT_ENDED) {
+                endRow(row, getLong(storedLog, index));
+            }
+        }
+        return highestTs;
+    }
+
+    long countOperations(long afterTs) {
+        return keys.countOperations(afterTs);
+    }
+
+    @Override
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public long getCollectionId(int row) {
+        return keys.getCollectionId(getCollection(row));
+    }
+
+    private int getCollection(int row) {
+        return Columns.findFirst(1, collectionCount, index -> getInt(collectionFirstRows, index) > row) - 1;
+    }
+
+    @Override
+    public RowRange getRange(long collectionId) {
+        int collection = keys.findCollection(collectionId);
+        return collection < 0
+                ? EMPTY_RANGE
+                : new RowRange(getInt(collectionFirstRows, collection), getInt(collectionFirstRows, collection + 1L));
+    }
+
+    @Override
+    public ByteString getId(int row) {
+        return keys.getId(getInt(rowKeys, row));
+    }
+
+    @Override
+    public int compareId(int row, ByteString id) {
+        return keys.compareId(getInt(rowKeys, row), id);
+    }
+
+    @Override
+    public long getCommitTs(int row) {
+        return getLong(commitTimestamps, row);
+    }
+
+    @Override
+    public long getEndTs(int row) {
+        return ends.getEndTs(row);
+    }
+
+    @Override
+    public ByteString getAttributes(int row) {
+        return Columns.copyByteString(
+                attributeBytes, getLong(attributeOffsets, row), getLong(attributeOffsets, row + 1L));
+    }
+
+    @Override
+    public boolean isVisible(int row, long snapshotTs) {
+        return snapshotTs < ends.getEndTs(row) && (snapshotTs >= maxCommitTs || getCommitTs(row) <= snapshotTs);
+    }
+
+    @Override
+    public long getMaxCommitTs() {
+        return maxCommitTs;
+    }
+
+    @Override
+    public int countEndedRows() {
+        return ends.getLogLength();
+    }
+
+    @Override
+    public int countEndedRows(long snapshotTs) {
+        return ends.countEndedRows(snapshotTs);
+    }
+
+    @Override
+    public int getEndedRow(int endLogIndex) {
+        return ends.getEndedRow(endLogIndex);
+    }
+
+    @Override
+    public int countVisibleRows(long collectionId, long snapshotTs) {
+        int collection = keys.findCollection(collectionId);
+        if (collection < 0) {
+            return 0;
+        }
+        int startRow = getInt(collectionFirstRows, collection);
+        int endIndex = getInt(collectionFirstRows, collection + 1L);
+        if (snapshotTs < maxCommitTs) {
+            endIndex =
+                    Columns.findFirst(startRow, endIndex, index -> getLong(sortedCommitTimestamps, index) > snapshotTs);
+        }
+        return endIndex - startRow - ends.countEndedRows(collection, startRow, snapshotTs);
+    }
+
+    @Override
+    public RowFilter compileFilter(long collectionId, Filter filter) {
+        return attributeIndex.compileFilter(getRange(collectionId), filter);
+    }
+
+    @Override
+    public int findRow(DocumentKey key, long timestamp) {
+        int index = keys.findKey(key);
+        if (index < 0) {
+            return -1;
+        }
+        int firstRow = keys.getFirstRow(index);
+        int endRow = keys.getFirstRow(index + 1);
+        if (timestamp < maxCommitTs) {
+            endRow = Columns.findFirst(firstRow, endRow, row -> getCommitTs(row) > timestamp);
+        }
+        return endRow > firstRow ? endRow - 1 : -1;
+    }
+
+    @Override
+    public void endRow(int row, long endTs) {
+        int collection = getCollection(row);
+        ends.endRow(row, endTs, collection, getInt(collectionFirstRows, collection));
+    }
+
+    @Override
+    public Iterator<KeyEntry> iterateKeys() {
+        return keys.iterateKeys();
+    }
+}

@@ -4,15 +4,15 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.index.segment.RowSource;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.util.stream.Stream;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.index.segment.RowSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One partition on one reader. It starts empty at timestamp 0. Install the current manifest, subscribe to the log after
@@ -33,12 +33,14 @@ public final class PartitionIndex implements AutoCloseable {
      * @param runDirectory private to this partition; emptied now and on close, and created on first use
      */
     public PartitionIndex(Path segmentDirectory, Path runDirectory, PartitionOptions options) throws IOException {
-if (Files.exists(runDirectory)) { MoreFiles.deleteDirectoryContents(runDirectory, RecursiveDeleteOption.ALLOW_INSECURE); }
-this.options = options;
-state = new PartitionState(options);
-installer = new SourceInstaller(segmentDirectory, runDirectory, options, state);
-compactor = new DeltaCompactor(runDirectory, options, state, installer);
-}
+        if (Files.exists(runDirectory)) {
+            MoreFiles.deleteDirectoryContents(runDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        this.options = options;
+        state = new PartitionState(options);
+        installer = new SourceInstaller(segmentDirectory, runDirectory, options, state);
+        compactor = new DeltaCompactor(runDirectory, options, state, installer);
+    }
 
     /**
      * Applies whole write requests of this partition in commit order, skipping those at or below {@link
@@ -47,10 +49,14 @@ compactor = new DeltaCompactor(runDirectory, options, state, installer);
      */
     public void applyMutations(List<Mutation> mutations, long throughTs) throws IOException {
         int index = state.applyMutations(mutations, 0, throughTs);
-while (index < mutations.size()) {
-if (state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT) { compactor.compactDelta(); } else { compactor.scheduleCompaction(); }
-index = state.applyMutations(mutations, index, throughTs);
-}
+        while (index < mutations.size()) {
+            if (state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT) {
+                compactor.compactDelta();
+            } else {
+                compactor.scheduleCompaction();
+            }
+            index = state.applyMutations(mutations, index, throughTs);
+        }
     }
 
     /**
@@ -63,11 +69,15 @@ index = state.applyMutations(mutations, index, throughTs);
      */
     public void installManifest(PartitionManifest manifest) throws IOException {
         synchronized (manifestLock) {
-if (manifest.getFlushedTs() < getFlushedTs()) { return; }
-installer.verifyManifest(manifest);
-if (state.freezeHeadAt(manifest.getFlushedTs())) { compactor.sealFrozenHeads(); }
-installer.installManifest(manifest);
-}
+            if (manifest.getFlushedTs() < getFlushedTs()) {
+                return;
+            }
+            installer.verifyManifest(manifest);
+            if (state.freezeHeadAt(manifest.getFlushedTs())) {
+                compactor.sealFrozenHeads();
+            }
+            installer.installManifest(manifest);
+        }
     }
 
     /**
@@ -78,17 +88,21 @@ installer.installManifest(manifest);
      */
     public PartitionSnapshot acquireSnapshot(long snapshotTs) {
         // In this order: a list has what was applied before it was acquired, and no merge in it used a later horizon.
-long appliedTs = state.getAppliedTs();
-if (snapshotTs > appliedTs) {
-throw new TidemarkException(ErrorCode.UNAVAILABLE, "Cannot serve snapshot_ts " + snapshotTs + ": the partition has applied only " + appliedTs);
-}
-SourceList sources = state.acquireSources();
-long gcHorizonTs = options.retention().get().gcHorizonTs();
-if (snapshotTs < gcHorizonTs) {
-sources.close();
-throw new TidemarkException(ErrorCode.SNAPSHOT_EXPIRED, "snapshot_ts " + snapshotTs + " is below the oldest retained snapshot, " + gcHorizonTs);
-}
-return new PartitionSnapshot(sources, snapshotTs);
+        long appliedTs = state.getAppliedTs();
+        if (snapshotTs > appliedTs) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "Cannot serve snapshot_ts " + snapshotTs + ": the partition has applied only " + appliedTs);
+        }
+        SourceList sources = state.acquireSources();
+        long gcHorizonTs = options.retention().get().gcHorizonTs();
+        if (snapshotTs < gcHorizonTs) {
+            sources.close();
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    "snapshot_ts " + snapshotTs + " is below the oldest retained snapshot, " + gcHorizonTs);
+        }
+        return new PartitionSnapshot(sources, snapshotTs);
     }
 
     public long getAppliedTs() {
@@ -103,12 +117,18 @@ return new PartitionSnapshot(sources, snapshotTs);
     /** Returns the number of applied operations above {@link #getFlushedTs()}. */
     public long countDeltaOperations() {
         SourceList sources = state.peekSources();
-return Stream.concat(sources.runs.stream(), sources.heads.stream()).mapToLong(RowSource::getOperationCount).sum();
+        return Stream.concat(sources.runs.stream(), sources.heads.stream())
+                .mapToLong(RowSource::getOperationCount)
+                .sum();
     }
 
     /** Open snapshots stay valid until they are closed. */
     @Override
     public void close() {
-try { installer.closeSources(); } catch (IOException exception) { throw new UncheckedIOException(exception); }
-}
+        try {
+            installer.closeSources();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
 }

@@ -136,7 +136,11 @@ final class PartitionState {
      * @param opened those that are not published yet; they have the ends from every newer segment and run
      */
     synchronized void publishSources(
-            long flushedTs, List<Segment> segments, List<Segment> runs, List<Segment> opened, Set<String> removedNames) {
+            long flushedTs,
+            List<Segment> segments,
+            List<Segment> runs,
+            List<Segment> opened,
+            Set<String> removedNames) {
         checkOpen();
         if (flushedTs > appliedTs) {
             // The skipped operations can have ended rows of the segments that stay.

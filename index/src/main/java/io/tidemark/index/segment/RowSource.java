@@ -4,12 +4,11 @@ import com.google.protobuf.ByteString;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /** A head or a segment: one partition's operations in (afterTs, throughTs], with their rows and components. */
 public abstract sealed class RowSource permits HeadSource, Segment {
     /** Filled before the source is published to readers. */
-    final Map<IndexComponent<?>, Object> indexes = new IdentityHashMap<>(4);
+    final IdentityHashMap<IndexComponent<?>, Object> indexes = new IdentityHashMap<>(4);
 
     RowSource() {}
 

@@ -46,6 +46,7 @@ public final class Segment extends RowSource implements AutoCloseable {
      * @param hiddenThroughTs rows that committed at or below it are in no snapshot, because another segment has them
      * @param newerSources passed to {@link #resolveEnds} before the components open, so that no query has to catch up
      */
+    @SuppressWarnings("MustBeClosedChecker") // The segment owns the arena.
     public static Segment mapSegment(
             Path directory,
             SegmentInfo info,

@@ -23,6 +23,7 @@ final class SegmentBuilder implements AutoCloseable {
     private final RowsFileWriter rowsWriter;
     private boolean areFilesKept;
 
+    @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
     SegmentBuilder(Path directory, String name, List<? extends RowSource> inputs, List<IndexComponent<?>> components)
             throws IOException {
         this.directory = directory;
@@ -84,7 +85,8 @@ final class SegmentBuilder implements AutoCloseable {
         if (!areFilesKept) {
             IOUtils.closeWhileHandlingException(rowsOutput);
             IOUtils.deleteFilesIgnoringExceptions(getPath(SegmentFiles.ROWS_EXTENSION));
-            components.forEach(component -> IOUtils.deleteFilesIgnoringExceptions(getPath(component.getFileExtension())));
+            components.forEach(
+                    component -> IOUtils.deleteFilesIgnoringExceptions(getPath(component.getFileExtension())));
         }
     }
 

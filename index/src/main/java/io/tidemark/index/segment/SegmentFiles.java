@@ -4,7 +4,6 @@ import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -19,7 +18,6 @@ import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
-import org.apache.lucene.util.IOConsumer;
 
 /** Names, writes, maps and verifies segment files: a 64-byte header, a body and a CRC-32 footer. */
 public final class SegmentFiles {

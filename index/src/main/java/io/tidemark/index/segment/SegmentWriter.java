@@ -154,8 +154,10 @@ public final class SegmentWriter {
                 long flushedTs,
                 int operationsPerKey,
                 Retention retention) {
-            long afterTs = inputs.stream().mapToLong(RowSource::getAfterTs).min().orElseThrow();
-            long throughTs = inputs.stream().mapToLong(RowSource::getThroughTs).max().orElseThrow();
+            long afterTs =
+                    inputs.stream().mapToLong(RowSource::getAfterTs).min().orElseThrow();
+            long throughTs =
+                    inputs.stream().mapToLong(RowSource::getThroughTs).max().orElseThrow();
             return new Job(name, inputs, Math.max(afterTs, flushedTs), throughTs, operationsPerKey, retention);
         }
 

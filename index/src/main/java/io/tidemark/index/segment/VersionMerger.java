@@ -9,9 +9,8 @@ import java.util.function.LongConsumer;
 
 /** Iterates over the retained versions of several sources, by key and then by commit timestamp. */
 final class VersionMerger {
-    private final PriorityQueue<Cursor> queue =
-            new PriorityQueue<>(Comparator.comparing((Cursor cursor) -> cursor.entry.getKey())
-                    .thenComparingInt(cursor -> cursor.input));
+    private final PriorityQueue<Cursor> queue = new PriorityQueue<>(
+            Comparator.comparing((Cursor cursor) -> cursor.entry.getKey()).thenComparingInt(cursor -> cursor.input));
     /** The cursors at the current key, oldest input first. */
     private final List<Cursor> group = new ArrayList<>();
 

@@ -1,15 +1,12 @@
 package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;

@@ -1,0 +1,84 @@
+package io.tidemark.index.partition;
+
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.stored.StoredTextComponent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+
+/** One partition's log, indexer and manifest. */
+final class PartitionFixture {
+    static final List<IndexComponent<?>> COMPONENTS = List.of(StoredTextComponent.INSTANCE);
+
+    final List<Mutation> log = new CopyOnWriteArrayList<>();
+    final Set<Long> droppedCollections = ConcurrentHashMap.newKeySet();
+    final Path segmentDirectory;
+    final Path runDirectory;
+    volatile long gcHorizonTs;
+
+    private final SegmentWriter writer;
+    private final List<SegmentInfo> segments = new ArrayList<>();
+    private long flushedTs;
+    private int segmentCount;
+
+    PartitionFixture(Path directory) {
+        segmentDirectory = directory.resolve("segments");
+        runDirectory = directory.resolve("runs");
+        writer = new SegmentWriter(segmentDirectory, COMPONENTS, 4);
+    }
+
+    PartitionIndex openIndex(Executor sealExecutor, Executor mergeExecutor, int headOperationLimit) throws IOException {
+        return new PartitionIndex(
+                segmentDirectory,
+                runDirectory,
+                new PartitionOptions(COMPONENTS, this::getRetention, sealExecutor, mergeExecutor, headOperationLimit));
+    }
+
+    List<Mutation> listMutations(long afterTs, long throughTs) {
+        return log.stream()
+                .filter(mutation -> mutation.commitTs() > afterTs && mutation.commitTs() <= throughTs)
+                .toList();
+    }
+
+    void flushThrough(long throughTs) throws IOException {
+        segments.addAll(writer.flushMutations(
+                "s" + segmentCount++, listMutations(flushedTs, throughTs), flushedTs, throughTs, getRetention()));
+        flushedTs = throughTs;
+    }
+
+    void mergeByPolicy() throws IOException {
+        segments.removeAll(MergePolicy.listExpiredSegments(segments, gcHorizonTs));
+        Optional<MergePolicy.Merge> merge = MergePolicy.selectMerge(segments, gcHorizonTs);
+        if (merge.isPresent()) {
+            mergeSegments(merge.get());
+        }
+    }
+
+    void mergeSegments(MergePolicy.Merge merge) throws IOException {
+        segments.addAll(writer.mergeSegments("s" + segmentCount++, merge, getRetention()));
+        segments.removeAll(merge.inputs());
+    }
+
+    PartitionManifest getManifest() {
+        return PartitionManifest.newBuilder()
+                .setFlushedTs(flushedTs)
+                .addAllSegments(segments)
+                .build();
+    }
+
+    private Retention getRetention() {
+        return new Retention(gcHorizonTs, droppedCollections::contains);
+    }
+}

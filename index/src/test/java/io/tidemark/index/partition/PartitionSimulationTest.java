@@ -1,0 +1,165 @@
+package io.tidemark.index.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergePolicy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Interleaves everything that changes a partition. {@code -Dtidemark.seedCount=N} runs more seeds. */
+class PartitionSimulationTest {
+    private static final int COLLECTION_COUNT = 4;
+
+    private final Queue<Runnable> sealTasks = new ArrayDeque<>();
+    private final Queue<Runnable> mergeTasks = new ArrayDeque<>();
+    private final List<OpenSnapshot> openSnapshots = new ArrayList<>();
+    private Random random;
+    private PartitionFixture fixture;
+    private PartitionIndex index;
+    private long latestTs;
+
+    private record OpenSnapshot(PartitionSnapshot snapshot, long snapshotTs) {}
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("tidemark.seedCount", 24));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everySnapshotEqualsTheModel(long seed, @TempDir Path directory) throws IOException {
+        random = new Random(seed * 0x9E3779B97F4A7C15L);
+        fixture = new PartitionFixture(directory);
+        int idCount = 1 << random.nextInt(1, 8);
+        int flushPeriod = seed % 3 == 0 ? 12 : 1;
+        openIndex();
+        for (int step = 0; step < 500; step++) {
+            switch (random.nextInt(20)) {
+                case 0, 1, 2, 3, 4 -> appendWrites(idCount);
+                case 5, 6, 7 -> applyLog();
+                case 8, 9 -> runTask(sealTasks);
+                case 10 -> runTask(mergeTasks);
+                case 11, 12 -> {
+                    if (random.nextInt(flushPeriod) == 0) {
+                        fixture.flushThrough(pickBetween(fixture.getManifest().getFlushedTs(), latestTs));
+                    }
+                }
+                case 13 -> mergeSegments();
+                case 14, 15 -> index.installManifest(fixture.getManifest());
+                case 16 -> runRareEvent();
+                default -> acquireAndVerify();
+            }
+        }
+        index.close();
+        openSnapshots.forEach(this::verifyAndClose);
+        if (Files.exists(fixture.runDirectory)) {
+            try (Stream<Path> files = Files.list(fixture.runDirectory)) {
+                assertThat(files).isEmpty();
+            }
+        }
+    }
+
+    private void openIndex() throws IOException {
+        index = fixture.openIndex(sealTasks::add, mergeTasks::add, 1 << random.nextInt(5));
+    }
+
+    private long pickBetween(long minimum, long maximum) {
+        return random.nextInt(3) == 0 ? maximum : random.nextLong(minimum, maximum + 1);
+    }
+
+    private void appendWrites(int idCount) {
+        for (int count = random.nextInt(1, 5); count > 0; count--) {
+            latestTs += random.nextInt(1, 3);
+            long collectionId = 1L + random.nextInt(random.nextInt(1, COLLECTION_COUNT + 1));
+            Set<String> ids = new LinkedHashSet<>();
+            random.ints(random.nextInt(1, 4), 0, idCount).forEach(id -> ids.add((id % 3 == 0 ? "é" : "t") + id));
+            for (String id : ids) {
+                fixture.log.add(
+                        random.nextInt(4) == 0
+                                ? RandomData.createDelete(latestTs, collectionId, id)
+                                : RandomData.createUpsert(random, latestTs, collectionId, id));
+            }
+        }
+    }
+
+    private void applyLog() throws IOException {
+        long throughTs = pickBetween(index.getAppliedTs(), latestTs);
+        // A subscription that an install has overtaken repeats mutations.
+        index.applyMutations(fixture.listMutations(index.getAppliedTs() - random.nextInt(5), throughTs), throughTs);
+        assertThat(index.getAppliedTs()).isEqualTo(throughTs);
+        if (fixture.droppedCollections.isEmpty()) {
+            List<Mutation> delta = fixture.listMutations(index.getFlushedTs(), throughTs);
+            assertThat(index.countDeltaOperations()).isEqualTo(delta.size());
+        }
+    }
+
+    private static void runTask(Queue<Runnable> tasks) {
+        if (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+    }
+
+    private void mergeSegments() throws IOException {
+        boolean isHistory = random.nextInt(4) == 0;
+        List<SegmentInfo> candidates = fixture.getManifest().getSegmentsList().stream()
+                .filter(segment -> (segment.getExpiresTs() != 0) == isHistory)
+                .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
+                .toList();
+        if (candidates.isEmpty() || random.nextInt(4) == 0) {
+            fixture.mergeByPolicy();
+            return;
+        }
+        int start = random.nextInt(candidates.size());
+        int end = random.nextInt(start, candidates.size()) + 1;
+        fixture.mergeSegments(new MergePolicy.Merge(candidates.subList(start, end), start == 0 && !isHistory));
+    }
+
+    private void runRareEvent() throws IOException {
+        switch (random.nextInt(16)) {
+            case 0 -> {
+                index.close();
+                openIndex();
+                index.installManifest(fixture.getManifest());
+            }
+            case 1 -> fixture.droppedCollections.add((long) COLLECTION_COUNT - random.nextInt(2));
+            case 2, 3, 4, 5, 6 -> fixture.gcHorizonTs = random.nextLong(fixture.gcHorizonTs, latestTs + 1);
+            default -> {}
+        }
+    }
+
+    private void acquireAndVerify() {
+        if (index.getAppliedTs() >= fixture.gcHorizonTs) {
+            long snapshotTs = pickBetween(fixture.gcHorizonTs, index.getAppliedTs());
+            openSnapshots.add(new OpenSnapshot(index.acquireSnapshot(snapshotTs), snapshotTs));
+        }
+        if (openSnapshots.size() > 3) {
+            verifyAndClose(openSnapshots.remove(random.nextInt(openSnapshots.size())));
+        }
+    }
+
+    private void verifyAndClose(OpenSnapshot open) {
+        try (PartitionSnapshot snapshot = open.snapshot()) {
+            for (long collectionId = 1; collectionId <= COLLECTION_COUNT; collectionId++) {
+                if (!fixture.droppedCollections.contains(collectionId)) {
+                    PartitionModel.verifySnapshot(
+                            snapshot, fixture.log, collectionId, open.snapshotTs(), RandomData.createFilter(random, 2));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.index.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.SegmentInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MergePolicyTest {
+    @Test
+    void boundsSegmentCountAndWriteAmplification() {
+        int flushSize = 2500;
+        int flushCount = 6000;
+        List<SegmentInfo> segments = new ArrayList<>();
+        long mergedRowCount = 0;
+        for (int flush = 1; flush <= flushCount; flush++) {
+            segments.add(createSegment(flush, flushSize, 0));
+            Optional<MergePolicy.Merge> merge = MergePolicy.selectMerge(segments, 0);
+            if (merge.isPresent()) {
+                List<SegmentInfo> inputs = merge.get().inputs();
+                assertThat(segments).endsWith(inputs.toArray(SegmentInfo[]::new));
+                assertThat(merge.get().includesOldest()).isEqualTo(inputs.size() == segments.size());
+                int rowCount =
+                        inputs.stream().mapToInt(SegmentInfo::getRowCount).sum();
+                mergedRowCount += rowCount;
+                segments.removeAll(inputs);
+                segments.add(createSegment(flush, rowCount, 0));
+            }
+            assertThat(segments).hasSizeLessThanOrEqualTo(9);
+        }
+        assertThat(mergedRowCount).isLessThan(16L * flushSize * flushCount);
+    }
+
+    @Test
+    void mergesEverythingAfterATombstoneFlood() {
+        SegmentInfo tombstones =
+                createSegment(2, 0, 0).toBuilder().setKeyCount(40_000).build();
+        List<SegmentInfo> segments = List.of(createSegment(1, 100_000, 0), tombstones);
+        assertThat(MergePolicy.selectMerge(segments, 0)).contains(new MergePolicy.Merge(segments, true));
+    }
+
+    @Test
+    void mergesOnlyUnexpiredHistory() {
+        List<SegmentInfo> history = IntStream.rangeClosed(1, 12)
+                .mapToObj(timestamp -> createSegment(timestamp, 2000, timestamp))
+                .toList();
+        assertThat(MergePolicy.listExpiredSegments(history, 3)).isEqualTo(history.subList(0, 3));
+        assertThat(MergePolicy.selectMerge(history, 3)).contains(new MergePolicy.Merge(history.subList(3, 7), false));
+        assertThat(MergePolicy.selectMerge(history, 4)).isEmpty();
+    }
+
+    private static SegmentInfo createSegment(long throughTs, int rowCount, long expiresTs) {
+        return SegmentInfo.newBuilder()
+                .setThroughTs(throughTs)
+                .setRowCount(rowCount)
+                .setKeyCount(rowCount)
+                .setExpiresTs(expiresTs)
+                .build();
+    }
+}

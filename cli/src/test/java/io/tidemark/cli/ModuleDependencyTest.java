@@ -20,7 +20,7 @@ class ModuleDependencyTest {
 
     @Test
     void rolesMeetOnlyThroughTheApi() {
-        slices().matching("io.tidemark.([controller|log|indexer|reader|broker])..")
+        slices().matching("io.tidemark.(controller|log|indexer|reader|broker)..")
                 .should()
                 .notDependOnEachOther()
                 .check(CLASSES);

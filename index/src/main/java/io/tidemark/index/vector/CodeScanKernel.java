@@ -16,6 +16,7 @@ final class CodeScanKernel {
     private static final VectorSpecies<Byte> BYTES =
             ByteVector.SPECIES_PREFERRED.length() > ENTRY_COUNT ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
     private static final int LANE_COUNT = BYTES.length();
+    private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
 
     private CodeScanKernel() {}
 
@@ -37,7 +38,7 @@ final class CodeScanKernel {
         }
     }
 
-    /** Unrolled so that the 16 tables stay in registers; each lookup is one permute for 64 rows. */
+    /** Unrolled so that the 16 tables stay in registers; each lookup is one permute for 64 rows. Do not extract a method that returns a vector: the compiler stops inlining at this size, and would allocate each result. */
     private static void scanWithWholeTables(
             MemorySegment codes,
             int firstBlock,
@@ -64,23 +65,23 @@ final class CodeScanKernel {
         ByteVector table15 = ByteVector.fromArray(BYTES, tables, 15 * ENTRY_COUNT);
         for (int i = 0; i < blockCount; i++) {
             MemorySegment block = codes.asSlice((long) (firstBlock + i) * BLOCK_BYTES, BLOCK_BYTES);
-            ByteVector sum = loadCodes(block, 0)
+            ByteVector sum = ByteVector.fromMemorySegment(BYTES, block, 0, ORDER)
                     .selectFrom(table0)
-                    .add(loadCodes(block, 1 * BLOCK_ROW_COUNT).selectFrom(table1))
-                    .add(loadCodes(block, 2 * BLOCK_ROW_COUNT).selectFrom(table2))
-                    .add(loadCodes(block, 3 * BLOCK_ROW_COUNT).selectFrom(table3))
-                    .add(loadCodes(block, 4 * BLOCK_ROW_COUNT).selectFrom(table4))
-                    .add(loadCodes(block, 5 * BLOCK_ROW_COUNT).selectFrom(table5))
-                    .add(loadCodes(block, 6 * BLOCK_ROW_COUNT).selectFrom(table6))
-                    .add(loadCodes(block, 7 * BLOCK_ROW_COUNT).selectFrom(table7))
-                    .add(loadCodes(block, 8 * BLOCK_ROW_COUNT).selectFrom(table8))
-                    .add(loadCodes(block, 9 * BLOCK_ROW_COUNT).selectFrom(table9))
-                    .add(loadCodes(block, 10 * BLOCK_ROW_COUNT).selectFrom(table10))
-                    .add(loadCodes(block, 11 * BLOCK_ROW_COUNT).selectFrom(table11))
-                    .add(loadCodes(block, 12 * BLOCK_ROW_COUNT).selectFrom(table12))
-                    .add(loadCodes(block, 13 * BLOCK_ROW_COUNT).selectFrom(table13))
-                    .add(loadCodes(block, 14 * BLOCK_ROW_COUNT).selectFrom(table14))
-                    .add(loadCodes(block, 15 * BLOCK_ROW_COUNT).selectFrom(table15));
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 64, ORDER).selectFrom(table1))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 128, ORDER).selectFrom(table2))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 192, ORDER).selectFrom(table3))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 256, ORDER).selectFrom(table4))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 320, ORDER).selectFrom(table5))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 384, ORDER).selectFrom(table6))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 448, ORDER).selectFrom(table7))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 512, ORDER).selectFrom(table8))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 576, ORDER).selectFrom(table9))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 640, ORDER).selectFrom(table10))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 704, ORDER).selectFrom(table11))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 768, ORDER).selectFrom(table12))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 832, ORDER).selectFrom(table13))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 896, ORDER).selectFrom(table14))
+                    .add(ByteVector.fromMemorySegment(BYTES, block, 960, ORDER).selectFrom(table15));
             masks[maskOffset + i] = sum.compare(VectorOperators.GE, minimumSum).toLong();
         }
     }
@@ -91,7 +92,8 @@ final class CodeScanKernel {
         for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += LANE_COUNT) {
             ByteVector sum = ByteVector.zero(BYTES);
             for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
-                ByteVector entries = loadCodes(codes, (long) block * BLOCK_BYTES + (subspace * BLOCK_ROW_COUNT + lane));
+                ByteVector entries = ByteVector.fromMemorySegment(
+                        BYTES, codes, (long) block * BLOCK_BYTES + (subspace * BLOCK_ROW_COUNT + lane), ORDER);
                 int tableOffset = subspace * ENTRY_COUNT;
                 ByteVector values = entries.selectFrom(ByteVector.fromArray(BYTES, tables, tableOffset));
                 for (int entry = LANE_COUNT; entry < ENTRY_COUNT; entry += LANE_COUNT) {
@@ -104,9 +106,5 @@ final class CodeScanKernel {
             mask |= sum.compare(VectorOperators.GE, minimumSum).toLong() << lane;
         }
         return mask;
-    }
-
-    private static ByteVector loadCodes(MemorySegment codes, long offset) {
-        return ByteVector.fromMemorySegment(BYTES, codes, offset, ByteOrder.LITTLE_ENDIAN);
     }
 }

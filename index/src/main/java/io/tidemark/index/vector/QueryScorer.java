@@ -29,8 +29,8 @@ final class QueryScorer {
     /** Higher scores require no higher sum, so that near duplicates of the query are always found. */
     private static final float SCORE_CAP = 0.7f;
 
-    private static final double ESTIMATE_SLOPE = 0.78;
-    private static final double ESTIMATE_MARGIN = 0.066;
+    private static final double ESTIMATE_SLOPE = 0.82;
+    private static final double ESTIMATE_MARGIN = 0.09;
 
     private static final int PAIR_COUNT = DIMENSION_COUNT / 2;
     private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED.length() > PAIR_COUNT

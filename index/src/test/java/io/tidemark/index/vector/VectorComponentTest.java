@@ -1,0 +1,107 @@
+package io.tidemark.index.vector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.spi.IndexComponent.Head;
+import io.tidemark.index.spi.IndexComponent.Input;
+import io.tidemark.index.spi.Rows;
+import io.tidemark.text.Embedding;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.junit.jupiter.api.Test;
+
+class VectorComponentTest {
+    @Test
+    void mergeOfHeadAndSegmentEqualsDirectEncoding() throws IOException {
+        VectorIndex segment = writeSegment(
+                100,
+                List.of(new Input<>(
+                        createHead(0, 100),
+                        IntStream.range(0, 100).map(row -> 99 - row).toArray())));
+        // Drops the segment's odd rows and appends the head's.
+        VectorIndex merged = writeSegment(
+                250,
+                List.of(
+                        new Input<>(
+                                segment,
+                                IntStream.range(0, 100)
+                                        .map(row -> row % 2 == 0 ? row / 2 : -1)
+                                        .toArray()),
+                        new Input<>(
+                                createHead(100, 300), IntStream.range(50, 250).toArray())));
+
+        VectorStorage expected = VectorStorage.allocateRows(250);
+        for (int row = 0; row < 250; row++) {
+            expected.writeRow(row, Embedding.embedText(createText(row < 50 ? 99 - 2 * row : row + 50)));
+        }
+        assertThat(merged.getStorage().codes().mismatch(expected.codes())).isEqualTo(-1);
+        assertThat(merged.getStorage().vectors().mismatch(expected.vectors())).isEqualTo(-1);
+    }
+
+    @Test
+    void writesAndOpensSegmentWithoutRows() throws IOException {
+        assertThat(writeSegment(0, List.of()).getStorage().getRowCapacity()).isZero();
+    }
+
+    /** Replicas must agree on codes and masks whatever their hardware. Changed codes need a new format version. */
+    @Test
+    void codesAndScanResultsMatchRecordedChecksum() {
+        VectorStorage storage = createHead(0, 1024).getStorage();
+        CRC32 checksum = new CRC32();
+        checksum.update(storage.codes().asByteBuffer());
+        long[] masks = new long[16];
+        CodeScanKernel.scanBlocks(
+                storage.codes(),
+                0,
+                masks.length,
+                ProductQuantizer.buildTables(Embedding.embedText(createText(7))),
+                QueryScorer.computeMinimumSum(0.3f),
+                masks,
+                0);
+        checksum.update(MemorySegment.ofArray(masks).toArray(ValueLayout.JAVA_BYTE));
+        assertThat(checksum.getValue()).isEqualTo(609760274L);
+    }
+
+    private static ByteString createText(int number) {
+        return ByteString.copyFromUtf8(String.join(
+                " ",
+                new Random(number)
+                        .ints(number % 30, 0, 500)
+                        .mapToObj(term -> "term" + term)
+                        .toList()));
+    }
+
+    private static VectorIndex createHead(int startNumber, int endNumber) {
+        Head<VectorIndex> head = VectorComponent.INSTANCE.createHead(createRows(0));
+        for (int number = startNumber; number < endNumber; number++) {
+            head.appendRow(1, createText(number));
+        }
+        return head.getIndex();
+    }
+
+    private static Rows createRows(int rowCount) {
+        return new FakeRows(
+                Collections.nCopies(rowCount, new TestDocument(1, 0, new byte[0], 0, 1, Long.MAX_VALUE)), false);
+    }
+
+    private static VectorIndex writeSegment(int rowCount, List<Input<VectorIndex>> inputs) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (IndexOutput output = new OutputStreamIndexOutput("test", "test", bytes, 4096)) {
+            VectorComponent.INSTANCE.writeSegment(createRows(rowCount), inputs, output);
+        }
+        MemorySegment body =
+                Arena.ofAuto().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toByteArray()));
+        return VectorComponent.INSTANCE.openSegment(createRows(rowCount), body);
+    }
+}

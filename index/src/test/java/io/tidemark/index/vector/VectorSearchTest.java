@@ -1,0 +1,357 @@
+package io.tidemark.index.vector;
+
+import static io.tidemark.index.vector.VectorLaneBenchmark.computeRecall;
+import static io.tidemark.index.vector.VectorLaneBenchmark.searchInBatches;
+import static io.tidemark.text.Embedding.DIMENSION_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.spi.PartitionSources.Source;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class VectorSearchTest {
+    private static final int PARTITION_COUNT = 2;
+    private static final long LARGE_COLLECTION = 2;
+    private static final int DOCUMENT_COUNT = 75_000;
+    private static final int LAST_TS = 100;
+
+    private static List<TestDocument> documents;
+    private static List<PartitionSources<VectorIndex>> mergedLayout;
+    private static List<PartitionSources<VectorIndex>> tieredLayout;
+
+    @BeforeAll
+    static void buildLayouts() {
+        Random random = new Random(1);
+        documents = new ArrayList<>();
+        for (int number = 0; number < DOCUMENT_COUNT; number++) {
+            long collectionId = random.nextInt(20) == 0 ? 1 + 2 * random.nextInt(2) : LARGE_COLLECTION;
+            long editTs = random.nextInt(5) == 0 ? 2 + random.nextInt(LAST_TS - 1) : Long.MAX_VALUE;
+            documents.add(
+                    new TestDocument(collectionId, number, createRowVector(random), random.nextInt(1000), 1, editTs));
+            if (editTs <= LAST_TS && random.nextBoolean()) {
+                documents.add(new TestDocument(
+                        collectionId, number, createRowVector(random), random.nextInt(1000), editTs, Long.MAX_VALUE));
+            }
+        }
+        Collections.shuffle(documents, random);
+        mergedLayout = buildLayout(documents, 1);
+        tieredLayout = buildLayout(documents, 0.5, 0.8, 0.801, 0.97, 1);
+    }
+
+    @Test
+    void exactSearchEqualsNaiveScorer() {
+        Random random = new Random(2);
+        List<VectorQuery> queries = Stream.generate(
+                        () -> createQuery(random, 1 + random.nextInt(4), 1 + random.nextInt(300)))
+                .map(query -> withRequest(query, query.request().toBuilder().setExact(true)))
+                .limit(60)
+                .toList();
+        assertThat(searchInBatches(queries, 7))
+                .isEqualTo(queries.stream().map(VectorSearchTest::searchNaively).toList());
+    }
+
+    @Test
+    void smallCollectionIsExactByDefault() {
+        Random random = new Random(3);
+        List<VectorQuery> queries =
+                Stream.generate(() -> createQuery(random, 3, 100)).limit(30).toList();
+        assertThat(searchInBatches(queries, 30))
+                .isEqualTo(queries.stream().map(VectorSearchTest::searchNaively).toList());
+    }
+
+    @Test
+    void approximateResultIsIndependentOfLayoutBatchAndCallGrouping() {
+        Random random = new Random(4);
+        List<VectorQuery> queries = Stream.generate(
+                        () -> createQuery(random, LARGE_COLLECTION, 1 + random.nextInt(150)))
+                .limit(200)
+                .toList();
+        List<Hits> expected = searchInBatches(queries, VectorSearch.MAX_BATCH_SIZE);
+        assertThat(searchInBatches(
+                        queries.stream()
+                                .map(query -> withPartitions(query, mergedLayout))
+                                .toList(),
+                        1))
+                .isEqualTo(expected);
+        for (int i = 0; i < queries.size(); i++) {
+            VectorQuery query = queries.get(i);
+            List<Hits> partitionHits = VectorSearch.searchBatch(tieredLayout.stream()
+                    .map(partition -> withPartitions(query, List.of(partition)))
+                    .toList());
+            assertThat(rankHits(partitionHits.stream().flatMap(VectorSearchTest::streamHits), query))
+                    .isEqualTo(expected.get(i));
+        }
+    }
+
+    @Test
+    void pagesJoinIntoOnePage() {
+        Random random = new Random(5);
+        for (int i = 0; i < 20; i++) {
+            VectorQuery query = createQuery(random, LARGE_COLLECTION, 400);
+            assertThat(readPages(query, 3 + random.nextInt(60), 400))
+                    .isEqualTo(streamHits(search(query)).toList());
+        }
+    }
+
+    @Test
+    void deepPagingReachesEveryLowScoringMatchOnce() {
+        VectorQuery query = new VectorQuery(
+                tieredLayout,
+                LARGE_COLLECTION,
+                LAST_TS,
+                createRequest(createVector(new Random(6), 3), DOCUMENT_COUNT)
+                        .setFilter(FakeRows.createRangeFilter(0, 199))
+                        .build());
+        List<Hit> expected = streamHits(searchNaively(query)).toList();
+        List<Hit> actual = readPages(query, 1000, DOCUMENT_COUNT);
+        assertThat(actual).doesNotHaveDuplicates().hasSizeGreaterThan((int) (0.995 * expected.size()));
+        assertThat(actual.stream()
+                        .filter(hit -> hit.score() <= QueryScorer.ALWAYS_ELIGIBLE_SCORE)
+                        .toList())
+                .isEqualTo(expected.stream()
+                        .filter(hit -> hit.score() <= QueryScorer.ALWAYS_ELIGIBLE_SCORE)
+                        .toList());
+    }
+
+    @Test
+    void recallMeetsTargetForShortAndLongQueries() {
+        Random random = new Random(7);
+        for (int tokenCount : new int[] {1, 2, 60}) {
+            List<VectorQuery> queries = Stream.generate(() -> new VectorQuery(
+                            tieredLayout,
+                            LARGE_COLLECTION,
+                            LAST_TS,
+                            createRequest(createVector(random, tokenCount), 100).build()))
+                    .limit(250)
+                    .toList();
+            List<Hits> expected = searchInBatches(
+                    queries.stream()
+                            .map(query -> withRequest(
+                                    query, query.request().toBuilder().setExact(true)))
+                            .toList(),
+                    64);
+            List<Hits> actual = searchInBatches(queries, 64);
+            assertThat(computeRecall(actual, expected, 10))
+                    .as("recall at 10, %d tokens", tokenCount)
+                    .isGreaterThanOrEqualTo(0.95);
+            // Below 1 shows that these tests exercise the approximate path.
+            assertThat(computeRecall(actual, expected, 100))
+                    .as("recall at 100, %d tokens", tokenCount)
+                    .isBetween(0.90, 0.999);
+        }
+    }
+
+    @Test
+    void fillsPageWhenFilterMatchesOnlyDuplicatesOfAnIneligibleRow() {
+        Random random = new Random(8);
+        byte[] queryVector = createVector(random, 3);
+        QueryScorer scorer = new QueryScorer(queryVector);
+        VectorStorage storage = VectorStorage.allocateRows(1);
+        byte[] duplicate;
+        do {
+            duplicate = createVector(random, 30);
+            storage.writeRow(0, duplicate);
+        } while (scorer.isEligible(storage, 0, scorer.computeScore(storage.vectors(), 0)));
+        List<TestDocument> rows = new ArrayList<>();
+        for (int number = 0; number < 8000; number++) {
+            int attribute = number / PARTITION_COUNT % 2;
+            rows.add(new TestDocument(
+                    1, number, attribute == 0 ? duplicate : createRowVector(random), attribute, 1, Long.MAX_VALUE));
+        }
+        VectorRequest request = createRequest(queryVector, 1000)
+                .setCollectionPartitionCount(100)
+                .setFilter(FakeRows.createRangeFilter(0, 0))
+                .build();
+        assertThat(search(new VectorQuery(buildLayout(rows, 1), 1, 1, request)).getIdsCount())
+                .isEqualTo(1000);
+    }
+
+    @Test
+    void recoversHitsBelowAWrongPredictionWhenBestRowsComeFirst() {
+        Random random = new Random(9);
+        byte[] queryVector = createVector(random, 3);
+        List<byte[]> vectors = Stream.generate(() -> createVector(random, 20))
+                .limit(5000)
+                .sorted(Comparator.comparingDouble(vector -> -computeCosine(queryVector, vector)))
+                .toList();
+        List<TestDocument> rows = IntStream.range(0, vectors.size())
+                .mapToObj(number -> new TestDocument(1, number, vectors.get(number), 0, 1, Long.MAX_VALUE))
+                .toList();
+        assertThat(search(new VectorQuery(
+                                buildLayout(rows, 1),
+                                1,
+                                1,
+                                createRequest(queryVector, 100).build()))
+                        .getIdsList())
+                .isEqualTo(
+                        IntStream.range(0, 100).mapToObj(TestDocument::formatId).toList());
+    }
+
+    @Test
+    void zeroQueryMatchesNothing() {
+        VectorRequest request = createRequest(new byte[DIMENSION_COUNT], 10).build();
+        assertThat(search(new VectorQuery(tieredLayout, LARGE_COLLECTION, LAST_TS, request))
+                        .getIdsList())
+                .isEmpty();
+    }
+
+    @Test
+    void refusesVectorOfWrongLength() {
+        VectorQuery query = new VectorQuery(
+                tieredLayout, 1, LAST_TS, createRequest(new byte[3], 10).build());
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> search(query))
+                .withMessage("vector has 3 components; expected 64");
+    }
+
+    /** Includes zero vectors, saturated components and many exact duplicates. */
+    private static byte[] createRowVector(Random random) {
+        return switch (random.nextInt(100)) {
+            case 0 -> new byte[DIMENSION_COUNT];
+            case 1 -> createVector(random, 100_000);
+            case 2, 3 -> createVector(new Random(random.nextInt(20)), 5);
+            default -> createVector(random, 1 + random.nextInt(63));
+        };
+    }
+
+    /** Has the distribution of an embedding of {@code tokenCount} distinct tokens. */
+    private static byte[] createVector(Random random, int tokenCount) {
+        byte[] vector = new byte[DIMENSION_COUNT];
+        for (int i = 0; i < DIMENSION_COUNT; i++) {
+            long sum = tokenCount < Long.SIZE
+                    ? 2L * Long.bitCount(random.nextLong() >>> -tokenCount) - tokenCount
+                    : Math.round(random.nextGaussian() * Math.sqrt(tokenCount));
+            vector[i] = (byte) Math.clamp(sum, -127, 127);
+        }
+        return vector;
+    }
+
+    private static List<PartitionSources<VectorIndex>> buildLayout(List<TestDocument> rows, double... endFractions) {
+        List<PartitionSources<VectorIndex>> partitions = new ArrayList<>();
+        for (int partition : IntStream.range(0, PARTITION_COUNT).toArray()) {
+            List<TestDocument> partitionRows = rows.stream()
+                    .filter(document -> document.number() % PARTITION_COUNT == partition)
+                    .toList();
+            List<Source<VectorIndex>> sources = new ArrayList<>();
+            int start = 0;
+            for (double fraction : endFractions) {
+                int end = (int) (fraction * partitionRows.size());
+                sources.add(FakeRows.createSource(partitionRows.subList(start, end), start > 0 && fraction == 1));
+                start = end;
+            }
+            partitions.add(new PartitionSources<>(sources));
+        }
+        return partitions;
+    }
+
+    private static VectorRequest.Builder createRequest(byte[] vector, int hitCount) {
+        return VectorRequest.newBuilder()
+                .setVector(ByteString.copyFrom(vector))
+                .setHitCount(hitCount)
+                .setCollectionPartitionCount(PARTITION_COUNT);
+    }
+
+    private static VectorQuery createQuery(Random random, long collectionId, int hitCount) {
+        byte[] vector = createRowVector(random);
+        if (random.nextInt(5) == 0) {
+            vector = documents.get(random.nextInt(documents.size())).vector();
+        }
+        VectorRequest.Builder request = createRequest(vector, hitCount);
+        if (random.nextBoolean()) {
+            request.setFilter(FakeRows.createRangeFilter(0, new int[] {0, 3, 32, 99, 499}[random.nextInt(5)]));
+        }
+        return new VectorQuery(tieredLayout, collectionId, 1 + 33 * random.nextInt(4), request.build());
+    }
+
+    private static VectorQuery withRequest(VectorQuery query, VectorRequest.Builder request) {
+        return new VectorQuery(query.partitions(), query.collectionId(), query.snapshotTs(), request.build());
+    }
+
+    private static VectorQuery withPartitions(VectorQuery query, List<PartitionSources<VectorIndex>> partitions) {
+        return new VectorQuery(partitions, query.collectionId(), query.snapshotTs(), query.request());
+    }
+
+    private static Hits search(VectorQuery query) {
+        return VectorSearch.searchBatch(List.of(query)).getFirst();
+    }
+
+    /** Alternates between the layouts, like replicas that serve successive pages. */
+    private static List<Hit> readPages(VectorQuery query, int pageSize, int hitCount) {
+        List<Hit> hits = new ArrayList<>();
+        VectorRequest.Builder request = query.request().toBuilder();
+        for (int page = 0; hits.size() < hitCount; page++) {
+            request.setHitCount(Math.min(pageSize, hitCount - hits.size()));
+            Hits pageHits =
+                    search(withPartitions(withRequest(query, request), page % 2 == 0 ? mergedLayout : tieredLayout));
+            streamHits(pageHits).forEach(hits::add);
+            if (pageHits.getIdsCount() < request.getHitCount()) {
+                break;
+            }
+            request.setAfter(SearchAfter.newBuilder()
+                    .setScore(hits.getLast().score())
+                    .setId(hits.getLast().id()));
+        }
+        return hits;
+    }
+
+    private static Hits searchNaively(VectorQuery query) {
+        byte[] vector = query.request().getVector().toByteArray();
+        byte[] zero = new byte[DIMENSION_COUNT];
+        return rankHits(
+                documents.stream()
+                        .filter(document -> document.collectionId() == query.collectionId()
+                                && document.isVisible(query.snapshotTs()))
+                        .filter(document -> !query.request().hasFilter()
+                                || FakeRows.matchesFilter(
+                                        document, query.request().getFilter()))
+                        .filter(document -> !Arrays.equals(vector, zero) && !Arrays.equals(document.vector(), zero))
+                        .map(document -> new Hit(
+                                TestDocument.formatId(document.number()),
+                                computeCosine(vector, document.vector()),
+                                document.commitTs())),
+                query);
+    }
+
+    private static float computeCosine(byte[] query, byte[] row) {
+        return (float) (computeDot(query, row) / Math.sqrt(computeDot(query, query) * computeDot(row, row)));
+    }
+
+    private static double computeDot(byte[] left, byte[] right) {
+        double sum = 0;
+        for (int i = 0; i < DIMENSION_COUNT; i++) {
+            sum += left[i] * right[i];
+        }
+        return sum;
+    }
+
+    private static Hits rankHits(Stream<Hit> hits, VectorQuery query) {
+        Hits.Builder ranking = Hits.newBuilder();
+        hits.sorted(Comparator.comparingDouble(Hit::score)
+                        .reversed()
+                        .thenComparing(Hit::id, ByteString.unsignedLexicographicalComparator()))
+                .limit(query.request().getHitCount())
+                .forEach(hit -> ranking.addIds(hit.id()).addScores(hit.score()).addCommitTimestamps(hit.commitTs()));
+        return ranking.build();
+    }
+
+    private static Stream<Hit> streamHits(Hits hits) {
+        return IntStream.range(0, hits.getIdsCount())
+                .mapToObj(i -> new Hit(hits.getIds(i), hits.getScores(i), hits.getCommitTimestamps(i)));
+    }
+
+    private record Hit(ByteString id, float score, long commitTs) {}
+}

@@ -1,0 +1,118 @@
+package io.tidemark.cli;
+
+import io.tidemark.client.Filter;
+import io.tidemark.client.Json;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.TidemarkClient;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.core.JacksonException;
+
+/** {@code tidemark search}. */
+@Command(name = "search", description = "Searches a collection and prints one page of hits.", sortOptions = false)
+public final class SearchCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
+
+    @Option(names = "--collection", paramLabel = "NAME", required = true, description = "The collection to search.")
+    private String collection = "";
+
+    @Option(names = "--mode", paramLabel = "MODE", description = "hybrid (default), keyword or vector.")
+    private SearchMode mode = SearchMode.HYBRID;
+
+    @Option(
+            names = "--filter",
+            paramLabel = "JSON",
+            description = "Such as '{\"field\": \"status\", \"eq\": \"open\"}'.")
+    private @Nullable String filter;
+
+    @Option(names = "--limit", paramLabel = "COUNT", description = "Hits on the page. Default: ${DEFAULT-VALUE}.")
+    private int limit = SearchRequest.DEFAULT_LIMIT;
+
+    @Option(
+            names = "--rank-window",
+            paramLabel = "COUNT",
+            description = "Hits that each lane contributes in hybrid mode.")
+    private @Nullable Integer rankWindow;
+
+    @Option(names = "--exact", description = "Uses exact vector search.")
+    private boolean isExact;
+
+    @Option(names = "--min-ts", paramLabel = "TS", description = "Waits for the write with this commit_ts.")
+    private @Nullable Long minTs;
+
+    @Option(names = "--snapshot-ts", paramLabel = "TS", description = "Reads at exactly this timestamp.")
+    private @Nullable Long snapshotTs;
+
+    @Option(names = "--timeout-ms", paramLabel = "MS", description = "Default: ${DEFAULT-VALUE}.")
+    private int timeoutMs = 5000;
+
+    @Option(names = "--cursor", paramLabel = "CURSOR", description = "Continues the same search at a next_cursor.")
+    private @Nullable String cursor;
+
+    @Option(names = "--json", description = "Prints the response as JSON, with full text, attributes and next_cursor.")
+    private boolean isJson;
+
+    @Mixin
+    private BrokerOptions brokers = new BrokerOptions();
+
+    @Parameters(paramLabel = "QUERY", arity = "1..*", description = "The words of the query.")
+    private List<String> words = new ArrayList<>();
+
+    @Override
+    public Integer call() {
+        SearchRequest request = new SearchRequest(
+                String.join(" ", words),
+                mode,
+                parseFilter(),
+                limit,
+                rankWindow,
+                isExact,
+                minTs,
+                snapshotTs,
+                timeoutMs,
+                null,
+                cursor);
+        try (TidemarkClient client = brokers.openClient()) {
+            printResponse(client.search(collection, request));
+        }
+        return 0;
+    }
+
+    private @Nullable Filter parseFilter() {
+        try {
+            return filter == null ? null : Filter.parseFilter(Json.MAPPER.readTree(filter));
+        } catch (JacksonException exception) {
+            throw new ParameterException(
+                    spec.commandLine(), "--filter is not a valid JSON filter: " + exception.getOriginalMessage());
+        }
+    }
+
+    private void printResponse(SearchResponse response) {
+        PrintWriter output = spec.commandLine().getOut();
+        if (isJson) {
+            TerminalOutput.printJson(output, response);
+            return;
+        }
+        TerminalOutput.printHits(output, response.hits());
+        output.println();
+        output.println("snapshot_ts " + response.snapshotTs());
+        if (response.nextCursor() != null) {
+            output.println("More hits: add --cursor=" + response.nextCursor());
+        } else if (response.windowExhausted()) {
+            output.println("More documents match than were ranked: raise --rank-window, or use --mode keyword.");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.tidemark.cli;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import io.tidemark.client.Hit;
+import io.tidemark.client.Json;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.json.JsonWriteFeature;
+
+/** Formats results for a terminal. Control characters in stored text never reach it. */
+final class TerminalOutput {
+    private static final int MAX_TEXT_LENGTH = 80;
+    private static final CharMatcher SEPARATORS = CharMatcher.javaIsoControl().or(CharMatcher.whitespace());
+
+    private TerminalOutput() {}
+
+    /** Escapes non-ASCII characters, so that the output is valid JSON in any locale. */
+    static void printJson(PrintWriter output, Object value) {
+        output.println(Json.MAPPER
+                .writerWithDefaultPrettyPrinter()
+                .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+                .writeValueAsString(value));
+    }
+
+    static void printHits(PrintWriter output, List<Hit> hits) {
+        if (hits.isEmpty()) {
+            output.println("No hits.");
+            return;
+        }
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("ID", "SCORE", "KEYWORD", "VECTOR", "TEXT"));
+        for (Hit hit : hits) {
+            rows.add(List.of(
+                    hit.id(),
+                    String.format(Locale.ROOT, "%.4f", hit.score()),
+                    formatRank(hit.keyword()),
+                    formatRank(hit.vector()),
+                    abbreviateText(hit.text())));
+        }
+        printTable(output, rows);
+    }
+
+    /** Aligns the columns of {@code rows}, which must have equal lengths. */
+    static void printTable(PrintWriter output, List<List<String>> rows) {
+        int columnCount = rows.isEmpty() ? 0 : rows.getFirst().size();
+        int[] widths = IntStream.range(0, columnCount)
+                .map(column -> rows.stream()
+                        .mapToInt(row -> flattenText(row.get(column)).length())
+                        .max()
+                        .orElse(0))
+                .toArray();
+        for (List<String> row : rows) {
+            output.println(IntStream.range(0, columnCount)
+                    .mapToObj(column -> Strings.padEnd(flattenText(row.get(column)), widths[column], ' '))
+                    .collect(Collectors.joining("  "))
+                    .stripTrailing());
+        }
+    }
+
+    private static String formatRank(Hit.@Nullable LaneEntry entry) {
+        return entry == null ? "-" : "#" + entry.rank();
+    }
+
+    private static String flattenText(String text) {
+        return SEPARATORS.trimAndCollapseFrom(text, ' ');
+    }
+
+    private static String abbreviateText(String text) {
+        String line = flattenText(text);
+        return line.codePointCount(0, line.length()) <= MAX_TEXT_LENGTH
+                ? line
+                : line.substring(0, line.offsetByCodePoints(0, MAX_TEXT_LENGTH - 3)) + "...";
+    }
+}

@@ -1,0 +1,85 @@
+package io.tidemark.cli.importer;
+
+import com.google.common.base.Splitter;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A column that becomes an attribute.
+ *
+ * @param type null keeps the input's type, which for CSV is a string
+ */
+public record AttributeColumn(String name, @Nullable Type type) {
+    public enum Type {
+        STRING,
+        INTEGER,
+        BOOLEAN,
+        LIST
+    }
+
+    /** Parses {@code NAME} or {@code NAME:TYPE}. */
+    public static AttributeColumn parseOption(String option) {
+        int separator = option.lastIndexOf(':');
+        if (separator < 0) {
+            return new AttributeColumn(option, null);
+        }
+        String typeName = option.substring(separator + 1);
+        Type type = Arrays.stream(Type.values())
+                .filter(candidate -> candidate.name().equalsIgnoreCase(typeName))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "the type in --attribute " + option + " must be string, integer, boolean or list"));
+        return new AttributeColumn(option.substring(0, separator), type);
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code value} is not a valid attribute of this column's type. */
+    Object convertValue(JsonNode value) {
+        if (value.isArray()
+                && value.valueStream().allMatch(JsonNode::isString)
+                && (type == null || type == Type.LIST)) {
+            return value.valueStream().map(JsonNode::stringValue).toList();
+        }
+        if (value.isContainer()) {
+            throw createFailure(value, "a string, an integer, a boolean or an array of strings, as its type allows");
+        }
+        Type inputType = value.isNumber() ? Type.INTEGER : value.isBoolean() ? Type.BOOLEAN : Type.STRING;
+        return switch (type == null ? inputType : type) {
+            case STRING -> value.asString();
+            case INTEGER -> parseInteger(value);
+            case BOOLEAN -> parseBoolean(value);
+            case LIST ->
+                List.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().splitToList(value.asString()));
+        };
+    }
+
+    private long parseInteger(JsonNode value) {
+        try {
+            // "1.000" in a cell may mean one or one thousand, so only a JSON number may have a fraction of zero.
+            return value.isNumber()
+                    ? new BigDecimal(value.asString()).longValueExact()
+                    : Long.parseLong(value.asString().strip());
+        } catch (ArithmeticException | NumberFormatException exception) {
+            throw createFailure(
+                    value,
+                    "a 64-bit integer without separators; pass --attribute " + name + ":string to keep it as text");
+        }
+    }
+
+    private boolean parseBoolean(JsonNode value) {
+        return switch (value.asString().strip().toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "y", "1" -> true;
+            case "false", "no", "n", "0" -> false;
+            default -> throw createFailure(value, "true, false, yes, no, 1 or 0");
+        };
+    }
+
+    private IllegalArgumentException createFailure(JsonNode value, String expected) {
+        String text = value.toString();
+        return new IllegalArgumentException("attribute '" + name + "' is "
+                + (text.length() > 60 ? text.substring(0, 60) + "..." : text) + ", but must be " + expected);
+    }
+}

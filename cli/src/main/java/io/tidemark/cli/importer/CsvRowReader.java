@@ -1,0 +1,106 @@
+package io.tidemark.cli.importer;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NullNode;
+import tools.jackson.databind.node.StringNode;
+
+/** Reads delimited text. The header is the first line that has the required columns under one of the delimiters. */
+final class CsvRowReader {
+    private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+    private static final int MAX_HEADER_LINE_NUMBER = 50;
+
+    private record Header(long lineNumber, CSVFormat format, List<String> names) {}
+
+    private CsvRowReader() {}
+
+    static void readRows(String fileName, BufferedReader reader, List<String> requiredColumns, Consumer<Row> sink)
+            throws IOException {
+        Header header = readHeader(fileName, reader, requiredColumns);
+        long lineNumber = header.lineNumber() + 1;
+        try (CSVParser parser = header.format().parse(reader)) {
+            for (CSVRecord record : parser) {
+                List<String> cells = record.toList();
+                // Concatenated files repeat their header.
+                if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
+                    sink.accept(buildRow(fileName, lineNumber, header.names(), cells));
+                }
+                lineNumber = header.lineNumber() + parser.getCurrentLineNumber() + 1;
+            }
+        } catch (UncheckedIOException exception) {
+            if (exception.getCause() instanceof CSVException) {
+                throw new ImportException(
+                        fileName + ":" + lineNumber,
+                        "a quoted cell is malformed; close its quote, and double each quote inside it");
+            }
+            throw exception.getCause();
+        }
+    }
+
+    private static Header readHeader(String fileName, BufferedReader reader, List<String> requiredColumns)
+            throws IOException {
+        String line;
+        for (int lineNumber = 1;
+                lineNumber <= MAX_HEADER_LINE_NUMBER && (line = reader.readLine()) != null;
+                lineNumber++) {
+            for (char delimiter : DELIMITERS) {
+                CSVFormat format = CSVFormat.RFC4180
+                        .builder()
+                        .setDelimiter(delimiter)
+                        .setIgnoreSurroundingSpaces(true)
+                        .get();
+                List<String> names = splitLine(line, format);
+                if (requiredColumns.stream().allMatch(column -> ColumnMapping.containsColumn(names, column))) {
+                    return new Header(lineNumber, format, names);
+                }
+            }
+        }
+        throw new ImportException(
+                fileName,
+                "none of the first " + MAX_HEADER_LINE_NUMBER
+                        + " lines is a JSON object, or a CSV header with the columns " + requiredColumns
+                        + "; name the file's columns with --id-column, --text-column and --attribute");
+    }
+
+    private static List<String> splitLine(String line, CSVFormat format) throws IOException {
+        try (CSVParser parser = CSVParser.parse(line, format)) {
+            return parser.stream().flatMap(CSVRecord::stream).map(String::strip).toList();
+        } catch (UncheckedIOException notInThisFormat) {
+            return List.of();
+        }
+    }
+
+    private static Row buildRow(String fileName, long lineNumber, List<String> names, List<String> cells) {
+        Map<String, JsonNode> fields = new LinkedHashMap<>();
+        Row row = new Row(fileName, lineNumber, fields);
+        for (int index = 0; index < Math.max(names.size(), cells.size()); index++) {
+            String name = index < names.size() ? names.get(index) : "";
+            if (!name.isEmpty() && index < cells.size()) {
+                String cell = cells.get(index);
+                if (fields.put(name, cell.isEmpty() ? NullNode.getInstance() : StringNode.valueOf(cell)) != null) {
+                    throw new ImportException(fileName, "the header has the column '" + name + "' twice; rename one");
+                }
+            } else if (!name.isEmpty()) {
+                throw new ImportException(
+                        row.formatLocation(),
+                        "the row ends before the column '" + name + "'; complete or remove the row");
+            } else if (index < cells.size() && !cells.get(index).isEmpty()) {
+                throw new ImportException(
+                        row.formatLocation(),
+                        "cell " + (index + 1)
+                                + " has no column name; name it in the header, or quote cells that contain the delimiter");
+            }
+        }
+        return row;
+    }
+}

@@ -1,0 +1,71 @@
+package io.tidemark.cli.importer;
+
+import io.tidemark.client.Document;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+
+/**
+ * Reads the documents of a JSON or CSV stream, which may be compressed with gzip. The format comes from the content,
+ * because standard input has no file name.
+ *
+ * @param charset used unless the stream has a byte order mark
+ */
+public record DocumentReader(ColumnMapping mapping, Charset charset) {
+    private static final int BUFFER_SIZE = 1 << 16;
+    private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
+
+    /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
+    public void readDocuments(String fileName, InputStream input, BiConsumer<Document, Row> sink) {
+        Consumer<Row> rowSink = row -> sink.accept(mapping.mapRow(row), row);
+        try (BufferedReader reader = openReader(input)) {
+            int firstCharacter = peekCharacter(reader);
+            if (firstCharacter == '{' || firstCharacter == '[') {
+                JsonRowReader.readRows(fileName, reader, rowSink);
+            } else if (firstCharacter != -1) {
+                CsvRowReader.readRows(fileName, reader, mapping.listRequiredColumns(), rowSink);
+            }
+        } catch (CharacterCodingException exception) {
+            throw new ImportException(
+                    fileName,
+                    "the text is not valid " + charset + "; pass its encoding, such as --encoding windows-1252");
+        } catch (IOException exception) {
+            throw new ImportException(fileName, "cannot read the file: " + exception);
+        }
+    }
+
+    private BufferedReader openReader(InputStream input) throws IOException {
+        InputStream buffered = new BufferedInputStream(input, BUFFER_SIZE);
+        buffered.mark(GZIP_MAGIC.length);
+        boolean isCompressed = Arrays.equals(buffered.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
+        buffered.reset();
+        BOMInputStream bytes = BOMInputStream.builder()
+                .setInputStream(isCompressed ? new GZIPInputStream(buffered, BUFFER_SIZE) : buffered)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        Charset actualCharset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : charset;
+        // A new decoder reports malformed input, whereas the charset itself would replace it silently.
+        return new BufferedReader(new InputStreamReader(bytes, actualCharset.newDecoder()), BUFFER_SIZE);
+    }
+
+    /** Returns the first character that is not whitespace, or -1, without consuming any. */
+    private static int peekCharacter(BufferedReader reader) throws IOException {
+        reader.mark(BUFFER_SIZE);
+        int character = reader.read();
+        for (int count = 1; count < BUFFER_SIZE && Character.isWhitespace(character); count++) {
+            character = reader.read();
+        }
+        reader.reset();
+        return character;
+    }
+}

@@ -1,0 +1,78 @@
+package io.tidemark.cli.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.ApiError;
+import io.tidemark.client.Document;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class BatchWriterTest {
+    private static final Row ROW = new Row("file", 7, Map.of());
+
+    /** Refuses some writes, and commits others late, just before their deadline. */
+    private static final class FaultyCluster {
+        final Random random = new Random(1);
+        final TreeMap<Long, WriteRequest> commits = new TreeMap<>();
+        long nowTs;
+
+        synchronized long commitWrite(WriteRequest request) {
+            assertThat(request.upserts()).extracting(Document::id).doesNotHaveDuplicates();
+            nowTs += 2;
+            switch (random.nextInt(6)) {
+                case 0 -> throw createFailure("overloaded", null);
+                case 1 -> {
+                    commits.put(nowTs + 51, request);
+                    throw createFailure("commit_unknown", nowTs + 51);
+                }
+                default -> commits.put(nowTs, request);
+            }
+            return nowTs;
+        }
+    }
+
+    private static TidemarkClientException createFailure(String code, Long deadlineTs) {
+        return new TidemarkClientException(500, new ApiError(code, "message", false, deadlineTs), null);
+    }
+
+    @Test
+    void lastRowOfEachIdWinsDespiteLateCommits() {
+        FaultyCluster cluster = new FaultyCluster();
+        BatchWriter writer = new BatchWriter(cluster::commitWrite, _ -> {}, 5, 4);
+        Random random = new Random(2);
+        Map<String, Document> expected = new HashMap<>();
+        for (int version = 0; version < 2000; version++) {
+            Document document = new Document("id-" + (version / 10 + random.nextInt(20)), "version " + version);
+            expected.put(document.id(), document);
+            writer.addDocument(document, ROW);
+        }
+        writer.flushBatches();
+
+        Map<String, Document> actual = new HashMap<>();
+        cluster.commits
+                .values()
+                .forEach(request -> request.upserts().forEach(document -> actual.put(document.id(), document)));
+        assertThat(actual).isEqualTo(expected);
+        assertThat(writer.getCommittedRowCount()).isEqualTo(2000);
+    }
+
+    @Test
+    void stopsAtAPermanentFailure() {
+        BatchWriter writer = new BatchWriter(
+                _ -> {
+                    throw createFailure("invalid_request", null);
+                },
+                _ -> {},
+                5,
+                1);
+        writer.addDocument(new Document("a", ""), ROW);
+
+        assertThatThrownBy(writer::flushBatches).hasMessageContaining("file:7: invalid_request");
+    }
+}

@@ -1,0 +1,110 @@
+package io.tidemark.cli.importer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.Document;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DocumentReaderTest {
+    private static final String CSV = "id,text,team\n1,\"café, open\",app\n2,refund,\n";
+    private static final List<Document> EXPECTED =
+            List.of(new Document("1", "café, open", Map.of("team", "app")), new Document("2", "refund"));
+
+    private static List<Document> readDocuments(ColumnMapping mapping, byte[] bytes) {
+        List<Document> documents = new ArrayList<>();
+        new DocumentReader(mapping, UTF_8)
+                .readDocuments("file", new ByteArrayInputStream(bytes), (document, _) -> documents.add(document));
+        return documents;
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                CSV,
+                "\uFEFFID;Text;team\r\n\r\n1;café, open;app\r\n;;\r\n2;refund;\r\n",
+                "Ticket export\n\nid\ttext\tteam\t\n1\tcafé, open\tapp\t\n2\trefund\t\t",
+                "id, text, team\n1, \"café, open\", app\nid,text,team\n2, refund,\n",
+                "\uFEFF\r\n{\"id\":\"1\",\"text\":\"café, open\",\"attributes\":{\"team\":\"app\"}}\r\n\r\n{\"id\":\"2\",\"text\":\"refund\",\"attributes\":null}",
+                "[{\"id\":1,\n\"Text\":\"café, open\",\"team\":\"app\"},\n{\"id\":2,\"text\":\"refund\",\"team\":null}]"
+            })
+    void readsTheSameDocumentsFromEveryLayout(String content) {
+        assertThat(readDocuments(ColumnMapping.DEFAULT, content.getBytes(UTF_8)))
+                .isEqualTo(EXPECTED);
+    }
+
+    @Test
+    void readsGzipAndRefusesATruncatedFile() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(CSV.getBytes(UTF_16));
+        }
+
+        assertThat(readDocuments(ColumnMapping.DEFAULT, bytes.toByteArray())).isEqualTo(EXPECTED);
+        assertThatThrownBy(() ->
+                        readDocuments(ColumnMapping.DEFAULT, Arrays.copyOf(bytes.toByteArray(), bytes.size() - 12)))
+                .isInstanceOf(ImportException.class);
+    }
+
+    @Test
+    void refusesBytesOfAnotherEncoding() {
+        assertThatThrownBy(() -> readDocuments(ColumnMapping.DEFAULT, CSV.getBytes(ISO_8859_1)))
+                .hasMessageContaining("--encoding");
+    }
+
+    @Test
+    void mapsAndConvertsColumns() {
+        ColumnMapping mapping = new ColumnMapping(
+                "key",
+                List.of("title", "body"),
+                Stream.of("priority:integer", "open:boolean", "tags:list")
+                        .map(AttributeColumn::parseOption)
+                        .toList(),
+                List.of("note"));
+        String content = "Key,Title,Body,Priority,Open,Tags,Note,zip\nk,a,b,-3,YES,\"x, y\",private,007\n";
+
+        assertThat(readDocuments(mapping, content.getBytes(UTF_8)))
+                .containsExactly(new Document(
+                        "k", "a\n\nb", Map.of("priority", -3L, "open", true, "tags", List.of("x", "y"), "zip", "007")));
+        assertThatThrownBy(() ->
+                        readDocuments(mapping, content.replace("-3", "1.000").getBytes(UTF_8)))
+                .hasMessageStartingWith("file:2: attribute 'priority' is \"1.000\"");
+    }
+
+    static Stream<Arguments> listBadFiles() {
+        String valid = "{\"id\":\"a\",\"text\":\"\"}\n\n";
+        return Stream.of(
+                Arguments.of("key,body\n1,a\n", "file: none of the first 50 lines"),
+                Arguments.of("id,text\n1,\"a\nb\"\n\n2,a,b\n", "file:5: cell 3 has no column name"),
+                Arguments.of("id,text\n1,a\nTotal\n", "file:3: the row ends before the column 'text'"),
+                Arguments.of("id,text\n1,a\n2,\"b\n3,c\n", "file:3: a quoted cell is malformed"),
+                Arguments.of("id,text\n,a\n", "file:2: 'id' must be a non-empty"),
+                Arguments.of(valid + "{\"id\":\"b\"\n" + valid, "file:3: invalid JSON"),
+                Arguments.of(valid + "{\"id\":\"b\"}", "file:3: there is no field 'text'"),
+                Arguments.of(valid + "{\"id\":\"b\",\"text\":\"\",\"price\":1.5}", "file:3: attribute 'price' is 1.5"),
+                Arguments.of(valid + "{\"id\":\"" + "x".repeat(513) + "\",\"text\":\"\"}", "file:3: the id's size"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listBadFiles")
+    void namesTheLineOfABadRow(String content, String expectedMessage) {
+        assertThatThrownBy(() -> readDocuments(ColumnMapping.DEFAULT, content.getBytes(UTF_8)))
+                .hasMessageStartingWith(expectedMessage);
+    }
+}

@@ -95,7 +95,7 @@ final class Coordinator {
             if (buffer != null) {
                 startFlushes(buffer, nowNanos);
             } else if (states.stream().noneMatch(PartitionState::isFlushing)) {
-                // No edit can move flushed_ts now, so the view's value is the right place to start.
+                // No edit can move flushed_ts now, so the view's value is where the subscription must start.
                 LogBuffer newBuffer = new LogBuffer(assigned, view, maxBufferBytes, loop::requestStep);
                 newBuffer.subscribe(log);
                 buffer = newBuffer;
@@ -146,17 +146,9 @@ final class Coordinator {
                 .mapToObj(view::getManifest)
                 .filter(manifest -> manifest.getSegmentsCount() > 0)
                 .sorted(Comparator.comparingInt(manifest -> -manifest.getSegmentsCount()))
-                .forEachOrdered(manifest -> {
-                    int partition = manifest.getPartition();
-                    PartitionState state = states.get(partition);
-                    List<SegmentInfo> expired = state.listExpiredSegments(manifest.getSegmentsList(), gcHorizonTs);
-                    if (!expired.isEmpty()) {
-                        committer.addTask(
-                                addMergeTask(Task.Kind.SMALL_MERGE, createSegmentName(partition), partition, expired));
-                    }
-                    state.selectMerge(manifest.getSegmentsList(), gcHorizonTs)
-                            .ifPresent(merge -> startMerge(partition, merge, nowNanos));
-                });
+                .forEachOrdered(manifest -> states.get(manifest.getPartition())
+                        .selectMerge(manifest.getSegmentsList(), gcHorizonTs)
+                        .ifPresent(merge -> startMerge(manifest.getPartition(), merge, nowNanos)));
     }
 
     private void startMerge(int partition, MergePolicy.Merge merge, long nowNanos) {
@@ -164,9 +156,8 @@ final class Coordinator {
         Task.Kind kind = size >= LARGE_MERGE_SIZE ? Task.Kind.LARGE_MERGE : Task.Kind.SMALL_MERGE;
         if (canStart(partition, kind, nowNanos)) {
             String name = createSegmentName(partition);
-            runTask(
-                    addMergeTask(kind, name, partition, merge.inputs()),
-                    () -> builder.mergeSegments(name, partition, merge));
+            Task task = addTask(new Task(kind, name, createEdit(partition, merge.inputs()), () -> {}));
+            runTask(task, () -> builder.mergeSegments(name, partition, merge));
         }
     }
 
@@ -185,10 +176,6 @@ final class Coordinator {
                 .setAttemptId(committer.getAttemptId())
                 .addAllRemovedSegments(
                         removedSegments.stream().map(SegmentInfo::getName).toList());
-    }
-
-    private Task addMergeTask(Task.Kind kind, String name, int partition, List<SegmentInfo> inputs) {
-        return addTask(new Task(kind, name, createEdit(partition, inputs), () -> {}));
     }
 
     private Task addTask(Task task) {

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.EditManifests;
+import io.tidemark.api.proto.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -15,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Owns the upload attempt and commits the edits of many tasks in one command, with one command in flight. Any edit that is
- * not known to be applied ends the attempt. Confined to the coordinator thread.
+ * Owns the upload attempt and commits the edits of many tasks in one command, with one command in flight. An unknown
+ * outcome or an unexplained rejection ends the attempt. Confined to the coordinator thread.
  */
 final class EditCommitter {
     static final long NO_ATTEMPT = -1;
@@ -98,20 +99,30 @@ final class EditCommitter {
     }
 
     private void finishEdits(List<Task> tasks, @Nullable CommandResult result) {
-        int appliedCount = 0;
+        int failedCount = 0;
         for (int i = 0; i < tasks.size(); i++) {
+            Task task = tasks.get(i);
             if (result != null && result.getEditApplied(i)) {
-                tasks.get(i).handleCommit();
-                appliedCount++;
+                task.handleCommit();
+            } else if (result == null || !hasLostInput(task)) {
+                failedCount++;
             }
-            finishListener.accept(tasks.get(i));
+            finishListener.accept(task);
         }
-        if (appliedCount < tasks.size()) {
-            LOG.warn("{} of {} edits of attempt {} are confirmed; ending it", appliedCount, tasks.size(), attemptId);
+        if (failedCount > 0) {
+            LOG.warn("Ending attempt {}: {} of {} edits are not confirmed", attemptId, failedCount, tasks.size());
             attemptId = NO_ATTEMPT;
             readyTasks.forEach(finishListener);
             readyTasks.clear();
         }
+    }
+
+    /** A history segment can expire while it is merged. That rejection must not abort the other tasks. */
+    private boolean hasLostInput(Task task) {
+        return !controller.getView().getManifest(task.getPartition()).getSegmentsList().stream()
+                .map(SegmentInfo::getName)
+                .toList()
+                .containsAll(task.getInputNames());
     }
 
     /** The consumer receives null if the outcome is unknown. */

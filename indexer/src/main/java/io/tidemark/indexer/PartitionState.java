@@ -50,12 +50,6 @@ final class PartitionState {
         return backoff == null || nowNanos - backoff.failureNanos() >= backoff.delayNanos();
     }
 
-    List<SegmentInfo> listExpiredSegments(List<SegmentInfo> segments, long gcHorizonTs) {
-        return MergePolicy.listExpiredSegments(segments, gcHorizonTs).stream()
-                .filter(segment -> !isMerging(segment))
-                .toList();
-    }
-
     /** Segments that are newer than a running merge can be merged beside it, so they do not pile up during a long one. */
     Optional<MergePolicy.Merge> selectMerge(List<SegmentInfo> segments, long gcHorizonTs) {
         long mergingThroughTs = segments.stream()

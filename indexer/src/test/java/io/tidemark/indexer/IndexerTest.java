@@ -1,0 +1,208 @@
+package io.tidemark.indexer;
+
+import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.index.partition.PartitionOptions;
+import io.tidemark.index.partition.PartitionSnapshot;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.stored.StoredTextComponent;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.fake.FakeController;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IndexerTest {
+    private static final long LARGE_BUFFER_BYTES = 1 << 24;
+
+    @TempDir
+    Path directory;
+
+    private final List<Indexer> indexers = new ArrayList<>();
+    private FakeCluster cluster;
+
+    @BeforeEach
+    void createCluster() throws IOException {
+        cluster = new FakeCluster(directory, 3);
+    }
+
+    @AfterEach
+    void closeIndexers() {
+        indexers.forEach(Indexer::close);
+        indexers.clear();
+    }
+
+    @Test
+    void flushesMergesAndDeletesGarbage() throws Exception {
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        writeRounds(4);
+        verifySteadyState("indexer");
+        assertThat(cluster.controller.commands).anyMatch(Command::hasConfirmDeletion);
+        assertThat(cluster.store.downloadCount).hasValue(0);
+    }
+
+    @Test
+    void advancesIdlePartitionsInOneCommand() throws Exception {
+        cluster = new FakeCluster(directory, 200);
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        cluster.waitUntilFlushed();
+        assertThat(cluster.controller.commands.stream().filter(Command::hasEditManifests))
+                .hasSize(1);
+        assertThat(cluster.store.listKeys("")).isEmpty();
+    }
+
+    @Test
+    void leavesTheBacklogInTheLogWhilePaused() throws Exception {
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        writeRounds(1);
+        cluster.controller.isIndexingPaused = true;
+        waitUntil(() -> cluster.log.openSubscriptionCount.get() == 0);
+        long flushedTs = cluster.controller.getManifest(0).getFlushedTs();
+        cluster.writeRecords(500);
+        assertThat(cluster.controller.getManifest(0).getFlushedTs()).isEqualTo(flushedTs);
+
+        cluster.controller.isIndexingPaused = false;
+        verifySteadyState("indexer");
+    }
+
+    @Test
+    void boundsItsBufferDuringAnObjectStoreOutage() throws Exception {
+        cluster.store.isUploadFailing = true;
+        cluster.writeRecords(1000);
+        startIndexer("indexer", 100_000);
+        waitUntil(() -> cluster.store.failureCount.get() >= 6);
+        assertThat(cluster.log.deliveredMutationCount).hasValueLessThan(600);
+        assertThat(cluster.controller.listSegments()).isEmpty();
+
+        cluster.store.isUploadFailing = false;
+        verifySteadyState("indexer");
+    }
+
+    @Test
+    void retriesWhileItsDirectoryIsUnwritable() throws Exception {
+        Path blocker = Files.createFile(
+                Files.createDirectories(directory.resolve("indexer/indexer")).resolve("1"));
+        long latestTs = cluster.writeRecords(100);
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        waitUntil(() -> cluster.controller.getManifest(2).getFlushedTs() == latestTs);
+        assertThat(cluster.controller.getManifest(1).getSegmentsList()).isEmpty();
+
+        Files.delete(blocker);
+        verifySteadyState("indexer");
+    }
+
+    @Test
+    void keepsObjectsOfAnEditWithUnknownOutcome() throws Exception {
+        cluster.controller.lostReplyCount.set(3);
+        cluster.writeRecords(100);
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        writeRounds(4);
+        verifySteadyState("indexer");
+        assertThat(cluster.controller.lostReplyCount).hasValue(0);
+    }
+
+    @Test
+    void beginsANewAttemptAfterItIsFenced() throws Exception {
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        writeRounds(1);
+        cluster.controller.abortAttempts();
+        writeRounds(2);
+        verifySteadyState("indexer");
+    }
+
+    @Test
+    void handsPartitionsToAReplacement() throws Exception {
+        startIndexer("first", LARGE_BUFFER_BYTES);
+        writeRounds(2);
+        cluster.writeRecords(100);
+        cluster.controller.abortAttempts();
+        startIndexer("second", LARGE_BUFFER_BYTES);
+        writeRounds(2);
+        verifySteadyState("second");
+        waitUntil(() -> FakeCluster.listFiles(directory.resolve("first")).isEmpty());
+    }
+
+    @Test
+    void replacesCorruptCachedFilesAndDeletesOrphansAfterARestart() throws Exception {
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        writeRounds(1);
+        verifySteadyState("indexer");
+        closeIndexers();
+        Path cachedFile = FakeCluster.listFiles(directory.resolve("indexer")).getFirst();
+        cluster.store.putObjects(Map.of("a1-p0-999.rows", cachedFile));
+        FakeCluster.corruptFile(cachedFile);
+
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        writeRounds(1);
+        verifySteadyState("indexer");
+        assertThat(cluster.store.downloadCount).hasValue(1);
+    }
+
+    private void startIndexer(String name, long maxBufferBytes) throws IOException {
+        NodeConfig config = cluster.createConfig(name, Role.INDEXER);
+        cluster.controller.assignPartitions(Role.INDEXER, name, cluster.listPartitions());
+        indexers.add(
+                new Indexer(config, cluster.controller, cluster.log, cluster.store, maxBufferBytes).startThreads());
+    }
+
+    private void writeRounds(int roundCount) throws Exception {
+        for (int round = 0; round < roundCount; round++) {
+            cluster.writeRecords(100);
+            cluster.waitUntilFlushed();
+        }
+    }
+
+    /** The store and the cache hold exactly the manifests' files, and those serve old and new snapshots. */
+    private void verifySteadyState(String indexerName) throws Exception {
+        FakeController controller = cluster.controller;
+        cluster.waitUntilFlushed();
+        waitUntil(() -> cluster.listPartitions().stream()
+                .allMatch(partition -> MergePolicy.selectMerge(
+                                controller.getManifest(partition).getSegmentsList(), 0)
+                        .isEmpty()));
+        List<String> expectedKeys = FakeController.listKeys(controller.listSegments());
+        waitUntil(() -> cluster.store.listKeys("").equals(expectedKeys));
+        waitUntil(() -> expectedKeys.containsAll(FakeCluster.listFileNames(directory.resolve(indexerName))));
+        long latestTs = cluster.log.getLatestTs();
+        for (long snapshotTs : List.of(latestTs / 3, latestTs / 2, latestTs)) {
+            assertThat(readDocuments(snapshotTs))
+                    .containsExactlyInAnyOrderElementsOf(cluster.listDocuments(snapshotTs));
+        }
+    }
+
+    private List<StoredDocument> readDocuments(long snapshotTs) throws IOException {
+        PartitionOptions options = new PartitionOptions(
+                List.of(StoredTextComponent.INSTANCE), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, 1);
+        List<StoredDocument> documents = new ArrayList<>();
+        for (int partition : cluster.listPartitions()) {
+            try (PartitionIndex index =
+                    new PartitionIndex(directory.resolve("store"), directory.resolve("runs"), options)) {
+                index.installManifest(cluster.controller.getManifest(partition));
+                try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
+                    for (int number = 0; number < FakeCluster.DOCUMENT_COUNT; number++) {
+                        StoredDocument document =
+                                snapshot.fetchDocument(FakeCluster.COLLECTION_ID, FakeCluster.getId(number));
+                        if (document != null) {
+                            documents.add(document);
+                        }
+                    }
+                }
+            }
+        }
+        return documents;
+    }
+}

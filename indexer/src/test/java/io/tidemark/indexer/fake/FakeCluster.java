@@ -1,0 +1,155 @@
+package io.tidemark.indexer.fake;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.node.Settings;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.api.proto.WriteRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A fake controller and log, a real object store, and a seeded workload with its expected results. */
+public final class FakeCluster {
+    public static final long COLLECTION_ID = 7;
+    public static final int DOCUMENT_COUNT = 300;
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    public final FakeLog log = new FakeLog();
+    public final FakeController controller;
+    public final FaultyStore store;
+
+    private final Path directory;
+    private final Random random = new Random(1);
+
+    public FakeCluster(Path directory, int partitionCount) throws IOException {
+        this.directory = directory;
+        this.controller = new FakeController(log, partitionCount);
+        this.store = new FaultyStore(directory.resolve("store"));
+    }
+
+    public NodeConfig createConfig(String name, Role role) throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            return new NodeConfig(
+                    name,
+                    Set.of(role),
+                    "zone",
+                    "127.0.0.1",
+                    socket.getLocalPort(),
+                    0,
+                    directory.resolve(name),
+                    List.of(),
+                    directory.resolve("store").toString(),
+                    controller.getPartitionCount(),
+                    Settings.parseOverrides(Map.of("flush_interval", "100ms", "max_delta_row_count", "500")));
+        }
+    }
+
+    public List<Integer> listPartitions() {
+        return IntStream.range(0, controller.getPartitionCount()).boxed().toList();
+    }
+
+    public static ByteString getId(int document) {
+        return ByteString.copyFromUtf8("d%04d".formatted(document));
+    }
+
+    public int getPartition(int document) {
+        return document % controller.getPartitionCount();
+    }
+
+    /** Commits records of two operations each, and returns the last timestamp. */
+    public long writeRecords(int recordCount) {
+        for (int i = 0; i < recordCount; i++) {
+            WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(COLLECTION_ID);
+            random.ints(0, DOCUMENT_COUNT).distinct().limit(2).forEach(document -> {
+                Operation.Builder operation =
+                        record.addOperationsBuilder().setId(getId(document)).setPartition(getPartition(document));
+                if (random.nextInt(5) == 0) {
+                    operation.setIsDelete(true);
+                } else {
+                    operation.setText(
+                            ByteString.copyFromUtf8("ticket w" + random.nextInt(4) + " x" + random.nextInt(99)));
+                }
+            });
+            log.commitRecord(record.build());
+        }
+        return log.getLatestTs();
+    }
+
+    /** Returns the live documents by id ascending. */
+    public List<StoredDocument> listDocuments(long snapshotTs) {
+        Map<String, StoredDocument> documents = new TreeMap<>();
+        for (Mutation mutation : log.listMutations(0, snapshotTs)) {
+            Operation operation = mutation.operation();
+            documents.compute(
+                    operation.getId().toStringUtf8(),
+                    (_, _) -> operation.getIsDelete()
+                            ? null
+                            : StoredDocument.newBuilder()
+                                    .setId(operation.getId())
+                                    .setCommitTs(mutation.commitTs())
+                                    .setText(operation.getText())
+                                    .build());
+        }
+        return List.copyOf(documents.values());
+    }
+
+    public void waitUntilFlushed() throws Exception {
+        long latestTs = log.getLatestTs();
+        waitUntil(() -> listPartitions().stream()
+                .allMatch(partition -> controller.getManifest(partition).getFlushedTs() >= latestTs));
+    }
+
+    public static List<Path> listFiles(Path directory) throws IOException {
+        while (true) {
+            try (Stream<Path> files = Files.walk(directory)) {
+                return files.filter(Files::isRegularFile).toList();
+            } catch (UncheckedIOException e) {
+                if (!(e.getCause() instanceof NoSuchFileException)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    public static List<String> listFileNames(Path directory) throws IOException {
+        return listFiles(directory).stream()
+                .map(file -> file.getFileName().toString())
+                .sorted()
+                .toList();
+    }
+
+    public static void corruptFile(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.delete(file);
+        Files.write(file, content);
+    }
+
+    public static void waitUntil(Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.call()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new AssertionError("The condition was still false after " + TIMEOUT);
+            }
+            Thread.sleep(10);
+        }
+    }
+}

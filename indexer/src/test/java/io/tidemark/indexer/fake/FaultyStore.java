@@ -1,0 +1,57 @@
+package io.tidemark.indexer.fake;
+
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A real local store with switchable failures. A failed upload leaves its objects behind, as a timed-out one can. */
+public final class FaultyStore implements ObjectStore {
+    public final AtomicInteger downloadCount = new AtomicInteger();
+    public final AtomicInteger failureCount = new AtomicInteger();
+    public volatile boolean isUploadFailing;
+    public volatile boolean isDownloadFailing;
+
+    private final ObjectStore delegate;
+
+    FaultyStore(Path directory) throws IOException {
+        delegate = ObjectStore.open(directory.toString());
+    }
+
+    @Override
+    public void putObjects(Map<String, Path> sourceByKey) throws IOException {
+        delegate.putObjects(sourceByKey);
+        injectFailure(isUploadFailing);
+    }
+
+    @Override
+    public void getObject(String key, Path target) throws IOException {
+        injectFailure(isDownloadFailing);
+        delegate.getObject(key, target);
+        downloadCount.incrementAndGet();
+    }
+
+    private void injectFailure(boolean isFailing) throws IOException {
+        if (isFailing) {
+            failureCount.incrementAndGet();
+            throw new IOException("The object store is down");
+        }
+    }
+
+    @Override
+    public void deleteObjects(List<String> keys) throws IOException {
+        delegate.deleteObjects(keys);
+    }
+
+    @Override
+    public List<String> listKeys(String prefix) throws IOException {
+        return delegate.listKeys(prefix);
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}

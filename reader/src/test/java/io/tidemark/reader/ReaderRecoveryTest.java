@@ -1,0 +1,107 @@
+package io.tidemark.reader;
+
+import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.PartitionBacklog;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.fake.FakeController;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReaderRecoveryTest extends ReaderFixture {
+    @Test
+    void restartReusesValidFilesAndReplacesCorruptOnes() throws Exception {
+        long snapshotTs = cluster.writeRecords(300);
+        startIndexer();
+        cluster.waitUntilFlushed();
+        waitUntil(() -> cluster.listPartitions().stream()
+                .allMatch(partition -> MergePolicy.selectMerge(
+                                cluster.controller.getManifest(partition).getSegmentsList(), 0)
+                        .isEmpty()));
+        startReader(Role.KEYWORD_READER);
+        stopNodes();
+        Path segments = directory.resolve("keyword-reader/keyword-reader/segments");
+        List<String> expectedNames = FakeCluster.listFileNames(segments);
+        List<Path> files = FakeCluster.listFiles(segments);
+        FakeCluster.corruptFile(files.get(0));
+        FakeCluster.corruptFile(files.get(1));
+        Files.delete(files.get(2));
+        Files.createFile(files.get(2));
+        Files.createFile(segments.resolve("0/stale.rows"));
+        Files.createFile(Files.createDirectory(segments.resolve("9")).resolve("stale.rows"));
+        cluster.store.downloadCount.set(0);
+
+        verifyKeywordLane(startReader(Role.KEYWORD_READER), snapshotTs);
+        assertThat(cluster.store.downloadCount).hasValue(3);
+        waitUntil(() -> FakeCluster.listFileNames(segments).equals(expectedNames));
+    }
+
+    @Test
+    void objectStoreOutageOnlyGrowsTheDelta() throws Exception {
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        cluster.store.isDownloadFailing = true;
+        long snapshotTs = cluster.writeRecords(2000);
+        startIndexer();
+        waitUntil(() -> cluster.store.failureCount.get() >= 3);
+        verifyKeywordLane(reader, snapshotTs);
+        assertThat(countDeltaRows()).isEqualTo(4000);
+        waitUntil(() -> reader.getProgress().getOverloadedPartitionsCount() == 3);
+
+        cluster.store.isDownloadFailing = false;
+        waitUntil(() -> countDeltaRows() == 0 && reader.getProgress().getOverloadedPartitionsCount() == 0);
+        verifyKeywordLane(reader, snapshotTs);
+        waitUntil(() -> FakeController.listKeys(cluster.controller.listSegments())
+                .containsAll(FakeCluster.listFileNames(directory.resolve("keyword-reader/keyword-reader/segments"))));
+    }
+
+    @Test
+    void continuesFromTheManifestWhenTheLogIsTruncated() throws Exception {
+        startIndexer();
+        cluster.writeRecords(300);
+        cluster.waitUntilFlushed();
+        cluster.log.truncatedTs = cluster.log.getLatestTs();
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        verifyKeywordLane(reader, cluster.writeRecords(50));
+    }
+
+    @Test
+    void resubscribesAfterTheSubscriptionExpires() throws Exception {
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        cluster.log.truncatedTs = Long.MAX_VALUE;
+        long snapshotTs = cluster.writeRecords(50);
+        waitUntil(() -> cluster.log.openSubscriptionCount.get() == 0);
+        cluster.log.truncatedTs = 0;
+        verifyKeywordLane(reader, snapshotTs);
+    }
+
+    @Test
+    void followsItsAssignment() throws Exception {
+        startIndexer();
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        assignPartitions(Role.KEYWORD_READER, List.of(1));
+        long snapshotTs = cluster.writeRecords(200);
+        reader.waitUntilApplied(List.of(1), snapshotTs);
+        assertThat(reader.sendRequest(createCountRequest(snapshotTs))
+                        .join()
+                        .getFailure()
+                        .getMessage())
+                .isEqualTo("Cannot serve snapshot " + snapshotTs + ": partition 0 is not loaded on this reader");
+
+        assignPartitions(Role.KEYWORD_READER, cluster.listPartitions());
+        reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(200));
+        waitUntil(() -> cluster.log.openSubscriptionCount.get() == 2);
+        verifyKeywordLane(reader, snapshotTs);
+        verifyKeywordLane(reader, cluster.writeRecords(200));
+    }
+
+    private long countDeltaRows() {
+        return cluster.controller.buildReport().getBacklogList().stream()
+                .mapToLong(PartitionBacklog::getDeltaRowCount)
+                .sum();
+    }
+}

@@ -1,0 +1,118 @@
+package io.tidemark.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.Failure;
+import io.tidemark.api.proto.FetchRequest;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.indexer.fake.FakeCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReaderServingTest extends ReaderFixture {
+    @Test
+    void bothLanesServeEverySnapshotAcrossFlushesAndMerges() throws Exception {
+        startIndexer();
+        ReaderConnection keywordReader = startReader(Role.KEYWORD_READER);
+        ReaderConnection vectorReader = startReader(Role.VECTOR_READER);
+        Random random = new Random(2);
+        for (int round = 0; round < 40; round++) {
+            cluster.controller.isIndexingPaused = round >= 20 && round < 30;
+            long latestTs = cluster.writeRecords(cluster.controller.isIndexingPaused ? 600 : 50);
+            cluster.controller.gcHorizonTs = latestTs / 4;
+            for (long snapshotTs : List.of(latestTs, random.nextLong(latestTs / 4, latestTs))) {
+                var vectorHits = vectorReader.sendRequest(createVectorRequest(snapshotTs));
+                verifyKeywordLane(keywordReader, snapshotTs);
+                verifyHits(vectorHits.join(), cluster.listDocuments(snapshotTs));
+            }
+            if (round % 5 == 4 && !cluster.controller.isIndexingPaused) {
+                cluster.waitUntilFlushed();
+            }
+        }
+    }
+
+    @Test
+    void waitsForASnapshotUntilTheTimeout() throws Exception {
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        long appliedTs = cluster.log.getLatestTs();
+        cluster.log.isDeliveryPaused = true;
+        long snapshotTs = cluster.writeRecords(20);
+        var waiting = reader.sendRequest(createCountRequest(snapshotTs));
+        var cancelled = reader.sendRequest(createCountRequest(snapshotTs));
+        reader.cancelLastCall();
+        Failure failure = reader.sendRequest(createCountRequest(snapshotTs).setTimeoutMs(10))
+                .join()
+                .getFailure();
+        assertThat(failure.getCode()).isEqualTo("unavailable");
+        assertThat(failure.getMessage()).endsWith("partition 0 has applied only " + appliedTs);
+
+        cluster.log.isDeliveryPaused = false;
+        assertThat(waiting.join().getStatistics().getDocumentCount())
+                .isEqualTo(cluster.listDocuments(snapshotTs).size());
+        verifyKeywordLane(reader, snapshotTs);
+        assertThat(cancelled).isNotDone();
+    }
+
+    @Test
+    void aRefusedCallDoesNotAffectItsBatch() throws Exception {
+        long snapshotTs = cluster.writeRecords(100);
+        ReaderConnection reader = startReader(Role.VECTOR_READER);
+        cluster.controller.gcHorizonTs = snapshotTs;
+        var expired = reader.sendRequest(createVectorRequest(snapshotTs - 1));
+        var otherLane = reader.sendRequest(createCountRequest(snapshotTs));
+        var valid = reader.sendRequest(createVectorRequest(snapshotTs));
+        assertThat(expired.join().getFailure().getCode()).isEqualTo("snapshot_expired");
+        assertThat(otherLane.join().getFailure().getCode()).isEqualTo("invalid_request");
+        verifyHits(valid.join(), cluster.listDocuments(snapshotTs));
+    }
+
+    @Test
+    void stopsAnsweringABrokerThatDoesNotRead() throws Exception {
+        ByteString id = FakeCluster.getId(0);
+        long snapshotTs = cluster.log.commitRecord(WriteRecord.newBuilder()
+                .setCollectionId(FakeCluster.COLLECTION_ID)
+                .addOperations(Operation.newBuilder().setId(id).setText(ByteString.copyFromUtf8("x ".repeat(500_000))))
+                .build());
+        ReaderConnection activeBroker = startReader(Role.KEYWORD_READER);
+        ReaderConnection pausedBroker = new ReaderConnection(
+                lastContext.getChannel(lastContext.getConfig().getAddress()), false);
+        FetchRequest fetch =
+                FetchRequest.newBuilder().addIds(id).addPartitions(0).build();
+        List<CompletableFuture<ReaderResponse>> responses = new ArrayList<>();
+        for (int i = 0; i < 64; i++) {
+            responses.add(pausedBroker.sendRequest(createRequest(snapshotTs).setFetch(fetch)));
+            assertThat(activeBroker
+                            .sendRequest(createRequest(snapshotTs).setFetch(fetch))
+                            .join()
+                            .hasDocuments())
+                    .isTrue();
+        }
+
+        pausedBroker.startReading();
+        assertThat(responses.stream()
+                        .map(response -> response.join().getFailure().getCode()))
+                .containsOnly("", "overloaded");
+        assertThat(pausedBroker
+                        .sendRequest(createRequest(snapshotTs).setFetch(fetch))
+                        .join()
+                        .hasDocuments())
+                .isTrue();
+    }
+
+    @Test
+    void warmUpCallsSucceedAndLeaveNoFiles() throws Exception {
+        for (Role role : List.of(Role.KEYWORD_READER, Role.VECTOR_READER)) {
+            new WarmUp(ReaderLane.fromRoles(Set.of(role))).run(directory.resolve("warm-up"), Duration.ofMillis(500));
+        }
+        assertThat(FakeCluster.listFiles(directory)).isEmpty();
+    }
+}

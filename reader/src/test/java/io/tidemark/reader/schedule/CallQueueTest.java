@@ -1,0 +1,114 @@
+package io.tidemark.reader.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.FetchRequest;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.reader.rpc.Call;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.Test;
+
+/** Drives the policy with one simulated worker on a virtual clock. */
+class CallQueueTest {
+    private static final long MILLISECOND = 1_000_000;
+    private static final long TICK_NANOS = 10_000;
+    private static final ReaderRequest SEARCH = ReaderRequest.newBuilder()
+            .setTimeoutMs(1000)
+            .setVector(VectorRequest.getDefaultInstance())
+            .build();
+
+    /** The figures cover the second half of the run. */
+    private record Outcome(double meanBatchSize, long maxWaitNanos, double refusedShare, double utilization) {}
+
+    @Test
+    void searchStartsAtOnceAtLightLoad() {
+        assertThat(simulateLoad(64, 20).maxWaitNanos()).isZero();
+    }
+
+    @Test
+    void batchesGrowBeforeTheWorkerSaturates() {
+        Outcome outcome = simulateLoad(64, 2000);
+        assertThat(outcome.meanBatchSize()).isGreaterThan(16);
+        assertThat(outcome.utilization()).isLessThan(0.35);
+        assertThat(outcome.maxWaitNanos()).isLessThanOrEqualTo(CallQueue.MAX_BATCH_INTERVAL_NANOS);
+        assertThat(outcome.refusedShare()).isZero();
+    }
+
+    @Test
+    void overloadIsRefusedAndTheRestWaitsBriefly() {
+        Outcome outcome = simulateLoad(1, 2500);
+        assertThat(outcome.refusedShare()).isBetween(0.6, 0.67);
+        assertThat(outcome.utilization()).isGreaterThan(0.99);
+        assertThat(outcome.maxWaitNanos()).isLessThan(70 * MILLISECOND);
+    }
+
+    @Test
+    void lookupsRunWhileAllSearchThreadsAreBusy() {
+        CallQueue queue = new CallQueue(1, () -> 1, 0);
+        Call fetch = new Call(
+                SEARCH.toBuilder().setFetch(FetchRequest.getDefaultInstance()).build(), null, 0);
+        queue.offerCall(new Call(SEARCH, null, 0), 0);
+        queue.offerCall(new Call(SEARCH, null, 0), 0);
+        assertThat(queue.startBatch(0).isSearch()).isTrue();
+        assertThat(queue.getDelayNanos(0)).isEqualTo(CallQueue.NO_WORK);
+        queue.offerCall(fetch, 0);
+        assertThat(queue.startBatch(0).calls()).containsExactly(fetch);
+    }
+
+    @Test
+    void cancelledCallsDoNotRun() {
+        CallQueue queue = new CallQueue(8, () -> 1, 0);
+        Call cancelled = new Call(SEARCH, null, 0);
+        Call active = new Call(SEARCH, null, 0);
+        queue.offerCall(cancelled, 0);
+        queue.offerCall(active, 0);
+        cancelled.cancel();
+        assertThat(queue.startBatch(0).calls()).containsExactly(active);
+    }
+
+    /** A batch costs 1 ms, and 0.1 ms for each of its calls. */
+    private static Outcome simulateLoad(int maxBatchSize, int callsPerSecond) {
+        long halfNanos = 5000 * MILLISECOND;
+        CallQueue queue = new CallQueue(maxBatchSize, () -> 1, 0);
+        Deque<Long> arrivalTimes = new ArrayDeque<>();
+        CallQueue.Batch running = null;
+        long finishNanos = 0;
+        long maxWaitNanos = 0;
+        double batchCount = 0;
+        double servedCount = 0;
+        double refusedCount = 0;
+        double busyNanos = 0;
+        for (long now = 0; now < 2 * halfNanos; now += TICK_NANOS) {
+            int weight = now >= halfNanos ? 1 : 0;
+            if (now % (1000 * MILLISECOND / callsPerSecond) == 0) {
+                if (queue.offerCall(new Call(SEARCH, null, now), now)) {
+                    arrivalTimes.add(now);
+                } else {
+                    refusedCount += weight;
+                }
+            }
+            if (running != null && now >= finishNanos) {
+                queue.finishBatch(running, now);
+                running = null;
+            }
+            if (running == null) {
+                running = queue.startBatch(now);
+                if (running != null) {
+                    finishNanos = now + MILLISECOND + running.calls().size() * MILLISECOND / 10;
+                    maxWaitNanos = Math.max(maxWaitNanos, weight * (now - arrivalTimes.getFirst()));
+                    running.calls().forEach(_ -> arrivalTimes.remove());
+                    batchCount += weight;
+                    servedCount += weight * running.calls().size();
+                }
+            }
+            busyNanos += running == null ? 0 : weight * TICK_NANOS;
+        }
+        return new Outcome(
+                servedCount / batchCount,
+                maxWaitNanos,
+                refusedCount / (refusedCount + servedCount),
+                busyNanos / halfNanos);
+    }
+}

@@ -42,6 +42,9 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Returns a non-negative key. Rows with equal keys have equal term vectors. */
     abstract int getTermVectorKey(int row);
 
+    /** Loads the start of the term vector with {@code key} into the CPU cache, and returns an arbitrary value. */
+    abstract int prefetchTermVector(int key);
+
     abstract BlockTerms findTerms(TermKey[] keys, long snapshotTs);
 
     /** Returns the number of rows, visible or not, with a query term that is present. The caller holds the monitor. */
@@ -53,8 +56,8 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Returns the average length that this block's impacts assume, for a query with {@code averageLength}. */
     abstract double getReferenceLength(double averageLength);
 
-    /** Adds the weighted impacts of a query term that is present and not dense to {@code sums}. */
-    abstract void addImpacts(BlockTerms terms, int term, int weight, double averageLength, short[] sums);
+    /** Adds the weighted impacts of a query term that is present and not dense to the sums in {@code buffers}. */
+    abstract void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers);
 
     /** Adds {@code corrections} to {@code counts}. */
     void applyCorrections(BlockTerms terms, RowCorrections corrections, CollectionCounts counts) {

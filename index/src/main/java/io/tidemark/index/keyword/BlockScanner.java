@@ -24,17 +24,9 @@ final class BlockScanner {
     /** Without a threshold every match is a candidate, so the scan starts with a short range. */
     private static final int FIRST_RANGE_ROWS = 256;
 
-    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+    private static final ThreadLocal<ScanBuffers> BUFFERS = ThreadLocal.withInitial(ScanBuffers::new);
 
-    private static final class Scratch {
-        /** All 0 between blocks. */
-        final short[] sums = new short[Block.MAX_ROW_COUNT + 1];
-
-        final int[] candidates = new int[Block.MAX_ROW_COUNT + 1];
-        final long[] rowMask = new long[(Block.MAX_ROW_COUNT + 1) / Long.SIZE];
-    }
-
-    private final Scratch scratch = SCRATCH.get();
+    private final ScanBuffers buffers = BUFFERS.get();
     private final List<QueryBlock> blocks;
     private final Bm25 scorer;
     private final HitCollector collector;
@@ -75,7 +67,7 @@ final class BlockScanner {
                 scannedRows += block.estimateRows(block.terms().rowCount);
             }
         } catch (RuntimeException | Error e) {
-            SCRATCH.remove(); // Its sums may not be 0.
+            BUFFERS.remove(); // Its sums may not be 0.
             throw e;
         }
         collector.scoreDeferred();
@@ -123,7 +115,7 @@ final class BlockScanner {
                 denseWeights[denseCount] = weight;
                 remainingSums[denseCount++] = ImpactKernels.weighImpact(terms.maxImpacts[term], weight);
             } else {
-                terms.block.addImpacts(terms, term, weight, scorer.getAverageLength(), scratch.sums);
+                terms.block.addImpacts(terms, term, weight, scorer.getAverageLength(), buffers);
                 postingCount += terms.postingCounts[term];
             }
         }
@@ -154,35 +146,35 @@ final class BlockScanner {
                         terms.postingOffsets[term],
                         postingCount,
                         cutoff,
-                        scratch.sums,
-                        scratch.candidates,
+                        buffers.sums,
+                        buffers.candidates,
                         count);
             }
         }
         count = probeDenseTerms(0, count);
-        Arrays.sort(scratch.candidates, 0, count);
+        Arrays.sort(buffers.candidates, 0, count);
         collectCandidates(count, block.estimateRows(terms.rowCount));
     }
 
     private void collectFromSums(QueryBlock block) {
         int rowCount = block.terms().rowCount;
-        block.filter().fillRowMask(block.terms(), scratch.rowMask);
+        block.filter().fillRowMask(block.terms(), buffers.rowMask);
         int sampleRows = Math.min(rowCount, SAMPLE_ROWS);
         int dense = 0;
         while (dense < denseCount
-                && ImpactKernels.countCandidates(scratch.sums, sampleRows, computeCutoff(dense), scratch.rowMask)
+                && ImpactKernels.countCandidates(buffers.sums, sampleRows, computeCutoff(dense), buffers.rowMask)
                         > sampleRows / ROWS_PER_CANDIDATE) {
-            ImpactKernels.addDenseImpacts(data, denseOffsets[dense], rowCount, denseWeights[dense], scratch.sums);
+            ImpactKernels.addDenseImpacts(data, denseOffsets[dense], rowCount, denseWeights[dense], buffers.sums);
             dense++;
         }
         for (int startRow = 0; startRow < rowCount; ) {
             int endRow = scannedRows < rowCount ? Math.min(rowCount, 4 * startRow + FIRST_RANGE_ROWS) : rowCount;
             int count = ImpactKernels.listCandidates(
-                    scratch.sums, startRow, endRow, computeCutoff(dense), scratch.rowMask, scratch.candidates);
+                    buffers.sums, startRow, endRow, computeCutoff(dense), buffers.rowMask, buffers.candidates);
             collectCandidates(probeDenseTerms(dense, count), block.estimateRows(endRow));
             startRow = endRow;
         }
-        Arrays.fill(scratch.sums, 0, rowCount, (short) 0);
+        Arrays.fill(buffers.sums, 0, rowCount, (short) 0);
     }
 
     private int probeDenseTerms(int firstDense, int candidateCount) {
@@ -193,7 +185,7 @@ final class BlockScanner {
                     denseOffsets[dense],
                     denseWeights[dense],
                     computeCutoff(dense + 1),
-                    scratch.candidates,
+                    buffers.candidates,
                     count);
         }
         return count;
@@ -205,9 +197,9 @@ final class BlockScanner {
         }
         collector.setScannedShare((scannedRows + scannedBlockRows) / totalRows);
         for (int i = 0; i < count; i++) {
-            int sum = scratch.candidates[i] & MAX_SUM;
+            int sum = buffers.candidates[i] & MAX_SUM;
             collector.collectCandidate(
-                    blockIndex, scratch.candidates[i] >>> SUM_BITS, (float) (sum * boundPerSum), (float)
+                    blockIndex, buffers.candidates[i] >>> SUM_BITS, (float) (sum * boundPerSum), (float)
                             (sum * scorePerSum));
         }
         collector.updateThreshold();

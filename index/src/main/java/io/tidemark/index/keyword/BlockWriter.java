@@ -13,7 +13,7 @@ import org.apache.lucene.store.IndexOutput;
  * text is tokenized again and no postings are merged.
  */
 final class BlockWriter {
-    private final TermTable dictionary = new TermTable();
+    private final TermTable dictionary;
     private final TermKey key = new TermKey();
     private final TermVector vector = new TermVector();
     /** For each input block, the new ordinal plus 1 of each ordinal that has been seen. */
@@ -32,6 +32,8 @@ final class BlockWriter {
     private long totalLength;
 
     BlockWriter(int maxRowCount) {
+        // Initial capacities for rows of about 50 tokens, whose vocabulary grows by Heaps' law.
+        dictionary = new TermTable((int) (64 * Math.pow(maxRowCount, 0.75)));
         vectors = new int[48 * maxRowCount];
         vectorsByHash = new int[2 * Integer.highestOneBit(maxRowCount)];
         rowTable = new int[2 * maxRowCount];
@@ -71,7 +73,7 @@ final class BlockWriter {
     /** Returns the index of an earlier vector that equals the one at vectorIntCount, or else retains that one. */
     private int internVector(int hash, int intCount) {
         int start = vectorIntCount;
-        int slot = SegmentBlock.getFirstSlot(hash * 0x9E3779B1, vectorsByHash.length);
+        int slot = TermKey.getFirstSlot(hash * 0x9E3779B1, vectorsByHash.length);
         int earlier = vectorsByHash[slot] - 1;
         if (earlier >= 0 && Arrays.equals(vectors, earlier, earlier + intCount, vectors, start, start + intCount)) {
             return earlier;
@@ -113,8 +115,9 @@ final class BlockWriter {
                 .put(vectors, 0, vectorIntCount);
         writePostings(data.array(), cursors);
         for (int ordinal = 0; ordinal < termCount; ordinal++) {
-            writeTerm(data, slotCount, ordinal, recordOffsets[ordinal], cursors[2 * ordinal + 1]);
+            writeTerm(data, ordinal, recordOffsets[ordinal], cursors[2 * ordinal + 1]);
         }
+        dictionary.visitHashes((hash, ordinal) -> writeSlot(data, slotCount, hash, ordinal, recordOffsets[ordinal]));
         output.writeLong(data.capacity());
         output.writeBytes(data.array(), data.capacity());
     }
@@ -148,19 +151,22 @@ final class BlockWriter {
         }
     }
 
-    private void writeTerm(ByteBuffer data, int slotCount, int ordinal, int record, int maxImpact) {
-        dictionary.readTerm(ordinal, key);
-        data.putInt(record, key.byteCount);
+    private void writeTerm(ByteBuffer data, int ordinal, int record, int maxImpact) {
+        int byteCount = dictionary.getByteCount(ordinal);
+        data.putInt(record, byteCount);
         data.putInt(record + Integer.BYTES, (maxImpact << Character.SIZE) | postingCounts[ordinal]);
-        for (int i = 0, wordCount = TermKey.countWords(key.byteCount); i < wordCount; i++) {
-            data.putLong(record + SegmentBlock.RECORD_HEADER_BYTES + Long.BYTES * i, key.words[i]);
+        for (int i = 0, wordCount = TermKey.countWords(byteCount); i < wordCount; i++) {
+            data.putLong(record + SegmentBlock.RECORD_HEADER_BYTES + Long.BYTES * i, dictionary.getWord(ordinal, i));
         }
-        int slot = SegmentBlock.getFirstSlot(key.hash, slotCount);
+    }
+
+    private static void writeSlot(ByteBuffer data, int slotCount, int hash, int ordinal, int record) {
+        int slot = TermKey.getFirstSlot(hash, slotCount);
         while (data.getLong(SegmentBlock.HEADER_BYTES + Long.BYTES * slot) != 0) {
-            slot = slot + 1 == slotCount ? 0 : slot + 1;
+            slot = TermKey.getNextSlot(slot, slotCount);
         }
         data.putLong(
                 SegmentBlock.HEADER_BYTES + Long.BYTES * slot,
-                ((long) record << Integer.SIZE) | ((long) ordinal << Byte.SIZE) | (key.hash & 0xFF));
+                ((long) record << Integer.SIZE) | ((long) ordinal << Byte.SIZE) | (hash & 0xFF));
     }
 }

@@ -11,7 +11,7 @@ final class HeadBlock extends Block {
     /** A posting has the row in its high half and the frequency, saturated at this value, in its low half. */
     private static final int SATURATED_FREQUENCY = 0xFFFF;
 
-    private final TermTable dictionary = new TermTable();
+    private final TermTable dictionary = new TermTable(32);
     private final TermKey token = new TermKey();
     private int[][] postings = new int[32][];
     private int[] postingCounts = new int[32];
@@ -114,7 +114,10 @@ final class HeadBlock extends Block {
 
     @Override
     synchronized void readTerm(int ordinal, TermKey key) {
-        dictionary.readTerm(ordinal, key);
+        for (int i = 0, wordCount = key.resize(dictionary.getByteCount(ordinal)); i < wordCount; i++) {
+            key.words[i] = dictionary.getWord(ordinal, i);
+        }
+        key.updateHash();
     }
 
     @Override
@@ -126,6 +129,11 @@ final class HeadBlock extends Block {
     @Override
     int getTermVectorKey(int row) {
         return row;
+    }
+
+    @Override
+    int prefetchTermVector(int key) {
+        return 0;
     }
 
     @Override
@@ -170,7 +178,8 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized void addImpacts(BlockTerms terms, int term, int weight, double averageLength, short[] sums) {
+    synchronized void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers) {
+        short[] sums = buffers.sums;
         int[] termPostings = postings[terms.ordinals[term]];
         float inverseAverageLength = (float) (1 / averageLength);
         int count = terms.postingCounts[term];

@@ -29,6 +29,9 @@ final class HitCollector {
     /** The bound's float bits, the block's index and the row, in 32, 16 and 16 bits. */
     private final long[] deferred;
 
+    /** Stored so that the compiler cannot remove the loads. */
+    private final int[] prefetchResults;
+
     private int deferredCount;
     private boolean isDeferring;
     private double scannedShare;
@@ -55,6 +58,7 @@ final class HitCollector {
         }
         estimator = new ThresholdEstimator(request.getHitCount(), (float) maxScore);
         deferred = new long[4 * request.getHitCount() + 512];
+        prefetchResults = new int[request.getHitCount()];
         isDeferring = blocks.size() <= MAX_DEFERRED_BLOCKS;
     }
 
@@ -109,9 +113,10 @@ final class HitCollector {
     void scoreDeferred() {
         discardDeferredBelowThreshold();
         Arrays.sort(deferred, 0, deferredCount);
+        prefetchBestDeferred();
         for (int i = deferredCount - 1; i >= 0 && getBound(deferred[i]) >= topHits.getMinimumScore(); i--) {
-            int blockIndex = (int) deferred[i] >>> Character.SIZE;
-            int row = (int) deferred[i] & 0xFFFF;
+            int blockIndex = getBlockIndex(deferred[i]);
+            int row = getRow(deferred[i]);
             BlockTerms terms = blocks.get(blockIndex).terms();
             topHits.offerHit(scoreRow(terms, blockIndex, row), terms.block.rows, terms.block.toSourceRow(row));
         }
@@ -126,6 +131,20 @@ final class HitCollector {
 
     Hits toHits() {
         return topHits.toHits();
+    }
+
+    /** Short loops overlap the cache misses that scoring would otherwise take one after another. */
+    private void prefetchBestDeferred() {
+        for (int i = 0; i < Math.min(prefetchResults.length, deferredCount); i++) {
+            long candidate = deferred[deferredCount - 1 - i];
+            prefetchResults[i] =
+                    blocks.get(getBlockIndex(candidate)).terms().block.getTermVectorKey(getRow(candidate));
+        }
+        for (int i = 0; i < Math.min(prefetchResults.length, deferredCount); i++) {
+            long candidate = deferred[deferredCount - 1 - i];
+            prefetchResults[i] =
+                    blocks.get(getBlockIndex(candidate)).terms().block.prefetchTermVector(prefetchResults[i]);
+        }
     }
 
     private void collectImmediately(QueryBlock queryBlock, int blockIndex, int row, float upperBound) {
@@ -177,6 +196,14 @@ final class HitCollector {
             retainedCount += getBound(deferred[i]) >= assumedThreshold ? 1 : 0;
         }
         deferredCount = retainedCount;
+    }
+
+    private static int getBlockIndex(long deferredCandidate) {
+        return (int) deferredCandidate >>> Character.SIZE;
+    }
+
+    private static int getRow(long deferredCandidate) {
+        return (int) deferredCandidate & 0xFFFF;
     }
 
     private static float getBound(long deferredCandidate) {

@@ -14,7 +14,7 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>A dense term is stored in groups of 64 rows, as 32 shorts: rows 0 to 31 in the low bytes and rows 32 to 63 in the
  * high bytes. A mask and a shift then widen it with any vector size. A <i>candidate</i> is {@code row << 15 | sum}, and
- * a <i>weight</i> is {@code multiplier << 4 | shift}.
+ * a <i>weight</i> is a multiplier with 8 fractional bits and at most 8 significant ones, unless it is an integer.
  */
 final class ImpactKernels {
     static final int GROUP_ROWS = 64;
@@ -43,12 +43,11 @@ final class ImpactKernels {
      */
     static int createWeight(double factor) {
         int shift = Math.clamp(7L - Math.getExponent(factor), 0, 8);
-        return ((int) Math.ceil(factor * (1 << shift)) << 4) | shift;
+        return (int) Math.ceil(factor * (1 << shift)) << (Byte.SIZE - shift);
     }
 
     static int weighImpact(int impact, int weight) {
-        int shift = weight & 15;
-        return (impact * (weight >>> 4) + (1 << shift) - 1) >>> shift;
+        return (impact * weight + 0xFF) >>> Byte.SIZE;
     }
 
     /** Returns the row in bits 0 to 15 and the impact in bits 16 to 23. */
@@ -60,17 +59,23 @@ final class ImpactKernels {
         return data.get(ValueLayout.JAVA_BYTE, offset + getDenseIndex(row)) & 0xFF;
     }
 
-    static void addSparseImpacts(MemorySegment data, long offset, int postingCount, int weight, short[] sums) {
-        for (int i = 0; i < postingCount; i++) {
-            int posting = readPosting(data, offset, i);
-            int row = posting & 0xFFFF;
-            sums[row] = (short) (sums[row] + weighImpact((posting >>> Character.SIZE) & 0xFF, weight));
+    /** Copies the postings first: that is faster than reading them in place (journal/keyword-lane.md). */
+    static void addSparseImpacts(MemorySegment data, long offset, int postingCount, int weight, ScanBuffers buffers) {
+        byte[] postings = buffers.postings;
+        short[] sums = buffers.sums;
+        int byteCount = SegmentBlock.POSTING_BYTES * postingCount;
+        MemorySegment.copy(data, ValueLayout.JAVA_BYTE, offset, postings, 0, byteCount);
+        for (int i = 0; i < byteCount; i += SegmentBlock.POSTING_BYTES) {
+            int row = (postings[i] & 0xFF) | ((postings[i + 1] & 0xFF) << Byte.SIZE);
+            sums[row] = (short) (sums[row] + weighImpact(postings[i + 2] & 0xFF, weight));
         }
     }
 
     static void addDenseImpacts(MemorySegment data, long offset, int rowCount, int weight, short[] sums) {
-        int shift = weight & 15;
-        ShortVector multiplier = ShortVector.broadcast(SHORTS, (short) (weight >>> 4));
+        // Without its trailing zeros, the weight gives the result of weighImpact in 16-bit arithmetic.
+        int zeroCount = Math.min(Byte.SIZE, Integer.numberOfTrailingZeros(weight));
+        int shift = Byte.SIZE - zeroCount;
+        ShortVector multiplier = ShortVector.broadcast(SHORTS, (short) (weight >>> zeroCount));
         ShortVector rounding = ShortVector.broadcast(SHORTS, (short) ((1 << shift) - 1));
         for (int group = 0; group < rowCount; group += GROUP_ROWS) {
             for (int lane = 0; lane < HALF_GROUP_ROWS; lane += LANES) {

@@ -30,7 +30,9 @@ final class SegmentBlock extends Block {
     static final int HEADER_BYTES = 24;
     static final int RECORD_HEADER_BYTES = 8;
     static final int POSTING_BYTES = 3;
+    static final int MAX_ROWS_PER_DENSE_POSTING = 16;
 
+    private static final int CACHE_LINE_BYTES = 64;
     /** Reading one term vector costs about as much as reading this many postings. */
     private static final int POSTINGS_PER_TERM_VECTOR = 128;
 
@@ -64,11 +66,7 @@ final class SegmentBlock extends Block {
 
     /** A dense term stores one byte for each row: it is added with SIMD, or probed for single rows. */
     static boolean isDense(int postingCount, int rowCount) {
-        return rowCount >= 256 && postingCount * 16 >= rowCount;
-    }
-
-    static int getFirstSlot(int hash, int slotCount) {
-        return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+        return rowCount >= 256 && postingCount * MAX_ROWS_PER_DENSE_POSTING >= rowCount;
     }
 
     static double computeReferenceLength(long totalLength, int rowCount) {
@@ -121,12 +119,20 @@ final class SegmentBlock extends Block {
         return data.get(INT, rowsStart + (long) Long.BYTES * row);
     }
 
+    @Override
+    int prefetchTermVector(int key) {
+        long offset = vectorsStart + (long) Integer.BYTES * key;
+        return data.get(INT, offset)
+                + data.get(INT, Math.min(offset + CACHE_LINE_BYTES, data.byteSize() - Integer.BYTES));
+    }
+
     /** Runs each step for all terms before the next step, so that their cache misses overlap. */
     @Override
     BlockTerms findTerms(TermKey[] keys, long snapshotTs) {
         BlockTerms terms = new BlockTerms(this, snapshotTs, rowCount, keys.length);
         for (int term = 0; term < keys.length; term++) {
-            terms.postingOffsets[term] = (int) (readSlot(getFirstSlot(keys[term].hash, slotCount)) >>> Integer.SIZE);
+            terms.postingOffsets[term] =
+                    (int) (readSlot(TermKey.getFirstSlot(keys[term].hash, slotCount)) >>> Integer.SIZE);
         }
         for (int term = 0; term < keys.length; term++) {
             terms.ordinals[term] = data.get(INT, terms.postingOffsets[term]);
@@ -139,7 +145,7 @@ final class SegmentBlock extends Block {
 
     private void findTerm(TermKey key, BlockTerms terms, int term) {
         terms.ordinals[term] = -1;
-        int slot = getFirstSlot(key.hash, slotCount);
+        int slot = TermKey.getFirstSlot(key.hash, slotCount);
         for (long value = readSlot(slot); value != 0; value = readSlot(slot)) {
             int record = (int) (value >>> Integer.SIZE);
             if ((byte) value == (byte) key.hash && hasBytes(record, key)) {
@@ -151,7 +157,7 @@ final class SegmentBlock extends Block {
                         record + RECORD_HEADER_BYTES + Long.BYTES * TermKey.countWords(key.byteCount);
                 return;
             }
-            slot = slot + 1 == slotCount ? 0 : slot + 1;
+            slot = TermKey.getNextSlot(slot, slotCount);
         }
     }
 
@@ -232,7 +238,7 @@ final class SegmentBlock extends Block {
     }
 
     @Override
-    void addImpacts(BlockTerms terms, int term, int weight, double averageLength, short[] sums) {
-        ImpactKernels.addSparseImpacts(data, terms.postingOffsets[term], terms.postingCounts[term], weight, sums);
+    void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers) {
+        ImpactKernels.addSparseImpacts(data, terms.postingOffsets[term], terms.postingCounts[term], weight, buffers);
     }
 }

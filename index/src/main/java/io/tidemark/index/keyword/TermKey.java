@@ -24,6 +24,14 @@ final class TermKey {
         return (byteCount + 7) >>> 3;
     }
 
+    static int getFirstSlot(int hash, int slotCount) {
+        return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+    }
+
+    static int getNextSlot(int slot, int slotCount) {
+        return slot + 1 == slotCount ? 0 : slot + 1;
+    }
+
     void setBytes(byte[] buffer, int offset, int length) {
         int wordCount = resize(length);
         for (int i = 0; i < wordCount; i++) {

@@ -2,14 +2,25 @@ package io.tidemark.index.keyword;
 
 /** An on-heap dictionary that numbers terms from 0 in insertion order. Not thread-safe. */
 final class TermTable {
-    /** A term's hash in the high half and its ordinal plus 1 in the low half; 0 is an empty slot. */
-    private long[] slots = new long[64];
-    /** For each term, its byte count followed by its words. */
-    private long[] pool = new long[64];
+    /** A term's hash in the high half and its pool offset in the low half; 0 is an empty slot. */
+    private long[] slots;
+    /** From index 1, for each term: its ordinal and its byte count in one word, then its words. */
+    private long[] pool;
 
-    private int[] poolOffsets = new int[32];
-    private int poolSize;
+    private int[] poolOffsets;
+    private int poolSize = 1;
     private int termCount;
+
+    @FunctionalInterface
+    interface HashVisitor {
+        void visitTerm(int hash, int ordinal);
+    }
+
+    TermTable(int expectedTermCount) {
+        slots = new long[2 * expectedTermCount + 2];
+        pool = new long[2 * expectedTermCount + 2];
+        poolOffsets = new int[expectedTermCount];
+    }
 
     int getTermCount() {
         return termCount;
@@ -21,56 +32,63 @@ final class TermTable {
 
     /** Returns the ordinal of {@code key}, or -1. */
     int findTerm(TermKey key) {
-        return (int) slots[findSlot(key)] - 1;
+        long value = slots[findSlot(key)];
+        return value == 0 ? -1 : getOrdinal(value);
     }
 
     /** Returns the ordinal of {@code key}, which is added if it is absent. */
     int internTerm(TermKey key) {
         int slot = findSlot(key);
-        if (slots[slot] != 0) {
-            return (int) slots[slot] - 1;
-        }
-        int wordCount = TermKey.countWords(key.byteCount);
-        pool = Buffers.ensureCapacity(pool, poolSize + 1 + wordCount);
-        poolOffsets = Buffers.ensureCapacity(poolOffsets, termCount + 1);
-        poolOffsets[termCount] = poolSize;
-        pool[poolSize++] = key.byteCount;
-        for (int i = 0; i < wordCount; i++) {
-            pool[poolSize++] = key.words[i];
-        }
-        slots[slot] = ((long) key.hash << Integer.SIZE) | ++termCount;
-        if (2 * termCount > slots.length) {
-            doubleSlots();
-        }
-        return termCount - 1;
+        return slots[slot] != 0 ? getOrdinal(slots[slot]) : addTerm(key, slot);
     }
 
     int getByteCount(int ordinal) {
         return (int) pool[poolOffsets[ordinal]];
     }
 
-    void readTerm(int ordinal, TermKey key) {
-        for (int i = 0, wordCount = key.resize(getByteCount(ordinal)); i < wordCount; i++) {
-            key.words[i] = pool[poolOffsets[ordinal] + 1 + i];
+    long getWord(int ordinal, int wordIndex) {
+        return pool[poolOffsets[ordinal] + 1 + wordIndex];
+    }
+
+    /** Visits the terms in nearly ascending order of hash, so that another table can be filled sequentially. */
+    void visitHashes(HashVisitor visitor) {
+        for (long value : slots) {
+            if (value != 0) {
+                visitor.visitTerm(getHash(value), getOrdinal(value));
+            }
         }
-        key.updateHash();
+    }
+
+    private int addTerm(TermKey key, int slot) {
+        int wordCount = TermKey.countWords(key.byteCount);
+        if (poolSize + 1 + wordCount > pool.length || termCount == poolOffsets.length) {
+            pool = Buffers.ensureCapacity(pool, poolSize + 1 + wordCount);
+            poolOffsets = Buffers.ensureCapacity(poolOffsets, termCount + 1);
+        }
+        slots[slot] = ((long) key.hash << Integer.SIZE) | poolSize;
+        poolOffsets[termCount] = poolSize;
+        pool[poolSize++] = ((long) termCount << Integer.SIZE) | key.byteCount;
+        for (int i = 0; i < wordCount; i++) {
+            pool[poolSize++] = key.words[i];
+        }
+        if (2 * ++termCount > slots.length) {
+            doubleSlots();
+        }
+        return termCount - 1;
     }
 
     private int findSlot(TermKey key) {
-        int mask = slots.length - 1;
-        int slot = key.hash & mask;
-        while (slots[slot] != 0
-                && ((int) (slots[slot] >>> Integer.SIZE) != key.hash || !hasBytes((int) slots[slot] - 1, key))) {
-            slot = (slot + 1) & mask;
+        int slot = TermKey.getFirstSlot(key.hash, slots.length);
+        while (slots[slot] != 0 && (getHash(slots[slot]) != key.hash || !hasBytes((int) slots[slot], key))) {
+            slot = TermKey.getNextSlot(slot, slots.length);
         }
         return slot;
     }
 
-    private boolean hasBytes(int ordinal, TermKey key) {
-        int offset = poolOffsets[ordinal];
-        boolean isEqual = pool[offset] == key.byteCount;
+    private boolean hasBytes(int poolOffset, TermKey key) {
+        boolean isEqual = (int) pool[poolOffset] == key.byteCount;
         for (int i = 0, wordCount = TermKey.countWords(key.byteCount); isEqual && i < wordCount; i++) {
-            isEqual = pool[offset + 1 + i] == key.words[i];
+            isEqual = pool[poolOffset + 1 + i] == key.words[i];
         }
         return isEqual;
     }
@@ -78,15 +96,22 @@ final class TermTable {
     private void doubleSlots() {
         long[] oldSlots = slots;
         slots = new long[2 * oldSlots.length];
-        int mask = slots.length - 1;
         for (long value : oldSlots) {
             if (value != 0) {
-                int slot = (int) (value >>> Integer.SIZE) & mask;
+                int slot = TermKey.getFirstSlot(getHash(value), slots.length);
                 while (slots[slot] != 0) {
-                    slot = (slot + 1) & mask;
+                    slot = TermKey.getNextSlot(slot, slots.length);
                 }
                 slots[slot] = value;
             }
         }
+    }
+
+    private int getOrdinal(long slotValue) {
+        return (int) (pool[(int) slotValue] >>> Integer.SIZE);
+    }
+
+    private static int getHash(long slotValue) {
+        return (int) (slotValue >>> Integer.SIZE);
     }
 }

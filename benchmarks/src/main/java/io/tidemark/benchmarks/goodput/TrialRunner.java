@@ -27,6 +27,8 @@ public record TrialRunner(
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     public TrialReport runTrial(double rate, Duration warmUp, Duration duration) {
+        // Collects the garbage of the load and of earlier checks now: a pause in the trial would count as latency.
+        System.gc();
         long startNanos = System.nanoTime() + warmUp.toNanos();
         long endNanos = startNanos + duration.toNanos();
         LatencyRecorder recorder = new LatencyRecorder(new StalenessTracker(), startNanos);

@@ -2,11 +2,9 @@ package io.tidemark.verifier.reference;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The score of every matching document in one lane. Immutable once its scorer has returned it. */
 final class LaneScores {
@@ -14,16 +12,16 @@ final class LaneScores {
 
     private static final Comparator<ScoredVersion> RANKING_ORDER = Comparator.comparingDouble(ScoredVersion::score)
             .reversed()
-            .thenComparing(entry -> entry.version().id, DocumentVersion.ID_ORDER);
+            .thenComparing(entry -> entry.version().id(), DocumentVersion.ID_ORDER);
 
-    private final List<DocumentVersion> versions;
+    private final VersionTable.Snapshot snapshot;
 
     /** NaN for a document that does not match. */
     private final float[] scores;
 
-    LaneScores(List<DocumentVersion> versions) {
-        this.versions = versions;
-        scores = new float[versions.size()];
+    LaneScores(VersionTable.Snapshot snapshot) {
+        this.snapshot = snapshot;
+        scores = new float[snapshot.liveRows().length];
         Arrays.fill(scores, Float.NaN);
     }
 
@@ -38,7 +36,7 @@ final class LaneScores {
             if (!Float.isNaN(scores[index])
                     && (worstFirst.size() < count
                             || scores[index] >= worstFirst.element().score())) {
-                worstFirst.add(new ScoredVersion(versions.get(index), scores[index]));
+                worstFirst.add(new ScoredVersion(snapshot.getLiveVersion(index), scores[index]));
                 if (worstFirst.size() > count) {
                     worstFirst.remove();
                 }
@@ -47,15 +45,11 @@ final class LaneScores {
         return worstFirst.stream().sorted(RANKING_ORDER).toList();
     }
 
-    /** Returns the scores of those of {@code ids} that match. */
-    Map<String, Float> findScores(Set<String> ids) {
-        Map<String, Float> found = new HashMap<>();
-        for (int index = 0; index < scores.length; index++) {
-            if (!Float.isNaN(scores[index]) && ids.contains(versions.get(index).id)) {
-                found.put(versions.get(index).id, scores[index]);
-            }
-        }
-        return found;
+    /** Returns the score of {@code row}, or null if it is not live or does not match. */
+    @Nullable
+    Float findScore(int row) {
+        int index = Arrays.binarySearch(snapshot.liveRows(), row);
+        return index < 0 || Float.isNaN(scores[index]) ? null : Float.valueOf(scores[index]);
     }
 
     /** Counts the documents that match in any of {@code lanes}, which must come from one scorer. */

@@ -4,96 +4,110 @@ import io.tidemark.client.Document;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.WriteRequest;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Every version of every document of one collection. Writes may be applied in any order and from any thread. */
 public final class ReferenceCollection {
-    /** A node of an id's history, newest first. A delete has no version. */
+    private static final int NO_ROW = -1;
+
+    /** A node of an id's history, newest first. A delete has no row. */
     private static final class Operation {
         final long commitTs;
-        final @Nullable DocumentVersion version;
+        final int row;
 
         @Nullable
         Operation previous;
 
-        Operation(long commitTs, @Nullable DocumentVersion version, @Nullable Operation previous) {
+        Operation(long commitTs, int row, @Nullable Operation previous) {
             this.commitTs = commitTs;
-            this.version = version;
+            this.row = row;
             this.previous = previous;
         }
     }
 
     private final Map<String, Integer> tokenIds = new ConcurrentHashMap<>();
     private final AtomicInteger tokenCount = new AtomicInteger();
+    private final Map<Object, Object> attributeValues = new ConcurrentHashMap<>();
     private final Map<String, Operation> histories = new HashMap<>();
-    private final List<DocumentVersion> versions = new ArrayList<>();
+    private final VersionTable table = new VersionTable();
 
-    /** Records a committed write. Each write must be applied once. */
+    /** Records a committed write, which must be applied once. Snapshots that hold it are right once this returns. */
     public void applyWrite(long commitTs, WriteRequest write) {
-        List<DocumentVersion> upserts = write.upserts().stream()
-                .map(document -> createVersion(document, commitTs))
-                .toList();
-        synchronized (this) {
-            versions.addAll(upserts);
-            upserts.forEach(version -> insertOperation(version.id, commitTs, version));
-            write.deletes().forEach(id -> insertOperation(id, commitTs, null));
-        }
+        write.upserts().forEach(document -> applyUpsert(commitTs, document));
+        write.deletes().forEach(id -> insertOperation(id, commitTs, NO_ROW));
     }
 
     /** Returns the version of {@code id} that is live at {@code snapshotTs}, or null. */
     public synchronized @Nullable StoredDocument getDocument(String id, long snapshotTs) {
+        int row = findRow(id, snapshotTs);
+        if (row == NO_ROW) {
+            return null;
+        }
+        DocumentVersion version = table.getVersion(row);
+        return new StoredDocument(id, version.commitTs(), version.text(), version.attributes());
+    }
+
+    /** Returns the row of {@code id} that is live at {@code snapshotTs}, or a negative number. */
+    synchronized int findRow(String id, long snapshotTs) {
         Operation operation = histories.get(id);
         while (operation != null && operation.commitTs > snapshotTs) {
             operation = operation.previous;
         }
-        DocumentVersion version = operation == null ? null : operation.version;
-        return version == null ? null : new StoredDocument(id, version.commitTs, version.text, version.attributes);
+        return operation == null ? NO_ROW : operation.row;
     }
 
     public int countDocuments(long snapshotTs) {
-        return listLiveVersions(snapshotTs).size();
+        return takeSnapshot(snapshotTs).liveRows().length;
     }
 
     /** Prepares the exact answer to {@code request} at {@code snapshotTs}, from the writes applied so far. */
     public ReferenceSearch search(SearchRequest request, long snapshotTs) {
-        return new ReferenceSearch(request, new LaneScorer(listLiveVersions(snapshotTs), tokenIds, request));
+        return new ReferenceSearch(request, new LaneScorer(takeSnapshot(snapshotTs), tokenIds, request));
     }
 
-    private synchronized List<DocumentVersion> listLiveVersions(long snapshotTs) {
-        return versions.stream().filter(version -> version.isLiveAt(snapshotTs)).toList();
+    private synchronized VersionTable.Snapshot takeSnapshot(long snapshotTs) {
+        return table.takeSnapshot(snapshotTs);
     }
 
-    private DocumentVersion createVersion(Document document, long commitTs) {
+    private void applyUpsert(long commitTs, Document document) {
         List<String> tokens = ReferenceTokenizer.tokenizeText(document.text());
         int[] ids = tokens.stream()
                 .mapToInt(token -> tokenIds.computeIfAbsent(token, _ -> tokenCount.getAndIncrement()))
                 .toArray();
-        return new DocumentVersion(document, commitTs, ids, ReferenceEmbedding.embedTokens(tokens));
+        byte[] vector = ReferenceEmbedding.embedTokens(tokens);
+        // Equal values share one object, which saves memory and keeps filter scans in the cache.
+        Map<String, Object> attributes = document.attributes().entrySet().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Map.Entry::getKey, entry -> attributeValues.computeIfAbsent(entry.getValue(), value -> value)));
+        DocumentVersion version = new DocumentVersion(document.id(), commitTs, document.text(), attributes);
+        synchronized (this) {
+            insertOperation(document.id(), commitTs, table.appendVersion(version, ids, vector));
+        }
     }
 
-    private void insertOperation(String id, long commitTs, @Nullable DocumentVersion version) {
+    private synchronized void insertOperation(String id, long commitTs, int row) {
         Operation later = null;
         Operation earlier = histories.get(id);
         while (earlier != null && earlier.commitTs > commitTs) {
             later = earlier;
             earlier = earlier.previous;
         }
-        Operation operation = new Operation(commitTs, version, earlier);
-        if (earlier != null && earlier.version != null) {
-            earlier.version.endTs = commitTs;
+        Operation operation = new Operation(commitTs, row, earlier);
+        if (earlier != null && earlier.row != NO_ROW) {
+            table.setEndTs(earlier.row, commitTs);
         }
         if (later == null) {
             histories.put(id, operation);
         } else {
             later.previous = operation;
-            if (version != null) {
-                version.endTs = later.commitTs;
+            if (row != NO_ROW) {
+                table.setEndTs(row, later.commitTs);
             }
         }
     }

@@ -25,10 +25,10 @@ final class ReferenceEmbedding {
         return vector;
     }
 
-    static int computeDotProduct(byte[] left, byte[] right) {
+    static int computeDotProduct(byte[] left, byte[] right, int rightOffset) {
         int sum = 0;
         for (int component = 0; component < DIMENSION_COUNT; component++) {
-            sum += left[component] * right[component];
+            sum += left[component] * right[rightOffset + component];
         }
         return sum;
     }

@@ -68,11 +68,11 @@ public final class ReferenceSearch {
             DocumentVersion version = scored.version();
             Hit.LaneEntry entry = new Hit.LaneEntry(hits.size() + 1, scored.score());
             hits.add(new Hit(
-                    version.id,
-                    version.commitTs,
+                    version.id(),
+                    version.commitTs(),
                     scored.score(),
-                    version.text,
-                    version.attributes,
+                    version.text(),
+                    version.attributes(),
                     lane == SearchMode.KEYWORD ? entry : null,
                     lane == SearchMode.VECTOR ? entry : null));
         }

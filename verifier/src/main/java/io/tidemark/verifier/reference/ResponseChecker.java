@@ -136,10 +136,9 @@ public final class ResponseChecker {
     private void checkHitContents(List<Hit> keywordHits) {
         Map<String, Hit.@Nullable LaneEntry> keywordEntries = new HashMap<>();
         keywordHits.forEach(hit -> keywordEntries.put(hit.id(), hit.keyword()));
-        Map<String, Float> vectorScores = expected.getLane(SearchMode.VECTOR).findScores(hitIds);
         for (Hit hit : hits) {
             StoredDocument liveVersion = collection.getDocument(hit.id(), snapshotTs);
-            Float vectorScore = vectorScores.get(hit.id());
+            Float vectorScore = expected.getLane(SearchMode.VECTOR).findScore(collection.findRow(hit.id(), snapshotTs));
             Float expectedScore = request.mode() == SearchMode.HYBRID
                     ? Float.valueOf(ReferenceSearch.fuseEntries(hit, hit.keyword(), hit.vector())
                             .score())

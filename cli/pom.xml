@@ -90,6 +90,7 @@
   </dependencies>
 
   <build>
+    <finalName>tidemark-cli</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -1,0 +1,184 @@
+package io.tidemark.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class ReaderFaultTest extends BrokerFixture {
+    private static final List<Integer> LOW_PARTITIONS = List.of(0, 1, 2, 3);
+    private static final List<Integer> HIGH_PARTITIONS = List.of(4, 5, 6, 7);
+
+    private long commitTs;
+    private JsonNode expectedHits;
+
+    @BeforeEach
+    void loadCollection() {
+        commitTs = loadDocuments(80, 1);
+        expectedHits = searchHits();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KEYWORD,crash",
+        "KEYWORD,freeze",
+        "KEYWORD,ignore",
+        "KEYWORD,refuse",
+        "VECTOR,crash",
+        "VECTOR,freeze",
+        "VECTOR,refuse",
+        "FETCH,crash",
+        "FETCH,freeze",
+        "FETCH,refuse",
+        "STATISTICS,crash",
+        "STATISTICS,freeze"
+    })
+    void faultOfOneReplicaCostsNoRequest(ReaderRequest.KindCase phase, String fault) throws IOException {
+        if (phase == ReaderRequest.KindCase.STATISTICS) {
+            replaceReaders(List.of(LOW_PARTITIONS, LOW_PARTITIONS, HIGH_PARTITIONS));
+        }
+        FakeReader victim = (phase == ReaderRequest.KindCase.VECTOR ? vectorReaders : keywordReaders).getFirst();
+        victim.requests.clear();
+        victim.interceptor =
+                (request, response) -> request.getKindCase() == phase ? injectFault(victim, fault) : response;
+
+        waitUntil(() -> {
+            assertThat(searchHits()).isEqualTo(expectedHits);
+            return victim.requests.stream().anyMatch(request -> request.getKindCase() == phase);
+        });
+
+        assertThat(searchHits()).isEqualTo(expectedHits);
+        if (fault.equals("ignore")) {
+            waitUntil(() -> !victim.cancelledCallIds.isEmpty());
+        }
+    }
+
+    @Test
+    void gathersStatisticsWhenFailoverSplitsTheCollection() throws IOException {
+        replaceReaders(List.of(ALL_PARTITIONS, LOW_PARTITIONS, HIGH_PARTITIONS));
+        FakeReader victim = keywordReaders.getFirst();
+        victim.interceptor = (request, response) -> injectFault(victim, "freeze");
+
+        waitUntil(() -> {
+            assertThat(searchHits()).isEqualTo(expectedHits);
+            return victim.isFrozen;
+        });
+
+        assertThat(keywordReaders.getLast().requests).anyMatch(ReaderRequest::hasStatistics);
+    }
+
+    @Test
+    void waitsForARestartedReader() throws InterruptedException {
+        vectorReaders.forEach(FakeReader::stopServer);
+        CompletableFuture<JsonNode> hits = CompletableFuture.supplyAsync(this::searchHits, Thread::startVirtualThread);
+
+        vectorReaders.getFirst().restartServer();
+
+        assertThat(hits.join()).isEqualTo(expectedHits);
+    }
+
+    @Test
+    void passesOnOverloadWhenEveryReplicaRefuses() {
+        BiFunction<ReaderRequest, ReaderResponse, ReaderResponse> refusal =
+                (request, response) -> createFailure(ErrorCode.OVERLOADED);
+        vectorReaders.forEach(reader -> reader.interceptor = refusal);
+
+        sendSearch(Map.of()).requireError(429, "overloaded");
+    }
+
+    @Test
+    void namesThePartitionThatMissesTheDeadline() {
+        vectorReaders.forEach(reader -> reader.interceptor = (request, response) -> null);
+
+        waitUntil(() -> sendSearch(Map.of("timeout_ms", 200))
+                .raw()
+                .body()
+                .matches("(?s).*deadline_exceeded.*partition 0 \\(vector lane\\).*"));
+    }
+
+    @Test
+    void laggingPartitionStallsOnlyTheReadsThatNeedIt() throws IOException {
+        replaceReaders(List.of(LOW_PARTITIONS, HIGH_PARTITIONS));
+        vectorReaders.getLast().maxAppliedTs = commitTs;
+        controller.createCollection("small", 2);
+        long laterTs = loadDocuments(10, 2);
+
+        waitUntil(() -> sendSearch(Map.of("timeout_ms", 50))
+                .raw()
+                .body()
+                .matches("(?s).*too_stale.*partition 4 \\(vector lane\\).*"));
+
+        assertThat(sendSearch(Map.of("min_ts", laterTs, "timeout_ms", 500)).requireError(503, "min_ts_not_reached"))
+                .contains("partition 4");
+        sendSearch(Map.of("mode", "keyword", "min_ts", laterTs)).requireSuccess();
+        sendRequest("POST", "/v1/collections/small/search", Map.of("query", "w0", "timeout_ms", 30_000))
+                .requireSuccess();
+        assertThat(searchHits()).isEqualTo(expectedHits);
+    }
+
+    @Test
+    void usesTheBestReplica() {
+        vectorReaders.getFirst().maxAppliedTs = commitTs;
+        long laterTs = loadDocuments(10, 2);
+
+        assertThat(sendSearch(Map.of("min_ts", laterTs))
+                        .requireSuccess()
+                        .get("snapshot_ts")
+                        .asLong())
+                .isEqualTo(laterTs);
+    }
+
+    @Test
+    void waitsForMinTs() {
+        sendSearch(Map.of("min_ts", commitTs + 1, "timeout_ms", 20)).requireError(503, "min_ts_not_reached");
+        CompletableFuture<Response> waiting = CompletableFuture.supplyAsync(
+                () -> sendSearch(Map.of("min_ts", commitTs + 1)), Thread::startVirtualThread);
+
+        long laterTs = loadDocuments(10, 2);
+
+        assertThat(waiting.join().requireSuccess().get("snapshot_ts").asLong()).isEqualTo(laterTs);
+    }
+
+    @Test
+    void refusesFreshReadsWithoutTheController() {
+        controller.setReachable(false);
+        waitUntil(() -> sendRequest("GET", "/readyz", null).raw().body().contains("too_stale"));
+
+        sendSearch(Map.of("timeout_ms", 20)).requireError(503, "too_stale");
+        assertThat(searchHits()).isEqualTo(expectedHits);
+
+        controller.setReachable(true);
+        sendSearch(Map.of()).requireSuccess();
+    }
+
+    private JsonNode searchHits() {
+        return sendSearch(Map.of("snapshot_ts", commitTs)).requireSuccess().get("hits");
+    }
+
+    private static ReaderResponse injectFault(FakeReader reader, String fault) {
+        switch (fault) {
+            case "crash" -> reader.stopServer();
+            case "freeze" -> reader.isFrozen = true;
+            default -> {}
+        }
+        return fault.equals("refuse") ? createFailure(ErrorCode.UNAVAILABLE) : null;
+    }
+
+    private static ReaderResponse createFailure(ErrorCode code) {
+        return ReaderResponse.newBuilder()
+                .setFailure(new TidemarkException(code, "An injected refusal").toFailure())
+                .build();
+    }
+}

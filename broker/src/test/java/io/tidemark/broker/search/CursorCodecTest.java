@@ -1,0 +1,50 @@
+package io.tidemark.broker.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.SearchAfter;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class CursorCodecTest {
+    private final Random random = new Random(1);
+    private final CursorCodec codec = new CursorCodec(ByteString.copyFromUtf8("key"));
+
+    @Test
+    void decodesOnlyUnalteredCursorsOfItsOwnCluster() {
+        CursorCodec otherCodec = new CursorCodec(ByteString.copyFromUtf8("other key"));
+        for (int i = 0; i < 2_000; i++) {
+            Cursor cursor = generateCursor();
+            String token = codec.encodeCursor(cursor);
+            StringBuilder altered = new StringBuilder(token);
+            int index = random.nextBoolean() ? token.length() - 1 : random.nextInt(token.length());
+            altered.setCharAt(index, (char) (token.charAt(index) ^ random.nextInt(1, 128)));
+
+            assertThat(codec.decodeCursor(token)).isEqualTo(cursor);
+            assertRefused(altered.toString());
+            assertRefused(token.substring(0, random.nextInt(token.length())));
+            assertRefused(otherCodec.encodeCursor(cursor));
+        }
+    }
+
+    private void assertRefused(String token) {
+        assertThatThrownBy(() -> codec.decodeCursor(token))
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST));
+    }
+
+    private Cursor generateCursor() {
+        byte[] id = new byte[random.nextInt(513)];
+        random.nextBytes(id);
+        long[] values = random.longs(7).toArray();
+        SearchAfter lastHit = SearchAfter.newBuilder()
+                .setScore(random.nextFloat(-1, 50))
+                .setId(ByteString.copyFrom(id))
+                .build();
+        return new Cursor(values[0], values[1], values[2], values[3], values[4], values[5], values[6], lastHit);
+    }
+}

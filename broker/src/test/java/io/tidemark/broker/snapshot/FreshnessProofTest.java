@@ -1,0 +1,55 @@
+package io.tidemark.broker.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import io.tidemark.broker.FakeController;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class FreshnessProofTest {
+    private long nowNanos;
+    private long nanosPerRead;
+    private final FakeController controller = new FakeController();
+    private final FreshnessProof proof = new FreshnessProof(controller, new Ticker() {
+        @Override
+        public long read() {
+            nowNanos += nanosPerRead;
+            return nowNanos;
+        }
+    });
+
+    @Test
+    void requiresTheOldestCutThatWasRequestedWithinTheBound() {
+        assertThat(proof.getFreshTs(0)).isEqualTo(FreshnessProof.NO_PROOF);
+        long firstTs = controller.advanceTimestamp(1);
+        proof.requestProof();
+        nowNanos = TimeUnit.SECONDS.toNanos(1);
+        long secondTs = controller.advanceTimestamp(1);
+        proof.requestProof();
+
+        assertThat(proof.getFreshTs(TimeUnit.MILLISECONDS.toNanos(1_900))).isEqualTo(firstTs);
+        assertThat(proof.getFreshTs(TimeUnit.SECONDS.toNanos(2))).isEqualTo(secondTs);
+        assertThat(proof.getFreshTs(TimeUnit.SECONDS.toNanos(3))).isEqualTo(FreshnessProof.NO_PROOF);
+    }
+
+    @Test
+    void replyThatArrivesAfterAPauseProvesNothing() {
+        nanosPerRead = TimeUnit.SECONDS.toNanos(60);
+
+        proof.requestProof();
+
+        assertThat(proof.getFreshTs(nowNanos)).isEqualTo(FreshnessProof.NO_PROOF);
+    }
+
+    @Test
+    void clusterTimeAdvancesWithoutTheController() {
+        proof.requestProof();
+        controller.setReachable(false);
+        nowNanos = TimeUnit.SECONDS.toNanos(7);
+        proof.requestProof();
+
+        assertThat(proof.estimateCurrentTs())
+                .isEqualTo(controller.getLatestCut().getTs() + 7_000_000);
+    }
+}

@@ -1,49 +1,54 @@
 package io.tidemark.index.filter;
 
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.NumericUtils;
 
 /**
  * Encodes an attribute value as a term: field, type, value. Unsigned byte order keeps the terms of one field and type
- * adjacent and orders integers numerically. A term has fewer than 256 bytes.
+ * adjacent and orders integers numerically. Every merge encodes every row, so this reads the wire format directly
+ * instead of building messages and strings.
  */
 public final class AttributeTerms {
     /** A string of this many bytes or more is replaced by its SHA-256 digest. */
     private static final int DIGEST_THRESHOLD = 64;
 
     private static final int DIGEST_BYTES = 32;
+    private static final int MAX_TERM_BYTES = 2 * DIGEST_THRESHOLD + 1;
     private static final byte STRING = 0;
     private static final byte INTEGER = 1;
     private static final byte BOOLEAN = 2;
 
-    private AttributeTerms() {}
+    private final byte[] source;
+    private int fieldStart;
+    private int fieldLength;
+    private byte[] terms;
+    private int length;
+
+    private AttributeTerms(byte[] source) {
+        this.source = source;
+        this.terms = new byte[source.length + MAX_TERM_BYTES + 1];
+    }
 
     /** Returns the terms of a serialized {@code Attributes} message, each preceded by its length in one byte. */
     public static byte[] encodeTerms(ByteString attributes) {
-        BytesRefBuilder terms = new BytesRefBuilder();
-        terms.grow(attributes.size() + 32);
-        for (Attribute attribute : parseAttributes(attributes).getEntriesList()) {
-            Value value = attribute.getValue();
-            if (value.hasStringList()) {
-                for (String element : value.getStringList().getValuesList()) {
-                    appendSizedTerm(
-                            terms,
-                            attribute.getName(),
-                            Value.newBuilder().setStringValue(element).build());
-                }
-            } else if (isScalar(value)) {
-                appendSizedTerm(terms, attribute.getName(), value);
-            }
+        AttributeTerms encoder = new AttributeTerms(attributes.toByteArray());
+        try {
+            encoder.readAttributes(CodedInputStream.newInstance(encoder.source));
+        } catch (IOException exception) {
+            throw new IllegalArgumentException("attributes is not a serialized Attributes message", exception);
         }
-        return BytesRef.deepCopyOf(terms.get()).bytes;
+        return Arrays.copyOf(encoder.terms, encoder.length);
     }
 
     static boolean isScalar(Value value) {
@@ -51,9 +56,11 @@ public final class AttributeTerms {
     }
 
     static byte[] encodeTerm(String field, Value scalar) {
-        BytesRefBuilder term = new BytesRefBuilder();
-        appendTerm(term, field, scalar);
-        return term.toBytesRef().bytes;
+        byte[] sizedTerm = encodeTerms(Attributes.newBuilder()
+                .addEntries(Attribute.newBuilder().setName(field).setValue(scalar))
+                .build()
+                .toByteString());
+        return Arrays.copyOfRange(sizedTerm, 1, sizedTerm.length);
     }
 
     /** Returns the length of the field and type that start {@code term}. */
@@ -62,41 +69,98 @@ public final class AttributeTerms {
         return 2 + (marker == DIGEST_THRESHOLD ? DIGEST_BYTES : marker);
     }
 
-    private static Attributes parseAttributes(ByteString attributes) {
-        try {
-            return Attributes.parseFrom(attributes);
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalArgumentException("attributes is not a serialized Attributes message", exception);
+    private void readAttributes(CodedInputStream input) throws IOException {
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            if (WireFormat.getTagFieldNumber(tag) == Attributes.ENTRIES_FIELD_NUMBER) {
+                readAttribute(input);
+            } else {
+                input.skipField(tag);
+            }
         }
     }
 
-    private static void appendSizedTerm(BytesRefBuilder terms, String field, Value scalar) {
-        int lengthIndex = terms.length();
-        terms.append((byte) 0);
-        appendTerm(terms, field, scalar);
-        terms.setByteAt(lengthIndex, (byte) (terms.length() - lengthIndex - 1));
+    /** Protobuf for Java serializes fields by number, so the name precedes the value; an empty name is omitted. */
+    private void readAttribute(CodedInputStream input) throws IOException {
+        int limit = input.pushLimit(input.readRawVarint32());
+        fieldLength = 0;
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case Attribute.NAME_FIELD_NUMBER -> {
+                    fieldLength = input.readRawVarint32();
+                    fieldStart = input.getTotalBytesRead();
+                    input.skipRawBytes(fieldLength);
+                }
+                case Attribute.VALUE_FIELD_NUMBER -> readValue(input);
+                default -> input.skipField(tag);
+            }
+        }
+        input.popLimit(limit);
     }
 
-    private static void appendTerm(BytesRefBuilder term, String field, Value scalar) {
-        appendString(term, field);
-        if (scalar.hasIntegerValue()) {
-            term.append(INTEGER);
-            term.append(Longs.toByteArray(scalar.getIntegerValue() ^ Long.MIN_VALUE), 0, Long.BYTES);
-        } else if (scalar.hasBooleanValue()) {
-            term.append(BOOLEAN);
-            term.append((byte) (scalar.getBooleanValue() ? 1 : 0));
+    private void readValue(CodedInputStream input) throws IOException {
+        int limit = input.pushLimit(input.readRawVarint32());
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case Value.STRING_VALUE_FIELD_NUMBER -> readString(input);
+                case Value.INTEGER_VALUE_FIELD_NUMBER -> {
+                    int start = startTerm(INTEGER);
+                    NumericUtils.longToSortableBytes(input.readSInt64(), terms, length);
+                    length += Long.BYTES;
+                    finishTerm(start);
+                }
+                case Value.BOOLEAN_VALUE_FIELD_NUMBER -> {
+                    int start = startTerm(BOOLEAN);
+                    terms[length++] = (byte) (input.readBool() ? 1 : 0);
+                    finishTerm(start);
+                }
+                case Value.STRING_LIST_FIELD_NUMBER -> readStringList(input);
+                default -> input.skipField(tag);
+            }
+        }
+        input.popLimit(limit);
+    }
+
+    private void readStringList(CodedInputStream input) throws IOException {
+        int limit = input.pushLimit(input.readRawVarint32());
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            if (WireFormat.getTagFieldNumber(tag) == StringList.VALUES_FIELD_NUMBER) {
+                readString(input);
+            } else {
+                input.skipField(tag);
+            }
+        }
+        input.popLimit(limit);
+    }
+
+    private void readString(CodedInputStream input) throws IOException {
+        int stringLength = input.readRawVarint32();
+        int stringStart = input.getTotalBytesRead();
+        input.skipRawBytes(stringLength);
+        int start = startTerm(STRING);
+        appendString(stringStart, stringLength);
+        finishTerm(start);
+    }
+
+    /** Returns the index of the term's length byte. */
+    private int startTerm(byte type) {
+        terms = ArrayUtil.grow(terms, length + MAX_TERM_BYTES + 1);
+        int start = length++;
+        appendString(fieldStart, fieldLength);
+        terms[length++] = type;
+        return start;
+    }
+
+    private void finishTerm(int start) {
+        terms[start] = (byte) (length - start - 1);
+    }
+
+    private void appendString(int start, int stringLength) {
+        terms[length++] = (byte) Math.min(stringLength, DIGEST_THRESHOLD);
+        if (stringLength < DIGEST_THRESHOLD) {
+            System.arraycopy(source, start, terms, length, stringLength);
+            length += stringLength;
         } else {
-            term.append(STRING);
-            appendString(term, scalar.getStringValue());
+            length += Hashing.sha256().hashBytes(source, start, stringLength).writeBytesTo(terms, length, DIGEST_BYTES);
         }
-    }
-
-    private static void appendString(BytesRefBuilder term, String string) {
-        byte[] bytes = string.getBytes(StandardCharsets.UTF_8);
-        term.append((byte) Math.min(bytes.length, DIGEST_THRESHOLD));
-        if (bytes.length >= DIGEST_THRESHOLD) {
-            bytes = Hashing.sha256().hashBytes(bytes).asBytes();
-        }
-        term.append(bytes, 0, bytes.length);
     }
 }

@@ -115,9 +115,7 @@ final class DeltaCompactor {
     }
 
     private List<SegmentInfo> selectMerge(List<SegmentInfo> runs) {
-        return MergePolicy.selectMerge(runs, options.retention().get().gcHorizonTs())
-                .map(MergePolicy.Merge::inputs)
-                .orElse(List.of());
+        return MergePolicy.selectRunMerge(runs, options.retention().get().gcHorizonTs());
     }
 
     private boolean isLarge(List<SegmentInfo> runs) {

@@ -4,16 +4,19 @@ import io.tidemark.api.proto.SegmentInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Selects merges for a manifest or for the runs of a delta. Each segment is kept more than twice as large as all newer
- * ones together, so their number is logarithmic in the partition's size and small enough for queries, which pay for
- * every source. See journal/multi-version-segments.md.
+ * Selects merges for a manifest or for the runs of a delta. Each segment is kept larger than all newer ones together by
+ * a ratio, so their number is logarithmic in the partition's size. A higher ratio gives queries fewer sources and
+ * rewrites each row more often. See journal/multi-version-segments.md.
  */
 public final class MergePolicy {
-    private static final int SIZE_RATIO = 2;
+    private static final double SIZE_RATIO = 2;
     /** Any key of a newer segment may replace a row of the oldest one, so this bounds its garbage at a third. */
-    private static final int OLDEST_SIZE_RATIO = 3;
+    private static final double OLDEST_SIZE_RATIO = 3;
+    /** Lower, because every replica in both lanes repeats the merge, and the next flush discards its result. */
+    private static final double RUN_SIZE_RATIO = 1.25;
     /** Below this size, the fixed cost of a source outweighs the cost of rewriting it. */
     private static final int MINIMUM_SIZE = 512;
 
@@ -34,7 +37,16 @@ public final class MergePolicy {
 
     /** Returns the next merge for all {@code segments} of a manifest, in any order. Call it again after each edit. */
     public static Optional<Merge> selectMerge(List<SegmentInfo> segments, long gcHorizonTs) {
-        return selectTieredMerge(segments).or(() -> selectHistoryMerge(segments, gcHorizonTs));
+        return selectTieredMerge(segments, OLDEST_SIZE_RATIO, SIZE_RATIO)
+                .or(() -> selectHistoryMerge(segments, gcHorizonTs));
+    }
+
+    /** Returns the inputs of the next merge among a delta's adjacent {@code runs}, or an empty list. */
+    public static List<SegmentInfo> selectRunMerge(List<SegmentInfo> runs, long gcHorizonTs) {
+        return selectTieredMerge(runs, RUN_SIZE_RATIO, RUN_SIZE_RATIO)
+                .or(() -> selectHistoryMerge(runs, gcHorizonTs))
+                .map(Merge::inputs)
+                .orElse(List.of());
     }
 
     /** Returns the history segments that no readable snapshot needs. An edit removes them and adds nothing. */
@@ -54,7 +66,7 @@ public final class MergePolicy {
         return Math.max(MINIMUM_SIZE, Math.max(segment.getRowCount(), segment.getKeyCount()));
     }
 
-    private static Optional<Merge> selectTieredMerge(List<SegmentInfo> segments) {
+    private static Optional<Merge> selectTieredMerge(List<SegmentInfo> segments, double oldestRatio, double ratio) {
         List<SegmentInfo> ordinary = segments.stream()
                 .filter(segment -> segment.getExpiresTs() == 0)
                 .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
@@ -63,7 +75,7 @@ public final class MergePolicy {
         for (int index = 0; index < ordinary.size() - 1; index++) {
             long size = getSize(ordinary.get(index));
             newerSize -= size;
-            if (size <= (index == 0 ? OLDEST_SIZE_RATIO : SIZE_RATIO) * newerSize) {
+            if (size <= (index == 0 ? oldestRatio : ratio) * newerSize) {
                 return Optional.of(new Merge(ordinary.subList(index, ordinary.size()), index == 0));
             }
         }
@@ -78,14 +90,17 @@ public final class MergePolicy {
         if (history.size() <= MAX_HISTORY_SEGMENT_COUNT) {
             return Optional.empty();
         }
-        List<SegmentInfo> cheapest = history.subList(0, HISTORY_MERGE_WIDTH);
-        for (int start = 1; start + HISTORY_MERGE_WIDTH <= history.size(); start++) {
-            List<SegmentInfo> window = history.subList(start, start + HISTORY_MERGE_WIDTH);
-            if (sumSizes(window) < sumSizes(cheapest)) {
-                cheapest = window;
-            }
-        }
-        return Optional.of(new Merge(cheapest, false));
+        return IntStream.rangeClosed(0, history.size() - HISTORY_MERGE_WIDTH)
+                .mapToObj(start -> history.subList(start, start + HISTORY_MERGE_WIDTH))
+                .filter(MergePolicy::isBalanced)
+                .min(Comparator.comparingLong(MergePolicy::sumSizes))
+                .map(window -> new Merge(window, false));
+    }
+
+    /** Returns true if the merge at least doubles each input, which bounds how often a row is rewritten. */
+    private static boolean isBalanced(List<SegmentInfo> inputs) {
+        long totalSize = sumSizes(inputs);
+        return inputs.stream().allMatch(input -> 2 * getSize(input) <= totalSize);
     }
 
     private static long sumSizes(List<SegmentInfo> segments) {

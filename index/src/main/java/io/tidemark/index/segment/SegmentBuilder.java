@@ -6,6 +6,7 @@ import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,10 +52,11 @@ final class SegmentBuilder implements AutoCloseable {
                 .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION));
         rowsOutput.close();
         if (info.getRowCount() > 0) {
-            try (Segment segment = Segment.mapSegment(directory, info.build(), List.of(), 0, List.of())) {
-                for (IndexComponent<?> component : components) {
-                    info.addFiles(writeComponent(component, segment.getRows()));
-                }
+            MemorySegment body = SegmentFiles.mapBody(
+                    directory, info.build(), SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION, arena);
+            Rows rows = new SegmentRows(body, 0, arena);
+            for (IndexComponent<?> component : components) {
+                info.addFiles(writeComponent(component, rows));
             }
         }
         return info.build();

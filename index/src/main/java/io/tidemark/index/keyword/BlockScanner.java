@@ -16,7 +16,7 @@ final class BlockScanner {
     /** Covers float32 rounding in impacts and scores, so that a tie is never skipped. */
     private static final double ROUNDING_MARGIN = 1 + 1e-5;
     /** Adding a dense term to this many rows costs about as much as extracting and probing one candidate. */
-    private static final int ROWS_PER_CANDIDATE = 64;
+    private static final int ROWS_PER_CANDIDATE = 128;
     /** Comparing this many sums costs about as much as visiting one posting again. */
     private static final int ROWS_PER_POSTING = 64;
 
@@ -168,7 +168,9 @@ final class BlockScanner {
             dense++;
         }
         for (int startRow = 0; startRow < rowCount; ) {
-            int endRow = scannedRows < rowCount ? Math.min(rowCount, 4 * startRow + FIRST_RANGE_ROWS) : rowCount;
+            int endRow = collector.getThreshold() == 0 || blockIndex == 0
+                    ? Math.min(rowCount, 4 * startRow + FIRST_RANGE_ROWS)
+                    : rowCount;
             int count = ImpactKernels.listCandidates(
                     buffers.sums, startRow, endRow, computeCutoff(dense), buffers.rowMask, buffers.candidates);
             collectCandidates(probeDenseTerms(dense, count), block.estimateRows(endRow));
@@ -195,7 +197,7 @@ final class BlockScanner {
         if (count == 0) {
             return;
         }
-        collector.setScannedShare((scannedRows + scannedBlockRows) / totalRows);
+        collector.setScannedShare(totalRows == 0 ? 1 : (scannedRows + scannedBlockRows) / totalRows);
         for (int i = 0; i < count; i++) {
             int sum = buffers.candidates[i] & MAX_SUM;
             collector.collectCandidate(

@@ -107,7 +107,7 @@ public final class KeywordSearch {
             SourceFilter filter = new SourceFilter(
                     source.index().rows, collectionId, request.hasFilter() ? request.getFilter() : null);
             for (BlockTerms terms : source.blocks()) {
-                if (terms.rowCount > 0 && filter.getSelectivity() > 0) {
+                if (terms.rowCount > 0 && !filter.isEmpty()) {
                     blocks.add(new QueryBlock(terms, filter));
                 }
             }

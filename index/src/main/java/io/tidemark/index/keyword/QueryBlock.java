@@ -4,6 +4,6 @@ package io.tidemark.index.keyword;
 record QueryBlock(BlockTerms terms, SourceFilter filter) {
     /** Returns an estimate of how many of the block's first {@code rowCount} rows pass the filter. */
     double estimateRows(int rowCount) {
-        return rowCount * filter.getSelectivity();
+        return rowCount * filter.getMatchingShare();
     }
 }

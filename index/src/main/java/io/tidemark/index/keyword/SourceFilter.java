@@ -6,51 +6,57 @@ import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One query's filter on one source. It tests single candidates until it proves selective, and only then asks for the
- * filter's bit set, which may take a pass over all rows to compute. Not thread-safe.
- */
+/** One query's filter on one source. A segment masks rows with a bit set, and a head tests its candidates. */
 final class SourceFilter {
-    /** Testing one candidate costs about as much as computing the bits of this many rows. */
-    private static final int ROWS_PER_TEST = 16;
-
     private final Rows.@Nullable RowFilter filter;
-    private final Rows.RowRange range;
-    private final double selectivity;
-    private int rejectedCount;
+    private final @Nullable FixedBitSet bits;
+    private final int startRow;
+    private final double matchingShare;
 
     SourceFilter(Rows rows, long collectionId, @Nullable Filter condition) {
-        range = rows.getRange(collectionId);
-        filter = condition == null ? null : rows.compileFilter(collectionId, condition);
-        selectivity = filter == null ? 1 : Math.min(1, filter.estimateRowCount() / Math.max(1.0, range.getRowCount()));
+        if (condition == null) {
+            filter = null;
+            bits = null;
+            startRow = 0;
+            matchingShare = 1;
+        } else {
+            Rows.RowRange range = rows.getRange(collectionId);
+            filter = rows.compileFilter(collectionId, condition);
+            bits = filter.getBits();
+            startRow = range.startRow();
+            matchingShare = bits == null ? 0 : (double) filter.estimateRowCount() / range.getRowCount();
+        }
     }
 
-    /** Returns an upper estimate of the share of rows that match. */
-    double getSelectivity() {
-        return selectivity;
+    boolean isEmpty() {
+        return bits != null && matchingShare == 0;
+    }
+
+    /**
+     * Returns the estimated share of rows that match. It is 0 for a filtered head, where it is unknown: heads are
+     * scanned last, and expecting too many matches in them would make the predicted threshold too high.
+     */
+    double getMatchingShare() {
+        return matchingShare;
     }
 
     boolean testRow(int sourceRow) {
-        if (filter == null || filter.test(sourceRow)) {
-            return true;
-        }
-        rejectedCount++;
-        return false;
+        return filter == null || filter.test(sourceRow);
     }
 
     /** Sets one bit for each row of the block that may match, and clears the rest of the last word. */
     void fillRowMask(BlockTerms terms, long[] rowMask) {
         int wordCount = FixedBitSet.bits2words(terms.rowCount);
-        boolean isSelective = selectivity * ROWS_PER_TEST < 1 || rejectedCount > range.getRowCount() / ROWS_PER_TEST;
-        FixedBitSet bits = filter != null && isSelective ? filter.getBits() : null;
         if (bits == null) {
             Arrays.fill(rowMask, 0, wordCount, -1L);
-            rowMask[wordCount - 1] >>>= -terms.rowCount;
         } else {
-            Arrays.fill(rowMask, 0, wordCount, 0);
-            int firstBit = terms.block.toSourceRow(0) - range.startRow();
-            FixedBitSet.orRange(
-                    bits, firstBit, new FixedBitSet(rowMask, rowMask.length * Long.SIZE), 0, terms.rowCount);
+            long[] words = bits.getBits();
+            int firstBit = terms.block.toSourceRow(0) - startRow;
+            for (int i = 0, word = firstBit / Long.SIZE; i < wordCount; i++, word++) {
+                long nextWord = word + 1 < words.length ? words[word + 1] : 0;
+                rowMask[i] = (words[word] >>> firstBit) | (nextWord << 1 << ~firstBit);
+            }
         }
+        rowMask[wordCount - 1] &= -1L >>> -terms.rowCount;
     }
 }

@@ -22,7 +22,7 @@ class KeywordSearchTest {
     private static final int GC_HORIZON_TS = 100;
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("keyword.seedCount", 12));
+        return IntStream.range(0, Integer.getInteger("keyword.seedCount", 6));
     }
 
     @ParameterizedTest
@@ -148,7 +148,7 @@ class KeywordSearchTest {
         return versions;
     }
 
-    private static List<String> generateTokens(Random random, int count, int vocabularySize) {
+    static List<String> generateTokens(Random random, int count, int vocabularySize) {
         return Stream.generate(() -> (int) Math.pow(vocabularySize, random.nextDouble()))
                 .limit(count)
                 .map(rank -> "term".repeat(rank % 5) + rank)

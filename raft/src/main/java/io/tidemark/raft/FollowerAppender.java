@@ -167,7 +167,9 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     private void rejectTerm(long followerTerm) throws IOException {
-        onFollowerTerm(followerTerm);
+        // The inherited onFollowerTerm takes the server lock, which a leader holds while it waits for this thread to
+        // stop.
+        getLeaderState().onFollowerTerm(getFollower(), followerTerm);
         throw new IOException("The follower has moved on to term " + followerTerm);
     }
 }

@@ -18,8 +18,12 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            ImportCommand.class,
+            SearchCommand.class,
+            StatusCommand.class,
             ExcludeMemberCommand.class,
             BenchCommand.class,
             VerifyCommand.class

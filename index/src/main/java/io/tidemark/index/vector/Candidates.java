@@ -12,7 +12,7 @@ final class Candidates {
 
     private final int[] maskIndexes = new int[Stripe.MAX_BLOCK_COUNT];
     private final int[] rows = new int[PASS_ROW_COUNT + BLOCK_ROW_COUNT];
-    private final float[] scores = new float[rows.length];
+    private final long[] products = new long[rows.length];
 
     /** Written only so that the compiler keeps the loads in {@link #prefetchVectors}. */
     @SuppressWarnings("UnusedVariable")
@@ -43,18 +43,19 @@ final class Candidates {
                 rowCount = appendRows(masks[maskIndex], (firstBlock + maskIndex) * BLOCK_ROW_COUNT, rowCount);
             }
             prefetchVectors(vectors, rowCount);
-            computeScores(vectors, scorer, rowCount);
-            for (int i = 0; i < rowCount; i++) {
-                // False for NaN, the score of a zero vector.
-                if (scores[i] >= minimumScore) {
-                    consumer.acceptScore(rows[i], scores[i]);
-                }
-            }
+            computeProducts(vectors, scorer, rowCount);
+            emitScores(scorer, rowCount, minimumScore, consumer);
         }
     }
 
     /** Most masks have one or two bits, so the first two rows are written without a branch. */
     private int appendRows(long mask, int firstRow, int rowCount) {
+        if (mask == -1L) {
+            for (int i = 0; i < BLOCK_ROW_COUNT; i++) {
+                rows[rowCount + i] = firstRow + i;
+            }
+            return rowCount + BLOCK_ROW_COUNT;
+        }
         rows[rowCount] = firstRow + Long.numberOfTrailingZeros(mask);
         long remaining = mask & (mask - 1);
         rows[rowCount + 1] = firstRow + Long.numberOfTrailingZeros(remaining);
@@ -73,9 +74,22 @@ final class Candidates {
         prefetchChecksum = checksum;
     }
 
-    private void computeScores(MemorySegment vectors, QueryScorer scorer, int rowCount) {
+    private void computeProducts(MemorySegment vectors, QueryScorer scorer, int rowCount) {
         for (int i = 0; i < rowCount; i++) {
-            scores[i] = scorer.computeScore(vectors, rows[i]);
+            products[i] = scorer.computeProducts(vectors, rows[i]);
+        }
+    }
+
+    private void emitScores(QueryScorer scorer, int rowCount, float minimumScore, ScoreConsumer consumer) {
+        long squaredBound = scorer.computeSquaredBound(minimumScore);
+        for (int i = 0; i < rowCount; i++) {
+            if (QueryScorer.canReachScore(products[i], squaredBound)) {
+                float score = scorer.computeScore(products[i]);
+                // False for NaN, the score of a zero vector.
+                if (score >= minimumScore) {
+                    consumer.acceptScore(rows[i], score);
+                }
+            }
         }
     }
 }

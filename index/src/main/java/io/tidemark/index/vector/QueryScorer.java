@@ -11,6 +11,7 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ final class QueryScorer {
     private static final double ESTIMATE_SLOPE = 0.82;
     private static final double ESTIMATE_MARGIN = 0.09;
 
+    private static final int SQUARED_BOUND_SCALE = 256;
+    private static final long LOW_BITS = 0xFFFF_FFFFL;
     private static final int PAIR_COUNT = DIMENSION_COUNT / 2;
     private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED.length() > PAIR_COUNT
             ? ShortVector.SPECIES_512
@@ -83,8 +86,11 @@ final class QueryScorer {
         return (byte) sum >= computeMinimumSum(score);
     }
 
-    /** Returns the cosine, or NaN if either vector is zero. Row components are at least -127, so pair sums fit a short. */
-    float computeScore(MemorySegment vectors, int row) {
+    /**
+     * Returns the row's dot product with the query in the high 32 bits and its squared norm in the low 32 bits, so that
+     * one reduction yields both. Row components are at least -127, so the sum of two products fits a short.
+     */
+    long computeProducts(MemorySegment vectors, int row) {
         IntVector dots = ShortVector.zero(SHORTS).reinterpretAsInts();
         IntVector squares = dots;
         for (int pair = 0; pair < PAIR_COUNT; pair += SHORTS.length()) {
@@ -100,6 +106,29 @@ final class QueryScorer {
                     .add(pairDots.lanewise(LSHL, 16).lanewise(ASHR, 16));
             squares = squares.add(pairSquares.lanewise(LSHR, 16)).add(pairSquares.and(0xFFFF));
         }
-        return (float) (dots.reduceLanes(ADD) / Math.sqrt(squaredNorm * squares.reduceLanes(ADD)));
+        LongVector dotPairs = dots.reinterpretAsLongs();
+        LongVector squarePairs = squares.reinterpretAsLongs();
+        return dotPairs.lanewise(LSHL, Integer.SIZE)
+                .add(dotPairs.and(~LOW_BITS))
+                .add(squarePairs.lanewise(LSHR, Integer.SIZE))
+                .add(squarePairs.and(LOW_BITS))
+                .reduceLanes(ADD);
+    }
+
+    /** Returns the cosine for a result of {@link #computeProducts}, or NaN if either vector is zero. */
+    float computeScore(long products) {
+        return (float) ((products >> Integer.SIZE) / Math.sqrt(squaredNorm * (int) products));
+    }
+
+    /** Converts {@code minimumScore} for {@link #canReachScore}, rounding down by more than a score's rounding error. */
+    long computeSquaredBound(float minimumScore) {
+        double score = Math.max(minimumScore, -2);
+        return (long) Math.floor((score * Math.abs(score) - 1e-6) * squaredNorm * SQUARED_BOUND_SCALE);
+    }
+
+    /** Compares signed squares, which avoids a square root and a division for most rows. It has no false negatives. */
+    static boolean canReachScore(long products, long squaredBound) {
+        long dot = products >> Integer.SIZE;
+        return dot * Math.abs(dot) * SQUARED_BOUND_SCALE >= squaredBound * (int) products;
     }
 }

@@ -5,7 +5,7 @@ package io.tidemark.index.vector;
  * are a random sample. The prediction is much higher than the running k-th score early in a scan, and may be wrong.
  */
 final class ScorePredictor {
-    private static final int BUCKETS_PER_UNIT = 256;
+    private static final int BUCKETS_PER_UNIT = 512;
     /** The allowance for sampling error, in standard deviations and again in hits. */
     private static final double SAFETY_FACTOR = 2;
 

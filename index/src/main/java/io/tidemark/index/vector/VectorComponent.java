@@ -5,7 +5,6 @@ import static io.tidemark.index.vector.VectorStorage.BLOCK_BYTES;
 import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
 import static io.tidemark.text.Embedding.DIMENSION_COUNT;
 
-import com.google.protobuf.ByteString;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Embedding;
@@ -34,7 +33,7 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
 
     @Override
     public Head<VectorIndex> createHead(Rows rows) {
-        return new VectorHead();
+        return new VectorHead(Embedding::embedText);
     }
 
     @Override
@@ -67,25 +66,6 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
     @Override
     public VectorIndex openSegment(Rows rows, MemorySegment body) {
         return new VectorIndex(VectorStorage.wrapBody(body, rows.getRowCount()), /* sortedByCollection= */ true);
-    }
-
-    private static final class VectorHead implements Head<VectorIndex> {
-        private final VectorIndex index =
-                new VectorIndex(VectorStorage.allocateRows(BLOCK_ROW_COUNT), /* sortedByCollection= */ false);
-        private int rowCount;
-
-        @Override
-        public void appendRow(long collectionId, ByteString text) {
-            if (rowCount == index.getStorage().getRowCapacity()) {
-                index.setStorage(index.getStorage().copyWithCapacity(2 * rowCount));
-            }
-            index.getStorage().writeRow(rowCount++, Embedding.embedText(text));
-        }
-
-        @Override
-        public VectorIndex getIndex() {
-            return index;
-        }
     }
 
     /** The inverse of the inputs' row maps. */

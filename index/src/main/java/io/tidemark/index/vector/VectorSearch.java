@@ -1,17 +1,18 @@
 package io.tidemark.index.vector;
 
-import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
-import static io.tidemark.text.Embedding.DIMENSION_COUNT;
-
 import io.tidemark.api.proto.Hits;
 import io.tidemark.index.spi.Rows.RowRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 
-/** Searches vector indexes. Thread-safe. */
+/**
+ * Searches vector indexes. Thread-safe.
+ *
+ * <p>Vector API code is slow until it is compiled, so warm up before serving. A large {@code collection_partition_count}
+ * makes a partition of a few thousand rows take the approximate path, which runs every kernel.
+ */
 public final class VectorSearch {
     public static final int MAX_BATCH_SIZE = 64;
 
@@ -45,30 +46,6 @@ public final class VectorSearch {
         }
         groups.values().forEach(VectorSearch::searchGroup);
         return searches.stream().map(QuerySearch::finishSearch).toList();
-    }
-
-    /**
-     * Runs every kernel on synthetic rows, often enough to queue it for the optimizing compiler. Before it is compiled,
-     * Vector API code is about 100 times slower. Call this once before serving.
-     */
-    public static void warmUpKernels() {
-        int blockCount = 8;
-        SplittableRandom random = new SplittableRandom(1);
-        VectorStorage storage = VectorStorage.allocateRows(blockCount * BLOCK_ROW_COUNT);
-        byte[] vector = new byte[DIMENSION_COUNT];
-        long[] masks = new long[blockCount];
-        Candidates candidates = new Candidates();
-        for (int iteration = 0; iteration < 20_000; iteration++) {
-            for (int i = 0; i < DIMENSION_COUNT; i++) {
-                vector[i] = (byte) random.nextInt(-20, 21);
-            }
-            storage.writeRow(iteration % storage.getRowCapacity(), vector);
-            QueryScorer scorer = new QueryScorer(vector);
-            CodeScanKernel.scanBlocks(
-                    storage.codes(), 0, blockCount, scorer.getTables(), QueryScorer.computeMinimumSum(0.4f), masks, 0);
-            candidates.scoreRows(
-                    storage.vectors(), scorer, masks, 0, blockCount, Float.POSITIVE_INFINITY, (_, _) -> {});
-        }
     }
 
     private static void searchGroup(List<SourceSearch> group) {

@@ -15,7 +15,6 @@ import org.apache.lucene.util.FixedBitSet;
 final class FakeRows implements Rows {
     private final List<TestDocument> documents;
     private final boolean head;
-    // Columns, so that a benchmark does not measure cache misses on the documents.
     private final int[] numbers;
     private final long[] commitTimestamps;
     private final long[] endTimestamps;

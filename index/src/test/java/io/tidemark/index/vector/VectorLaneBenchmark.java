@@ -3,11 +3,21 @@ package io.tidemark.index.vector;
 import static io.tidemark.text.Embedding.DIMENSION_COUNT;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.Value;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.index.partition.PartitionOptions;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources;
-import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.spi.Rows;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,49 +25,73 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.apache.lucene.store.IndexOutput;
 
 /**
- * Measures the lane's thread CPU time and recall, without row storage or RPC.
+ * Measures the lane's thread CPU time and recall, on real partitions but without RPC.
  *
- * <p>Arguments: {@code ROW_FILE ROW_COUNT PARTITION_COUNT CASE...}. A case is {@code
- * QUERY_FILE,hitCount,batchSize,filterPermille}. Files hold 64-byte vectors. Each partition has five segments and a head.
+ * <p>Arguments: {@code SCRATCH_DIRECTORY ROW_FILE ROW_COUNT PARTITION_COUNT CASE...}. A case is {@code
+ * QUERY_FILE,hitCount,batchSize,filterPermille}. Files hold 64-byte vectors.
  */
 final class VectorLaneBenchmark {
     private static final int QUERY_COUNT = 384;
     private static final int REPETITION_COUNT = 5;
-    private static final double[] SOURCE_END_FRACTIONS = {0.7, 0.88, 0.95, 0.98, 0.995, 1};
+    private static final long SNAPSHOT_TS = Integer.MAX_VALUE;
 
     private VectorLaneBenchmark() {}
 
     public static void main(String[] args) throws IOException {
-        VectorSearch.warmUpKernels();
-        List<PartitionSources<VectorIndex>> partitions = buildPartitions(
-                Files.readAllBytes(Path.of(args[0])), Integer.parseInt(args[1]), Integer.parseInt(args[2]));
-        for (int i = 3; i < args.length; i++) {
+        byte[] vectors = Files.readAllBytes(Path.of(args[1]));
+        int partitionCount = Integer.parseInt(args[3]);
+        List<PartitionSources<VectorIndex>> partitions = new ArrayList<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            partitions.add(buildPartition(
+                    Path.of(args[0], "partition-" + partition),
+                    vectors,
+                    Integer.parseInt(args[2]),
+                    partition,
+                    partitionCount));
+        }
+        System.out.println("Rows in the first partition's sources: "
+                + partitions.getFirst().sources().stream()
+                        .map(source -> source.rows().getRowCount())
+                        .toList());
+        for (int i = 4; i < args.length; i++) {
             runCase(partitions, args[i]);
         }
     }
 
-    private static List<PartitionSources<VectorIndex>> buildPartitions(
-            byte[] vectors, int rowCount, int partitionCount) {
-        Random random = new Random(1);
-        List<PartitionSources<VectorIndex>> partitions = new ArrayList<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            List<TestDocument> documents = new ArrayList<>();
-            for (int row = partition; row < rowCount; row += partitionCount) {
-                documents.add(
-                        new TestDocument(1, row, sliceVector(vectors, row), random.nextInt(1000), 1, Long.MAX_VALUE));
-            }
-            List<Source<VectorIndex>> sources = new ArrayList<>();
-            int start = 0;
-            for (double fraction : SOURCE_END_FRACTIONS) {
-                int end = (int) (fraction * documents.size());
-                sources.add(FakeRows.createSource(documents.subList(start, end), fraction == 1 && end - start < 2000));
-                start = end;
-            }
-            partitions.add(new PartitionSources<>(sources));
+    /** Inserts every document, then rewrites a tenth of them. The partition stays open until the process exits. */
+    private static PartitionSources<VectorIndex> buildPartition(
+            Path directory, byte[] vectors, int rowCount, int partition, int partitionCount) throws IOException {
+        RawVectorComponent component = new RawVectorComponent();
+        PartitionIndex index = new PartitionIndex(
+                directory,
+                directory,
+                new PartitionOptions(
+                        List.of(component),
+                        () -> Retention.KEEP_ALL,
+                        Runnable::run,
+                        Runnable::run,
+                        PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT));
+        Random random = new Random(partition);
+        int documentCount = rowCount / partitionCount;
+        for (int i = 0; i < 1.1 * documentCount; i++) {
+            int number = (i < documentCount ? i : random.nextInt(documentCount)) * partitionCount + partition;
+            Attributes attributes = Attributes.newBuilder()
+                    .addEntries(Attribute.newBuilder()
+                            .setName("attribute")
+                            .setValue(Value.newBuilder().setIntegerValue(random.nextInt(1000))))
+                    .build();
+            Operation operation = Operation.newBuilder()
+                    .setId(TestDocument.formatId(number))
+                    .setText(ByteString.copyFrom(sliceVector(vectors, number)))
+                    .setAttributes(attributes.toByteString())
+                    .build();
+            index.applyMutations(List.of(new Mutation(i + 1L, 1, operation)), i + 1L);
         }
-        return partitions;
+        index.applyMutations(List.of(), SNAPSHOT_TS);
+        return index.acquireSnapshot(SNAPSHOT_TS).getSources(component);
     }
 
     private static void runCase(List<PartitionSources<VectorIndex>> partitions, String specification)
@@ -77,9 +111,9 @@ final class VectorLaneBenchmark {
                 int minimum = i % 2 * filterPermille;
                 request.setFilter(FakeRows.createRangeFilter(minimum, minimum + filterPermille - 1));
             }
-            queries.add(new VectorQuery(partitions, 1, 1, request.build()));
-            exactQueries.add(
-                    new VectorQuery(partitions, 1, 1, request.setExact(true).build()));
+            queries.add(new VectorQuery(partitions, 1, SNAPSHOT_TS, request.build()));
+            exactQueries.add(new VectorQuery(
+                    partitions, 1, SNAPSHOT_TS, request.setExact(true).build()));
         }
         long exactStart = getCpuNanos();
         List<Hits> expected = searchInBatches(exactQueries, VectorSearch.MAX_BATCH_SIZE);
@@ -134,5 +168,33 @@ final class VectorLaneBenchmark {
 
     private static long getCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    /** Takes a document's text as its vector, so that a large input needs no text. */
+    private static final class RawVectorComponent implements IndexComponent<VectorIndex> {
+        @Override
+        public String getFileExtension() {
+            return VectorComponent.INSTANCE.getFileExtension();
+        }
+
+        @Override
+        public int getFormatVersion() {
+            return VectorComponent.INSTANCE.getFormatVersion();
+        }
+
+        @Override
+        public Head<VectorIndex> createHead(Rows rows) {
+            return new VectorHead(ByteString::toByteArray);
+        }
+
+        @Override
+        public void writeSegment(Rows rows, List<Input<VectorIndex>> inputs, IndexOutput output) throws IOException {
+            VectorComponent.INSTANCE.writeSegment(rows, inputs, output);
+        }
+
+        @Override
+        public VectorIndex openSegment(Rows rows, MemorySegment body) {
+            return VectorComponent.INSTANCE.openSegment(rows, body);
+        }
     }
 }

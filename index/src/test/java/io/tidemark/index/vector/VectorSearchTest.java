@@ -165,7 +165,7 @@ class VectorSearchTest {
         do {
             duplicate = createVector(random, 30);
             storage.writeRow(0, duplicate);
-        } while (scorer.isEligible(storage, 0, scorer.computeScore(storage.vectors(), 0)));
+        } while (scorer.isEligible(storage, 0, scorer.computeScore(scorer.computeProducts(storage.vectors(), 0))));
         List<TestDocument> rows = new ArrayList<>();
         for (int number = 0; number < 8000; number++) {
             int attribute = number / PARTITION_COUNT % 2;

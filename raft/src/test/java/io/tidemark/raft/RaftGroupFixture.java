@@ -51,7 +51,7 @@ final class RaftGroupFixture implements AutoCloseable {
     RaftGroupFixture(Path root) throws IOException {
         this.root = root;
         // Below the ephemeral range, so that no outgoing connection takes the port of a stopped member.
-        for (int port = 10_000 + (int) (ProcessHandle.current().pid() % 1000) * 10; addresses.size() < 3; port++) {
+        for (int port = 9_000 + (int) (ProcessHandle.current().pid() % 100) * 10; addresses.size() < 3; port++) {
             if (isPortFree(port)) {
                 addresses.add("127.0.0.1:" + port);
             }

@@ -14,9 +14,9 @@ import java.util.concurrent.ThreadLocalRandom;
 /** What must stay the same when a local cluster is reopened: the partition count and each node's RPC port. */
 final class ClusterLayout {
     private static final int FORMAT_VERSION = 1;
-    // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-    private static final int FIRST_PORT = 20_000;
-    private static final int END_PORT = 32_768;
+    // Below the ephemeral ranges in common use, so that no outgoing connection takes the port of a stopped node.
+    private static final int FIRST_PORT = 10_000;
+    private static final int END_PORT = 16_384;
 
     record Content(int formatVersion, int partitionCount, Map<String, Integer> rpcPorts) {}
 

@@ -20,7 +20,7 @@ import java.util.Objects;
 final class DemoScript {
     static final String COLLECTION = "tickets";
     private static final String SAMPLE_RESOURCE = "sample-tickets.ndjson";
-    private static final String QUERY = "charged twice for one order";
+    private static final String QUERY = "order charged twice";
     private static final int HIT_COUNT = 4;
 
     private final TidemarkClient client;

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -14,6 +15,9 @@ import tools.jackson.databind.JsonNode;
  * @param type null keeps the input's type, which for CSV is a string
  */
 public record AttributeColumn(String name, @Nullable Type type) {
+    // "1.000" in a cell may mean one or one thousand.
+    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[0-9]+\\.[0-9]{3}");
+
     public enum Type {
         STRING,
         INTEGER,
@@ -57,15 +61,16 @@ public record AttributeColumn(String name, @Nullable Type type) {
     }
 
     private long parseInteger(JsonNode value) {
+        String text = value.asString().strip();
+        String expected = "a 64-bit integer without separators; pass --attribute " + name + ":string to keep it as text";
+        if (value.isString() && AMBIGUOUS_NUMBER.matcher(text).matches()) {
+            throw createFailure(value, expected);
+        }
         try {
-            // "1.000" in a cell may mean one or one thousand, so only a JSON number may have a fraction of zero.
-            return value.isNumber()
-                    ? new BigDecimal(value.asString()).longValueExact()
-                    : Long.parseLong(value.asString().strip());
+            // Spreadsheets and data frames write whole numbers as 2.0 or 2E+00.
+            return new BigDecimal(text).longValueExact();
         } catch (ArithmeticException | NumberFormatException exception) {
-            throw createFailure(
-                    value,
-                    "a 64-bit integer without separators; pass --attribute " + name + ":string to keep it as text");
+            throw createFailure(value, expected);
         }
     }
 

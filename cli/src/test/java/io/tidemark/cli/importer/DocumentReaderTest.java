@@ -77,13 +77,13 @@ class DocumentReaderTest {
                         .map(AttributeColumn::parseOption)
                         .toList(),
                 List.of("note"));
-        String content = "Key,Title,Body,Priority,Open,Tags,Note,zip\nk,a,b,-3,YES,\"x, y\",private,007\n";
+        String content = "Key,Title,Body,Priority,Open,Tags,Note,zip\nk,a,b,-3.0,YES,\"x, y\",private,007\n";
 
         assertThat(readDocuments(mapping, content.getBytes(UTF_8)))
                 .containsExactly(new Document(
                         "k", "a\n\nb", Map.of("priority", -3L, "open", true, "tags", List.of("x", "y"), "zip", "007")));
         assertThatThrownBy(() ->
-                        readDocuments(mapping, content.replace("-3", "1.000").getBytes(UTF_8)))
+                        readDocuments(mapping, content.replace("-3.0", "1.000").getBytes(UTF_8)))
                 .hasMessageStartingWith("file:2: attribute 'priority' is \"1.000\"");
     }
 

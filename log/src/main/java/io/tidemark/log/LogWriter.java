@@ -30,7 +30,8 @@ final class LogWriter {
 
     private static final int BATCH_BYTES = 1 << 20;
     private static final int MAX_FULL_BATCHES_PER_SHARD = 2;
-    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    // Trades write latency for CPU on the log nodes; see journal/write-log.md.
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_CUT_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -129,9 +129,9 @@ class LogWriterTest {
 
         simulation.runUntil(3_000);
 
-        assertThat(simulation.shards).allSatisfy(shard -> assertThat(shard.log).hasSizeBetween(45, 55));
+        assertThat(simulation.shards).allSatisfy(shard -> assertThat(shard.log).hasSizeBetween(23, 28));
         assertThat(simulation.writes)
-                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(40));
+                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(60));
     }
 
     @Test

@@ -62,7 +62,8 @@ public record AttributeColumn(String name, @Nullable Type type) {
 
     private long parseInteger(JsonNode value) {
         String text = value.asString().strip();
-        String expected = "a 64-bit integer without separators; pass --attribute " + name + ":string to keep it as text";
+        String expected =
+                "a 64-bit integer without separators; pass --attribute " + name + ":string to keep it as text";
         if (value.isString() && AMBIGUOUS_NUMBER.matcher(text).matches()) {
             throw createFailure(value, expected);
         }

@@ -29,6 +29,8 @@ final class CollectionRun {
     private static final int LOAD_BATCH_SIZE = 500;
     private static final Duration FEED_INTERVAL = Duration.ofSeconds(1);
     private static final Duration PAGE_DELAY = Duration.ofSeconds(1);
+    private static final Duration SHORT_CURSOR_TTL = Duration.ofMillis(200);
+    private static final Duration EXPIRED_PAGE_DELAY = Duration.ofSeconds(3);
     /** Well within the default snapshot retention. */
     private static final Duration MAX_SNAPSHOT_AGE = Duration.ofSeconds(20);
 
@@ -147,20 +149,37 @@ final class CollectionRun {
             recordGet(GetRequest.of(generator.generateIds(8)));
             return;
         }
+        if (generator.drawChance(0.01)) {
+            history.counts().add(recorder.sendRequest(name, "count", client -> client.getCollection(name)));
+            return;
+        }
         SearchRequest request = generator.generateSearch();
-        List<Exchange<SearchRequest, SearchResponse>> pages = new ArrayList<>(List.of(sendSearch(request)));
-        long deadlineNanos = pages.getFirst().sentNanos() + MAX_SNAPSHOT_AGE.toNanos();
-        boolean isPaging = generator.drawChance(0.05);
-        while (isPaging && !isStopped && System.nanoTime() - deadlineNanos < 0) {
-            SearchResponse page = pages.getLast().response();
-            if (page == null || page.nextCursor() == null) {
+        if (generator.drawChance(0.003)) {
+            recordPages(request.withCursorTtlMs(SHORT_CURSOR_TTL.toMillis()), 2, EXPIRED_PAGE_DELAY);
+        } else {
+            recordPages(request, generator.generatePageCount(), PAGE_DELAY);
+        }
+    }
+
+    /** A page that fails with a retryable error is requested again, because a cursor must outlast the fault. */
+    private void recordPages(SearchRequest request, int pageCount, Duration pageDelay) throws InterruptedException {
+        List<Exchange<SearchRequest, SearchResponse>> exchanges = new ArrayList<>(List.of(sendSearch(request)));
+        long deadlineNanos = exchanges.getFirst().sentNanos() + MAX_SNAPSHOT_AGE.toNanos();
+        SearchResponse firstPage = exchanges.getFirst().response();
+        String cursor = firstPage == null ? null : firstPage.nextCursor();
+        int receivedCount = 1;
+        while (cursor != null && receivedCount < pageCount && !isStopped && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(pageDelay);
+            Exchange<SearchRequest, SearchResponse> exchange = sendSearch(request.withCursor(cursor));
+            exchanges.add(exchange);
+            if (exchange.response() != null) {
+                cursor = exchange.response().nextCursor();
+                receivedCount++;
+            } else if (exchange.error() != null && !exchange.error().retryable()) {
                 break;
             }
-            Thread.sleep(PAGE_DELAY);
-            pages.add(sendSearch(request.withCursor(page.nextCursor())));
-            isPaging = generator.drawChance(0.7);
         }
-        history.searches().add(pages);
+        history.searches().add(exchanges);
     }
 
     /** Reads every document from both lanes, so that a lost write shows even if no earlier query touched it. */

@@ -91,6 +91,10 @@ final class TrafficGenerator {
                 ids.subList(upsertCount, ids.size()));
     }
 
+    int generatePageCount() {
+        return drawChance(0.03) ? random.nextInt(2, 8) : 1;
+    }
+
     SearchRequest generateSearch() {
         List<String> words = Arrays.asList(pickElement(texts).split("\\s+", -1));
         int startIndex = random.nextInt(words.size());

@@ -1,6 +1,7 @@
 package io.tidemark.verifier.history;
 
 import io.tidemark.client.ChangesResponse.Change;
+import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.GetResponse;
 import io.tidemark.client.SearchRequest;
@@ -15,13 +16,14 @@ import java.util.stream.Stream;
  * The record of one collection from its creation.
  *
  * @param writes each deletes one unique id that starts with {@link #MARKER_PREFIX}, which identifies it in the feed
- * @param searches the consecutive pages of each search; only the last can be an error
+ * @param searches the consecutive pages of each search, and the failed requests between them
  * @param changes the change feed, in the order received, through every snapshot that a response names
  */
 public record History(
         Queue<Exchange<WriteRequest, Long>> writes,
         Queue<List<Exchange<SearchRequest, SearchResponse>>> searches,
         Queue<Exchange<GetRequest, GetResponse>> gets,
+        Queue<Exchange<String, CollectionInfo>> counts,
         Queue<Change> changes) {
     public static final String MARKER_PREFIX = "marker-";
 
@@ -30,10 +32,11 @@ public record History(
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),
+                new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>());
     }
 
     public Stream<Exchange<?, ?>> streamReads() {
-        return Stream.concat(searches.stream().flatMap(List::stream), gets.stream());
+        return Stream.concat(searches.stream().flatMap(List::stream), Stream.concat(gets.stream(), counts.stream()));
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.verifier.history;
 
 import io.tidemark.client.ApiError;
+import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.GetResponse;
 import io.tidemark.client.SearchRequest;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Checks a history against promises P1 to P7. Each violation starts with the name of the promise. */
 public final class HistoryChecker {
     private static final Duration MAX_STALENESS = Duration.ofSeconds(2);
+    /** Brokers enforce an expiry in cluster time, which they know only through cuts. */
+    private static final Duration EXPIRY_TOLERANCE = Duration.ofSeconds(2);
+
     private static final Set<String> ALLOWED_READ_OUTCOMES = Set.of(
             "ok",
             "overloaded",
@@ -36,19 +40,23 @@ public final class HistoryChecker {
         acknowledgments = new Acknowledgments(history.writes());
     }
 
-    /** Every recorded cursor and snapshot must have been within the retention, so an expiry is a violation. */
+    /** Every recorded snapshot must have been within the retention: only {@code cursor_ttl_ms} justifies an expiry. */
     public static List<String> checkHistory(History history) {
         HistoryChecker checker = new HistoryChecker(history);
         WriteChecker.checkWrites(history, checker.acknowledgments, checker.violations::add);
         history.streamReads().forEach(checker::checkOutcome);
         history.searches().forEach(checker::checkSearch);
         history.gets().forEach(checker::checkGet);
+        history.counts().forEach(checker::checkCount);
         checker.replayer.runChecks(List.copyOf(history.changes()));
         return List.copyOf(checker.violations);
     }
 
     private void checkOutcome(Exchange<?, ?> read) {
-        if (!ALLOWED_READ_OUTCOMES.contains(read.getOutcome())) {
+        boolean isRequestedExpiry = read.getOutcome().equals("cursor_expired")
+                && read.request() instanceof SearchRequest search
+                && search.cursorTtlMs() != null;
+        if (!isRequestedExpiry && !ALLOWED_READ_OUTCOMES.contains(read.getOutcome())) {
             String promise = read.getOutcome().endsWith("_expired") ? "P5" : "API";
             violations.add(promise + ": unexpected " + read.error() + " for " + read.request());
         }
@@ -65,6 +73,7 @@ public final class HistoryChecker {
         SearchRequest request = exchanges.getFirst().request();
         long snapshotTs = pages.getFirst().snapshotTs();
         checkSnapshotTs(exchanges.getFirst(), snapshotTs, request.minTs(), request.snapshotTs());
+        checkCursorExpiry(exchanges);
         replayer.addCheck(snapshotTs, reference -> {
             List<String> differences = ResponseChecker.checkPages(reference, request, pages);
             if (!differences.isEmpty()) {
@@ -72,6 +81,32 @@ public final class HistoryChecker {
                         .isEmpty();
                 violations.add((isFirstPageRight ? "P5: " : "P2: ") + differences.getFirst() + "; snapshot_ts "
                         + snapshotTs + "; " + request);
+            }
+        });
+    }
+
+    private void checkCursorExpiry(List<Exchange<SearchRequest, SearchResponse>> exchanges) {
+        SearchRequest request = exchanges.getFirst().request();
+        if (request.cursorTtlMs() == null) {
+            return;
+        }
+        long expiryNanos = exchanges.getFirst().receivedNanos()
+                + EXPIRY_TOLERANCE.plusMillis(request.cursorTtlMs()).toNanos();
+        if (exchanges.stream().anyMatch(page -> page.error() == null && page.sentNanos() - expiryNanos > 0)) {
+            violations.add("P5: a page was served after cursor_ttl_ms; " + request);
+        }
+    }
+
+    private void checkCount(Exchange<String, CollectionInfo> exchange) {
+        CollectionInfo response = exchange.response();
+        if (response == null) {
+            return;
+        }
+        checkSnapshotTs(exchange, response.snapshotTs(), null, null);
+        replayer.addCheck(response.snapshotTs(), reference -> {
+            int expectedCount = reference.countDocuments(response.snapshotTs());
+            if (response.documentCount() != expectedCount) {
+                violations.add("P2: " + response + " has a wrong document_count, expected " + expectedCount);
             }
         });
     }

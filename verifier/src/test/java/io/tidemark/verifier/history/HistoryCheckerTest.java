@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ApiError;
 import io.tidemark.client.ChangesResponse.Change;
+import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.GetResponse;
+import io.tidemark.client.Json;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.WriteRequest;
 import java.util.List;
@@ -61,6 +65,35 @@ class HistoryCheckerTest {
 
         snapshots.forEach(ts -> addGet(GetRequest.of(List.of("t")), ts, ts, ts - 1));
         assertThat(listBrokenPromises()).hasSize(snapshots.size()).containsOnly("P2");
+    }
+
+    @Test
+    void detectsAWrongDocumentCount() {
+        commitWrite(1);
+        history.counts().add(new Exchange<>("count", SECOND, SECOND, new CollectionInfo(1, 1, 1), null));
+        history.counts().add(new Exchange<>("count", SECOND, SECOND, new CollectionInfo(1, 2, 1), null));
+        assertThat(listBrokenPromises()).containsExactly("P2");
+    }
+
+    @Test
+    void acceptsAnExpiryOnlyWithCursorTtlAndThenRequiresIt() {
+        SearchRequest request = SearchRequest.of("absent");
+        SearchResponse page = Json.MAPPER.readValue("""
+                {"snapshot_ts": 1, "manifest_version": 0, "hits": [], "window_exhausted": false}""", SearchResponse.class);
+        ApiError expiry = new ApiError("cursor_expired", "", false, null);
+        addTwoPages(request.withCursorTtlMs(1), page, null, expiry);
+        assertThat(listBrokenPromises()).isEmpty();
+
+        addTwoPages(request.withCursorTtlMs(1), page, page, null);
+        addTwoPages(request, page, null, expiry);
+        assertThat(listBrokenPromises()).containsExactly("P5", "P5");
+    }
+
+    private void addTwoPages(SearchRequest request, SearchResponse first, SearchResponse second, ApiError error) {
+        history.searches()
+                .add(List.of(
+                        new Exchange<>(request, 0, 1, first, null),
+                        new Exchange<>(request.withCursor("cursor"), 3 * SECOND, 4 * SECOND, second, error)));
     }
 
     @Test

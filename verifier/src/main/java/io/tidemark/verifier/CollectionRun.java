@@ -24,7 +24,12 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The traffic on one collection from its creation to its drop. */
+/**
+ * The traffic on one collection from its creation to its drop.
+ *
+ * <p>Each client has its own broker: in rotation, all clients would soon wait for a stalled one, and the gaps would
+ * measure their timeouts. Later pages and reads of a write go to any broker.
+ */
 final class CollectionRun {
     private static final int LOAD_BATCH_SIZE = 500;
     private static final Duration FEED_INTERVAL = Duration.ofSeconds(1);
@@ -67,12 +72,19 @@ final class CollectionRun {
         for (List<String> ids : listIdBatches()) {
             List<Document> documents =
                     ids.stream().map(generator::generateDocument).toList();
-            Recorder.retryUntilSuccess(() -> recordWrite(TrafficGenerator.createMarkedWrite(documents, List.of())));
+            Recorder.retryUntilSuccess(
+                    () -> recordWrite(recorder, TrafficGenerator.createMarkedWrite(documents, List.of())));
         }
+        List<Recorder> brokers = IntStream.range(0, recorder.getBrokerCount())
+                .mapToObj(recorder::openForBroker)
+                .toList();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<?>> clients = new ArrayList<>();
             for (int index = 0; index < load.writerCount() + load.searcherCount(); index++) {
-                Step step = index < load.writerCount() ? this::runWriteStep : this::runReadStep;
+                Recorder broker = brokers.get(index % brokers.size());
+                Step step = index < load.writerCount()
+                        ? traffic -> runWriteStep(broker, traffic)
+                        : traffic -> runReadStep(broker, traffic);
                 clients.add(startClient(executor, step, load.thinkTime()));
             }
             clients.add(startClient(executor, _ -> readAvailableChanges(), FEED_INTERVAL));
@@ -81,6 +93,8 @@ final class CollectionRun {
             for (Future<?> client : clients) {
                 client.get();
             }
+        } finally {
+            brokers.forEach(Recorder::close);
         }
         readFinalState();
         return history;
@@ -100,7 +114,7 @@ final class CollectionRun {
                 long delayMs = index;
                 racingWrites.add(executor.submit(() -> {
                     Thread.sleep(delayMs);
-                    return sendWrite(write);
+                    return sendWrite(recorder, write);
                 }));
             }
             drop = recorder.sendRequest(name, "drop", client -> {
@@ -129,24 +143,25 @@ final class CollectionRun {
         });
     }
 
-    private void runWriteStep(TrafficGenerator generator) throws InterruptedException {
-        Long commitTs = recordWrite(generator.generateWrite()).response();
+    private void runWriteStep(Recorder broker, TrafficGenerator generator) throws InterruptedException {
+        Long commitTs = recordWrite(broker, generator.generateWrite()).response();
         if (commitTs == null || !generator.drawChance(0.02)) {
             return;
         }
         SearchRequest request = generator.generateSearch();
         if (generator.drawChance(0.7)) {
-            history.searches().add(List.of(sendSearch(request.withMinTs(commitTs))));
+            history.searches().add(List.of(sendSearch(recorder, request.withMinTs(commitTs))));
         } else {
             Thread.sleep(PAGE_DELAY);
             history.searches()
-                    .add(List.of(sendSearch(request.withSnapshotTs(commitTs - (generator.drawChance(0.5) ? 1 : 0)))));
+                    .add(List.of(sendSearch(
+                            recorder, request.withSnapshotTs(commitTs - (generator.drawChance(0.5) ? 1 : 0)))));
         }
     }
 
-    private void runReadStep(TrafficGenerator generator) throws InterruptedException {
+    private void runReadStep(Recorder broker, TrafficGenerator generator) throws InterruptedException {
         if (generator.drawChance(0.1)) {
-            recordGet(GetRequest.of(generator.generateIds(8)));
+            recordGet(broker, GetRequest.of(generator.generateIds(8)));
             return;
         }
         if (generator.drawChance(0.01)) {
@@ -155,22 +170,23 @@ final class CollectionRun {
         }
         SearchRequest request = generator.generateSearch();
         if (generator.drawChance(0.003)) {
-            recordPages(request.withCursorTtlMs(SHORT_CURSOR_TTL.toMillis()), 2, EXPIRED_PAGE_DELAY);
+            recordPages(broker, request.withCursorTtlMs(SHORT_CURSOR_TTL.toMillis()), 2, EXPIRED_PAGE_DELAY);
         } else {
-            recordPages(request, generator.generatePageCount(), PAGE_DELAY);
+            recordPages(broker, request, generator.generatePageCount(), PAGE_DELAY);
         }
     }
 
     /** A page that fails with a retryable error is requested again, because a cursor must outlast the fault. */
-    private void recordPages(SearchRequest request, int pageCount, Duration pageDelay) throws InterruptedException {
-        List<Exchange<SearchRequest, SearchResponse>> exchanges = new ArrayList<>(List.of(sendSearch(request)));
+    private void recordPages(Recorder broker, SearchRequest request, int pageCount, Duration pageDelay)
+            throws InterruptedException {
+        List<Exchange<SearchRequest, SearchResponse>> exchanges = new ArrayList<>(List.of(sendSearch(broker, request)));
         long deadlineNanos = exchanges.getFirst().sentNanos() + MAX_SNAPSHOT_AGE.toNanos();
         SearchResponse firstPage = exchanges.getFirst().response();
         String cursor = firstPage == null ? null : firstPage.nextCursor();
         int receivedCount = 1;
         while (cursor != null && receivedCount < pageCount && !isStopped && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(pageDelay);
-            Exchange<SearchRequest, SearchResponse> exchange = sendSearch(request.withCursor(cursor));
+            Exchange<SearchRequest, SearchResponse> exchange = sendSearch(recorder, request.withCursor(cursor));
             exchanges.add(exchange);
             if (exchange.response() != null) {
                 cursor = exchange.response().nextCursor();
@@ -186,7 +202,8 @@ final class CollectionRun {
     private void readFinalState() throws InterruptedException {
         long barrierTs = commitBarrier();
         for (List<String> ids : listIdBatches()) {
-            Recorder.retryUntilSuccess(() -> recordGet(GetRequest.of(ids).withMinTs(barrierTs)));
+            Recorder.retryUntilSuccess(
+                    () -> recordGet(recorder, GetRequest.of(ids).withMinTs(barrierTs)));
         }
         SearchRequest request = SearchRequest.of("w1")
                 .withMode(SearchMode.VECTOR)
@@ -198,7 +215,7 @@ final class CollectionRun {
         do {
             SearchRequest pageRequest = request.withCursor(cursor);
             cursor = Recorder.retryUntilSuccess(() -> {
-                        Exchange<SearchRequest, SearchResponse> page = sendSearch(pageRequest);
+                        Exchange<SearchRequest, SearchResponse> page = sendSearch(recorder, pageRequest);
                         if (page.error() == null) {
                             pages.add(page);
                         }
@@ -219,7 +236,8 @@ final class CollectionRun {
     }
 
     private long commitBarrier() throws InterruptedException {
-        return Recorder.retryUntilSuccess(() -> recordWrite(TrafficGenerator.createMarkedWrite(List.of(), List.of())));
+        return Recorder.retryUntilSuccess(
+                () -> recordWrite(recorder, TrafficGenerator.createMarkedWrite(List.of(), List.of())));
     }
 
     private void readAvailableChanges() {
@@ -247,24 +265,24 @@ final class CollectionRun {
                 .toList();
     }
 
-    private Exchange<WriteRequest, Long> sendWrite(WriteRequest request) {
-        return recorder.sendRequest(name, request, client -> client.write(name, request));
+    private Exchange<WriteRequest, Long> sendWrite(Recorder target, WriteRequest request) {
+        return target.sendRequest(name, request, client -> client.write(name, request));
     }
 
-    private Exchange<WriteRequest, Long> recordWrite(WriteRequest request) {
-        Exchange<WriteRequest, Long> exchange = sendWrite(request);
+    private Exchange<WriteRequest, Long> recordWrite(Recorder target, WriteRequest request) {
+        Exchange<WriteRequest, Long> exchange = sendWrite(target, request);
         history.writes().add(exchange);
         return exchange;
     }
 
-    private Exchange<GetRequest, GetResponse> recordGet(GetRequest request) {
+    private Exchange<GetRequest, GetResponse> recordGet(Recorder target, GetRequest request) {
         Exchange<GetRequest, GetResponse> exchange =
-                recorder.sendRequest(name, request, client -> client.getDocuments(name, request));
+                target.sendRequest(name, request, client -> client.getDocuments(name, request));
         history.gets().add(exchange);
         return exchange;
     }
 
-    private Exchange<SearchRequest, SearchResponse> sendSearch(SearchRequest request) {
-        return recorder.sendRequest(name, request, client -> client.search(name, request));
+    private Exchange<SearchRequest, SearchResponse> sendSearch(Recorder target, SearchRequest request) {
+        return target.sendRequest(name, request, client -> client.search(name, request));
     }
 }

@@ -16,17 +16,28 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Sends each request once and appends it, with its outcome, to an NDJSON record. */
+/** Sends each request once, to the brokers in rotation, and appends it, with its outcome, to an NDJSON record. */
 final class Recorder implements AutoCloseable {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
     private final TidemarkClient client;
     private final Writer output;
+    private final List<URI> brokers;
 
     Recorder(List<URI> brokers, Writer output) {
         this.client = new TidemarkClient(brokers, ClientOptions.NO_RETRIES);
         this.output = output;
+        this.brokers = brokers;
+    }
+
+    /** Returns a recorder with the same output that sends only to one broker. The caller closes it. */
+    Recorder openForBroker(int brokerIndex) {
+        return new Recorder(List.of(brokers.get(brokerIndex)), output);
+    }
+
+    int getBrokerCount() {
+        return brokers.size();
     }
 
     <Q, R> Exchange<Q, R> sendRequest(String collection, Q request, Function<TidemarkClient, R> call) {

@@ -62,6 +62,7 @@ public final class Broker implements AutoCloseable {
                 .listRoutes());
         routes.addAll(new AdminRoutes(controller, readers, selector, new PinService(controller)).listRoutes());
         metrics = new BrokerMetrics(readers, admission, freshness);
+        WarmUp.exerciseCodecs();
         server = HttpServer.start(config.host(), config.httpPort(), routes, metrics);
     }
 
@@ -69,6 +70,7 @@ public final class Broker implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
     public static Broker start(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
         Broker broker = new Broker(context, controller, log);
+        WarmUp.exerciseListener(context.getConfig().host(), broker.getHttpPort());
         broker.scheduler.scheduleWithFixedDelay(broker::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
         return broker;
     }

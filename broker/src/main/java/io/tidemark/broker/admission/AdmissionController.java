@@ -51,8 +51,8 @@ public final class AdmissionController {
 
     /** Blocks until the read may run, or throws {@code overloaded}. The caller closes the permit. */
     public Permit acquirePermit(Deadline deadline) {
-        Permit permit = new Permit();
-        long nowNanos = System.nanoTime();
+        Permit permit = new Permit(deadline.getTimeoutNanos() / OVERLOAD_TIMEOUT_DIVISOR);
+        long nowNanos = permit.requestNanos;
         long waitNanos = deadline.getRemainingNanos() / 4 * 3;
         lock.lock();
         try {
@@ -60,15 +60,21 @@ public final class AdmissionController {
                 permit.markGranted(nowNanos);
                 return permit;
             }
-            if (queue.size() >= MAX_QUEUE_LENGTH) {
-                throw refuseRead(nowNanos);
-            }
             if (queue.isEmpty() && nowNanos - lastRefusalNanos >= REFUSAL_MEMORY_NANOS) {
                 queueStartNanos = nowNanos;
             }
+            long maxQueueLength = MAX_QUEUE_LENGTH;
             if (nowNanos - queueStartNanos > STANDING_QUEUE_NANOS) {
-                waitNanos = Math.min(waitNanos, deadline.getTimeoutNanos() / OVERLOAD_TIMEOUT_DIVISOR);
+                evictExpiredReads(nowNanos);
+                waitNanos = Math.min(waitNanos, permit.overloadWaitNanos);
+                // Half of the reads that can start within the wait. The rest are refused without the cost of parking.
+                long drainedCount = limit.getLimit() * waitNanos / ConcurrencyLimit.TARGET_LATENCY_NANOS;
+                maxQueueLength = Math.min(maxQueueLength, drainedCount / 2);
             }
+            if (queue.size() >= maxQueueLength) {
+                throw refuseRead(nowNanos);
+            }
+            permit.isQueued = true;
             queue.add(permit);
         } finally {
             lock.unlock();
@@ -77,13 +83,22 @@ public final class AdmissionController {
         return permit;
     }
 
+    /** Ends the long waits that began before the overload was recognized. */
+    private void evictExpiredReads(long nowNanos) {
+        while (!queue.isEmpty() && nowNanos - queue.getFirst().requestNanos > queue.getFirst().overloadWaitNanos) {
+            lastRefusalNanos = nowNanos;
+            queue.removeFirst().wakeOwner();
+        }
+    }
+
     private void awaitGrant(Permit permit, long expiryNanos) {
-        while (!permit.isHeld && expiryNanos - System.nanoTime() > 0 && !permit.owner.isInterrupted()) {
+        while (permit.isQueued && expiryNanos - System.nanoTime() > 0 && !permit.owner.isInterrupted()) {
             LockSupport.parkNanos(expiryNanos - System.nanoTime());
         }
         lock.lock();
         try {
-            if (queue.remove(permit)) {
+            queue.remove(permit);
+            if (!permit.isHeld) {
                 throw refuseRead(System.nanoTime());
             }
         } finally {
@@ -102,10 +117,15 @@ public final class AdmissionController {
     /** The right to run one read. */
     public final class Permit implements AutoCloseable {
         private final Thread owner = Thread.currentThread();
+        private final long requestNanos = System.nanoTime();
+        private final long overloadWaitNanos;
         private long grantNanos;
+        private volatile boolean isQueued;
         private volatile boolean isHeld;
 
-        private Permit() {}
+        private Permit(long overloadWaitNanos) {
+            this.overloadWaitNanos = overloadWaitNanos;
+        }
 
         /** Releases the permit of a read that waits for a failed partition, so that it cannot starve other reads. */
         public void releaseEarly() {
@@ -115,6 +135,11 @@ public final class AdmissionController {
         @Override
         public void close() {
             releasePermit(true);
+        }
+
+        private void wakeOwner() {
+            isQueued = false;
+            LockSupport.unpark(owner);
         }
 
         private void markGranted(long nowNanos) {
@@ -139,7 +164,7 @@ public final class AdmissionController {
                     Permit next =
                             nowNanos - queueStartNanos > NEWEST_FIRST_NANOS ? queue.removeLast() : queue.removeFirst();
                     next.markGranted(nowNanos);
-                    LockSupport.unpark(next.owner);
+                    next.wakeOwner();
                 }
             } finally {
                 lock.unlock();

@@ -1,0 +1,64 @@
+package io.tidemark.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.broker.json.ReadParser;
+import io.tidemark.broker.json.Responses;
+import io.tidemark.broker.json.WriteParser;
+import io.tidemark.broker.search.SamplePage;
+import io.tidemark.broker.search.SearchRequest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads the request path's classes before the broker is ready, so that the first reads do not queue behind that. */
+final class WarmUp {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+    /** Enough for the first compilation tier, at little cost to the start-up time. */
+    private static final int ITERATION_COUNT = 300;
+
+    private static final int SOCKET_TIMEOUT_MS = 5_000;
+    // The accent loads the Unicode tokenizer's tables.
+    private static final String SEARCH = """
+            {"query": "Refund for the café", "filter": {"and": [{"field": "a", "eq": "b"}, {"field": "c", "gte": 1}]}}""";
+    private static final String WRITE = """
+            {"upserts": [{"id": "a", "text": "Refund for a kettle", "attributes": {"a": "b", "c": 1, "d": ["e"]}}]}""";
+    private static final String PROBE = "GET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+
+    private WarmUp() {}
+
+    static void exerciseCodecs() {
+        for (int i = 0; i < ITERATION_COUNT; i++) {
+            SearchRequest request = ReadParser.parseSearch(SEARCH.getBytes(UTF_8));
+            Operation upsert = WriteParser.parseWrite(WRITE.getBytes(UTF_8))
+                    .operations()
+                    .getFirst()
+                    .build();
+            StoredDocument document = StoredDocument.newBuilder()
+                    .setId(upsert.getId())
+                    .setText(upsert.getText())
+                    .setAttributes(upsert.getAttributes())
+                    .build();
+            Responses.describePage(SamplePage.createPage(request, document))
+                    .writeObject(OutputStream.nullOutputStream());
+        }
+    }
+
+    /** Sends one liveness probe to the broker's own port. */
+    static void exerciseListener(String host, int port) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(host, port), SOCKET_TIMEOUT_MS);
+            socket.setSoTimeout(SOCKET_TIMEOUT_MS);
+            socket.getOutputStream().write(PROBE.getBytes(UTF_8));
+            socket.shutdownOutput();
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            LOGGER.warn("The warm-up request to {}:{} failed; the first requests may be slow", host, port, e);
+        }
+    }
+}

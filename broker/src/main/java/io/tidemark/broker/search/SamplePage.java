@@ -1,0 +1,30 @@
+package io.tidemark.broker.search;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.StoredDocument;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Fuses synthetic rankings into a page with a signed cursor, to warm up that code without a reader. */
+public final class SamplePage {
+    private SamplePage() {}
+
+    public static SearchPage createPage(SearchRequest request, StoredDocument document) {
+        List<LaneHit> laneHits = IntStream.range(0, request.rankWindow())
+                .mapToObj(index -> new LaneHit(ByteString.copyFromUtf8(Integer.toString(index)), 1f / (index + 1), 1))
+                .toList();
+        List<RankedHit> fused = RankFusion.fuseRankings(laneHits, laneHits.reversed());
+        long queryDigest = CursorCodec.computeQueryDigest("sample", request);
+        Cursor cursor = new Cursor(
+                1, 1, 1, 1, queryDigest, 1, RankFusion.computeDigest(fused), SearchAfter.getDefaultInstance());
+        List<RankedHit> hits = fused.subList(0, request.limit());
+        return new SearchPage(
+                1,
+                1,
+                hits,
+                hits.stream().map(hit -> document).toList(),
+                new CursorCodec(request.query()).encodeCursor(cursor),
+                false);
+    }
+}

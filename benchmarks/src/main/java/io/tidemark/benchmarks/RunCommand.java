@@ -104,7 +104,7 @@ final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--samples-per-class",
             paramLabel = "N",
-            defaultValue = "40",
+            defaultValue = "100",
             description = "Answers to check in each query class at each rate.")
     private int samplesPerClass;
 

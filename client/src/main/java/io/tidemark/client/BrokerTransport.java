@@ -1,59 +1,52 @@
 package io.tidemark.client;
 
-import java.net.ConnectException;
+import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** Sends JSON requests to the brokers in rotation, avoids brokers that did not respond, and retries when safe. */
 final class BrokerTransport implements AutoCloseable {
-    private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long INITIAL_BACKOFF_MS = 25;
     private static final long MAX_BACKOFF_MS = 2000;
+
+    /** Closes connections at their deadline. A socket timeout would not bound a blocked send or a slow response. */
+    private static final ScheduledThreadPoolExecutor DEADLINE_TIMER = createDeadlineTimer();
 
     /** @param repeatable whether the request may be sent again after an attempt whose outcome is unknown */
     record Call(String method, String path, @Nullable Object body, int timeoutMs, boolean repeatable) {}
 
     private record ErrorBody(@Nullable ApiError error) {}
 
-    private final List<URI> brokers;
+    private final List<BrokerEndpoint> brokers;
     private final ClientOptions options;
-    private final HttpClient httpClient;
-    private final AtomicLongArray excludedUntilNanos;
     private final AtomicInteger nextBrokerIndex = new AtomicInteger();
 
     BrokerTransport(List<URI> brokers, ClientOptions options) {
         if (brokers.isEmpty()) {
             throw new IllegalArgumentException("brokers must hold at least one URL");
         }
-        for (URI broker : brokers) {
-            if (broker.getHost() == null || !List.of("http", "https").contains(String.valueOf(broker.getScheme()))) {
-                throw new IllegalArgumentException("broker URL must look like http://HOST:PORT, but is " + broker);
-            }
-        }
-        this.brokers = List.copyOf(brokers);
+        this.brokers = brokers.stream().map(BrokerEndpoint::new).toList();
         this.options = options;
-        long nowNanos = System.nanoTime();
-        excludedUntilNanos =
-                new AtomicLongArray(brokers.stream().mapToLong(_ -> nowNanos).toArray());
-        // The callbacks only copy bytes (callers parse them), so a hand-off to a pool would cost more than they do.
-        httpClient = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .connectTimeout(options.connectTimeout())
-                .executor(Runnable::run)
-                .build();
+    }
+
+    private static ScheduledThreadPoolExecutor createDeadlineTimer() {
+        ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+                1,
+                Thread.ofPlatform().name("tidemark-client-deadlines").daemon().factory());
+        timer.setRemoveOnCancelPolicy(true);
+        return timer;
     }
 
     <T> T executeCall(Call call, Class<T> responseType) {
@@ -61,13 +54,10 @@ final class BrokerTransport implements AutoCloseable {
         for (int attempt = 1; ; attempt++) {
             long retryAfterMs = 0;
             try {
-                HttpResponse<byte[]> response = sendRequest(call, body);
-                retryAfterMs = response.headers()
-                        .firstValue("Retry-After")
-                        .filter(seconds -> seconds.matches("\\d{1,6}"))
-                        .map(seconds -> Long.parseLong(seconds) * 1000)
-                        .orElse(0L);
-                return parseResponse(response, responseType);
+                BrokerEndpoint broker = selectBroker();
+                BrokerConnection.Response response = sendRequest(broker, call, body);
+                retryAfterMs = response.retryAfterMs();
+                return parseResponse(broker, response, responseType);
             } catch (TidemarkClientException failure) {
                 boolean isSafe = call.repeatable() || !failure.isOutcomeUnknown();
                 if (attempt == options.maxAttemptCount() || !failure.getError().retryable() || !isSafe) {
@@ -88,73 +78,90 @@ final class BrokerTransport implements AutoCloseable {
         }
     }
 
-    private HttpResponse<byte[]> sendRequest(Call call, byte[] body) {
-        int brokerIndex = selectBroker();
-        URI uri = brokers.get(brokerIndex).resolve(call.path());
-        HttpRequest.Builder request = HttpRequest.newBuilder(uri)
-                .header("Content-Type", "application/json")
-                .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(body));
-        if (options.bearerToken() != null) {
-            request.header("Authorization", "Bearer " + options.bearerToken());
-        }
-        // HttpRequest.timeout ends at the response headers, so it would not bound a broker that stalls in the body.
-        long timeoutMs = call.timeoutMs() + options.responseMargin().toMillis();
-        CompletableFuture<HttpResponse<byte[]>> response =
-                httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    private BrokerConnection.Response sendRequest(BrokerEndpoint broker, Call call, byte[] body) {
+        BrokerConnection connection;
         try {
-            return response.get(timeoutMs, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException e) {
-            response.cancel(true);
-            Thread.currentThread().interrupt();
-            throw createFailure(0, ApiError.NO_RESPONSE, "interrupted while waiting for " + uri, e);
-        } catch (ExecutionException | TimeoutException e) {
-            response.cancel(true);
-            excludedUntilNanos.set(brokerIndex, System.nanoTime() + EXCLUSION_NANOS);
-            if (e.getCause() instanceof ConnectException || e.getCause() instanceof HttpConnectTimeoutException) {
-                throw createFailure(
-                        0,
-                        ApiError.CONNECTION_FAILED,
-                        "cannot connect to " + brokers.get(brokerIndex) + "; check that a broker listens there",
-                        e);
+            connection = broker.acquireConnection(options.connectTimeout());
+        } catch (IOException e) {
+            broker.recordFailure();
+            throw createFailure(
+                    0,
+                    ApiError.CONNECTION_FAILED,
+                    "cannot connect to " + broker.getUri() + " (" + e.getMessage()
+                            + "); check that a broker listens there",
+                    e);
+        }
+        long timeoutMs = call.timeoutMs() + options.responseMargin().toMillis();
+        Future<?> deadline = DEADLINE_TIMER.schedule(connection::close, timeoutMs, TimeUnit.MILLISECONDS);
+        long startNanos = System.nanoTime();
+        try {
+            BrokerConnection.Response response = connection.exchangeRequest(createRequest(broker, call, body));
+            if (deadline.cancel(false)) {
+                broker.releaseConnection(connection);
             }
-            String reason = e.getCause() == null
-                    ? "timeout after " + timeoutMs + " ms"
-                    : e.getCause().toString();
-            throw createFailure(0, ApiError.NO_RESPONSE, "no response from " + uri + ": " + reason, e);
+            return response;
+        } catch (IOException | HttpException e) {
+            deadline.cancel(false);
+            connection.close();
+            broker.recordFailure();
+            throw createFailure(
+                    0,
+                    ApiError.NO_RESPONSE,
+                    "no response from %s%s after %d of at most %d ms: %s"
+                            .formatted(
+                                    broker.getUri(),
+                                    call.path(),
+                                    (System.nanoTime() - startNanos) / 1_000_000,
+                                    timeoutMs,
+                                    e),
+                    e);
         }
     }
 
-    private int selectBroker() {
+    private ClassicHttpRequest createRequest(BrokerEndpoint broker, Call call, byte[] body) {
+        ClassicHttpRequest request = new BasicClassicHttpRequest(call.method(), null, null, call.path());
+        request.addHeader("Host", broker.getUri().getRawAuthority());
+        if (options.bearerToken() != null) {
+            request.addHeader("Authorization", "Bearer " + options.bearerToken());
+        }
+        if (body.length > 0) {
+            request.addHeader("Content-Type", "application/json");
+            request.addHeader("Content-Length", body.length);
+            request.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));
+        }
+        return request;
+    }
+
+    private BrokerEndpoint selectBroker() {
         int firstIndex = Math.floorMod(nextBrokerIndex.getAndIncrement(), brokers.size());
-        long nowNanos = System.nanoTime();
         for (int offset = 0; offset < brokers.size(); offset++) {
-            int index = (firstIndex + offset) % brokers.size();
-            if (nowNanos - excludedUntilNanos.get(index) >= 0) {
-                return index;
+            BrokerEndpoint broker = brokers.get((firstIndex + offset) % brokers.size());
+            if (!broker.isExcluded()) {
+                return broker;
             }
         }
-        return firstIndex;
+        return brokers.get(firstIndex);
     }
 
-    private static <T> T parseResponse(HttpResponse<byte[]> response, Class<T> responseType) {
-        int status = response.statusCode();
+    private static <T> T parseResponse(
+            BrokerEndpoint broker, BrokerConnection.Response response, Class<T> responseType) {
         JacksonException parseFailure = null;
         try {
-            if (status == 200) {
+            if (response.status() == 200) {
                 return Json.MAPPER.readValue(response.body(), responseType);
             }
             ApiError error =
                     Json.MAPPER.readValue(response.body(), ErrorBody.class).error();
             if (error != null) {
-                throw new TidemarkClientException(status, error, null);
+                throw new TidemarkClientException(response.status(), error, null);
             }
         } catch (JacksonException e) {
             parseFailure = e;
         }
         throw createFailure(
-                status,
+                response.status(),
                 ApiError.NO_RESPONSE,
-                response.uri() + " returned status " + status + " without a valid Tidemark response body",
+                broker.getUri() + " returned status " + response.status() + " without a valid Tidemark response body",
                 parseFailure);
     }
 
@@ -165,6 +172,6 @@ final class BrokerTransport implements AutoCloseable {
 
     @Override
     public void close() {
-        httpClient.shutdownNow();
+        brokers.forEach(BrokerEndpoint::close);
     }
 }

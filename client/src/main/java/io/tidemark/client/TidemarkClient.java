@@ -132,7 +132,7 @@ public final class TidemarkClient implements AutoCloseable {
                 + URLEncoder.encode(collection, StandardCharsets.UTF_8).replace("+", "%20") + suffix;
     }
 
-    /** Closes the connections and fails the calls in flight. */
+    /** Closes the idle connections now, and the others when their calls end. */
     @Override
     public void close() {
         transport.close();

@@ -7,9 +7,11 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +108,18 @@ class TidemarkClientTest {
             try (TidemarkClient twoBrokers = new TidemarkClient(List.of(stoppedBroker, broker))) {
                 assertThat(twoBrokers.write("c", WRITE)).isEqualTo(7);
             }
+        }
+    }
+
+    @Test
+    void stopsWaitingForStalledBroker() throws IOException {
+        ClientOptions options = new ClientOptions(1, Duration.ofSeconds(10), Duration.ofMillis(50), null);
+        WriteRequest largeWrite = WriteRequest.ofUpserts(List.of(new Document("a", "x".repeat(15 << 20))))
+                .withTimeoutMs(50);
+        try (ServerSocket stalled = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                TidemarkClient stalledClient = new TidemarkClient(
+                        List.of(URI.create("http://localhost:" + stalled.getLocalPort())), options)) {
+            assertThatThrownBy(() -> stalledClient.write("c", largeWrite)).hasMessageStartingWith("no_response");
         }
     }
 

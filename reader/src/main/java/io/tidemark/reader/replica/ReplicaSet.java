@@ -8,6 +8,7 @@ import io.tidemark.api.proto.ReaderProgress;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.index.partition.PartitionIndex;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,7 @@ public final class ReplicaSet {
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private volatile boolean isAdvertising;
     private volatile boolean isLagging;
+    private volatile List<Integer> overloadedPartitions = List.of();
 
     public ReplicaSet(Lane lane, long maxDeltaRowCount) {
         this.lane = lane;
@@ -56,7 +58,7 @@ public final class ReplicaSet {
     }
 
     public ReaderProgress getProgress() {
-        ReaderProgress.Builder progress = ReaderProgress.newBuilder();
+        ReaderProgress.Builder progress = ReaderProgress.newBuilder().addAllOverloadedPartitions(overloadedPartitions);
         Map<Long, PartitionProgress.Builder> groupByAppliedTs = new TreeMap<>();
         for (Replica replica : replicas.values()) {
             PartitionIndex index = replica.getIndex();
@@ -68,9 +70,6 @@ public final class ReplicaSet {
                                         .setLane(lane)
                                         .setAppliedTs(ts))
                         .addPartitions(replica.getPartition());
-                if (index.countDeltaOperations() >= maxDeltaRowCount) {
-                    progress.addOverloadedPartitions(replica.getPartition());
-                }
             }
         }
         groupByAppliedTs.values().forEach(progress::addPartitions);
@@ -104,7 +103,12 @@ public final class ReplicaSet {
         replicas.remove(replica.getPartition());
     }
 
-    void setLagging(boolean isLagging) {
+    /** Recomputes what is too costly to compute after each cut. */
+    void updateLoad(boolean isLagging) {
+        this.overloadedPartitions = replicas.values().stream()
+                .filter(replica -> replica.isServing() && replica.getIndex().countDeltaOperations() >= maxDeltaRowCount)
+                .map(Replica::getPartition)
+                .toList();
         this.isLagging = isLagging;
     }
 }

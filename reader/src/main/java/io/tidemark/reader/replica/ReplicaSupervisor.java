@@ -124,7 +124,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             replica.refreshManifest(installExecutor, wakeups::release);
         }
         feeds.updateFeeds(replicas.getReplicas());
-        replicas.setLagging(feeds.isLagging());
+        replicas.updateLoad(feeds.isLagging());
         for (int partition : assigned.stream().toArray()) {
             if (!replicas.hasReplica(partition)) {
                 addReplica(partition);

@@ -109,6 +109,27 @@ class ReaderServingTest extends ReaderFixture {
     }
 
     @Test
+    void namesOnlyTheFloodedPartitionWhileItLags() throws Exception {
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        FakeCluster.waitUntil(() -> cluster.log.openSubscriptionCount.get() == 1);
+        reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(1));
+        WriteRecord.Builder flood = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
+        flood.addOperationsBuilder().setId(FakeCluster.getId(0));
+        for (int i = 0; i < 600; i++) {
+            flood.addOperationsBuilder().setPartition(1).setId(FakeCluster.getId(3 * i + 1));
+        }
+        reader.waitUntilApplied(cluster.listPartitions(), cluster.log.commitRecord(flood.build()));
+        assertThat(reader.getProgress().getFloodedPartitionsList()).isEmpty();
+
+        cluster.log.isDeliveryPaused = true;
+        cluster.writeRecords(500);
+        FakeCluster.waitUntil(
+                () -> reader.getProgress().getFloodedPartitionsList().equals(List.of(1)));
+        cluster.log.isDeliveryPaused = false;
+        FakeCluster.waitUntil(() -> reader.getProgress().getFloodedPartitionsCount() == 0);
+    }
+
+    @Test
     void warmUpCallsSucceedAndLeaveNoFiles() throws Exception {
         for (Role role : List.of(Role.KEYWORD_READER, Role.VECTOR_READER)) {
             new WarmUp(ReaderLane.fromRoles(Set.of(role))).run(directory.resolve("warm-up"), Duration.ofMillis(500));

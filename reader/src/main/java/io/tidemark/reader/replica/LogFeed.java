@@ -22,16 +22,19 @@ import org.slf4j.LoggerFactory;
 final class LogFeed implements LogClient.LogConsumer {
     private static final Logger LOG = LoggerFactory.getLogger(LogFeed.class);
     private static final long MAX_LAG_MICROS = 250_000;
-    /** Smaller batches take less time to apply than to hand to other threads. */
-    private static final int MIN_PARALLEL_MUTATION_COUNT = 512;
+    /** Smaller batches take less time to apply than to hand to other threads, and are not the cause of lag. */
+    private static final int MIN_LARGE_BATCH_SIZE = 512;
 
     private final ClusterView view;
     private final Runnable progressListener;
     private final List<Replica> replicas;
     private final int subscribedPartitionCount;
     private LogClient.@Nullable Subscription subscription;
-    private volatile boolean isCurrent;
+    private volatile boolean isLagging;
     private volatile boolean wasCurrent;
+    private volatile long appliedTs;
+    /** The partitions with at least half the mean share of the latest batch, if that was large. */
+    private volatile List<Integer> heavyPartitions = List.of();
 
     LogFeed(List<Replica> replicas, ClusterView view, Runnable progressListener) {
         this.replicas = new CopyOnWriteArrayList<>(replicas);
@@ -47,12 +50,14 @@ final class LogFeed implements LogClient.LogConsumer {
             partitions.set(replica.getPartition());
             afterTs = Math.min(afterTs, replica.getIndex().getAppliedTs());
         }
+        appliedTs = afterTs;
         subscription = log.subscribe(partitions, afterTs, this);
     }
 
     @Override
     public void applyMutations(List<Mutation> mutations, long throughTs) {
-        isCurrent = view.getLatestCut().getTs() - throughTs <= MAX_LAG_MICROS;
+        boolean isCurrent = isRecent(throughTs);
+        isLagging = wasCurrent && !isCurrent;
         if (isCurrent) {
             wasCurrent = true;
         }
@@ -68,11 +73,17 @@ final class LogFeed implements LogClient.LogConsumer {
                 replicas.remove(replica);
             }
         };
-        if (mutations.size() >= MIN_PARALLEL_MUTATION_COUNT) {
+        if (mutations.size() >= MIN_LARGE_BATCH_SIZE) {
+            heavyPartitions = mutationsByPartition.entrySet().stream()
+                    .filter(entry -> 2L * entry.getValue().size() * mutationsByPartition.size() >= mutations.size())
+                    .map(Map.Entry::getKey)
+                    .toList();
             replicas.parallelStream().forEach(applyToReplica);
         } else {
+            heavyPartitions = List.of();
             replicas.forEach(applyToReplica);
         }
+        appliedTs = throughTs;
         progressListener.run();
     }
 
@@ -92,12 +103,21 @@ final class LogFeed implements LogClient.LogConsumer {
     }
 
     boolean isCurrent() {
-        return isCurrent;
+        return isRecent(appliedTs);
     }
 
-    /** Returns true if the feed had caught up and has fallen behind since. */
+    private boolean isRecent(long ts) {
+        return view.getLatestCut().getTs() - ts <= MAX_LAG_MICROS;
+    }
+
+    /** Returns true if the feed had caught up and its latest batch was late. */
     boolean isLagging() {
-        return wasCurrent && !isCurrent;
+        return isLagging;
+    }
+
+    /** Returns the partitions whose write volume keeps this feed behind the sequencer. */
+    List<Integer> listFloodedPartitions() {
+        return isCurrent() ? List.of() : heavyPartitions;
     }
 
     void close() {

@@ -48,6 +48,12 @@ final class LogFeeds {
         return feeds.stream().anyMatch(LogFeed::isLagging);
     }
 
+    List<Integer> listFloodedPartitions() {
+        return feeds.stream()
+                .flatMap(feed -> feed.listFloodedPartitions().stream())
+                .toList();
+    }
+
     void close() {
         closeFeeds(List.copyOf(feeds));
     }

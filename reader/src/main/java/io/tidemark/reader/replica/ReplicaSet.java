@@ -22,6 +22,7 @@ public final class ReplicaSet {
     private volatile boolean isAdvertising;
     private volatile boolean isLagging;
     private volatile List<Integer> overloadedPartitions = List.of();
+    private volatile List<Integer> floodedPartitions = List.of();
 
     public ReplicaSet(Lane lane, long maxDeltaRowCount) {
         this.lane = lane;
@@ -58,7 +59,9 @@ public final class ReplicaSet {
     }
 
     public ReaderProgress getProgress() {
-        ReaderProgress.Builder progress = ReaderProgress.newBuilder().addAllOverloadedPartitions(overloadedPartitions);
+        ReaderProgress.Builder progress = ReaderProgress.newBuilder()
+                .addAllOverloadedPartitions(overloadedPartitions)
+                .addAllFloodedPartitions(floodedPartitions);
         Map<Long, PartitionProgress.Builder> groupByAppliedTs = new TreeMap<>();
         for (Replica replica : replicas.values()) {
             PartitionIndex index = replica.getIndex();
@@ -104,11 +107,12 @@ public final class ReplicaSet {
     }
 
     /** Recomputes what is too costly to compute after each cut. */
-    void updateLoad(boolean isLagging) {
-        this.overloadedPartitions = replicas.values().stream()
+    void updateLoad(LogFeeds feeds) {
+        floodedPartitions = feeds.listFloodedPartitions();
+        overloadedPartitions = replicas.values().stream()
                 .filter(replica -> replica.isServing() && replica.getIndex().countDeltaOperations() >= maxDeltaRowCount)
                 .map(Replica::getPartition)
                 .toList();
-        this.isLagging = isLagging;
+        isLagging = feeds.isLagging();
     }
 }

@@ -124,7 +124,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             replica.refreshManifest(installExecutor, wakeups::release);
         }
         feeds.updateFeeds(replicas.getReplicas());
-        replicas.updateLoad(feeds.isLagging());
+        replicas.updateLoad(feeds);
         for (int partition : assigned.stream().toArray()) {
             if (!replicas.hasReplica(partition)) {
                 addReplica(partition);

@@ -1,0 +1,37 @@
+# Reader scheduling
+
+## Problem
+
+A reader shares its cores between log application, delta compaction, searches and fetches, and on one machine also with nine
+other processes. Freshness needs the log to win. The vector lane needs large batches under load and no wait at light load.
+Overload must end in fast refusals, and a paused broker must not grow the heap.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Path of a call | Event loop to one worker, which also sends the response. A call whose snapshot is not applied waits in a list, not on a thread. | Running fetches on the event loop: a page fault would stall every stream. |
+| Fetches behind searches | Lookups have their own queue, and the pool has one thread more than may run searches. | A second pool, which would need its own sizing. |
+| Vector batching | A batch starts when it is full, or 4 mean batch durations (at most 20 ms) after the previous start. | Greedy batching: with a worker for each core, batches form only once every core is busy, which on a shared machine has already starved the brokers and the log. A fixed delay: it adds latency at light load. |
+| Admission | The expected wait is queue length times mean cost. A burst may wait for its whole timeout; once the queue has not been empty for 500 ms, only a sixteenth of it (62 ms by default). | A fixed length: query cost differs by orders of magnitude between collections. |
+| Slow broker | Responses coalesce while the transport is not ready. Above 16 MiB its calls are refused, and its requests are no longer read. | Closing the stream: one large fetch would look like a paused broker. |
+| Subscriptions | A new partition catches up on its own; subscriptions within 250 ms of the latest cut are joined. | One for each partition: 200 threads and streams. |
+
+`CallQueueTest` runs the policy on a virtual clock, with a batch cost of 1 ms plus 0.1 ms a query on one worker. It asserts no
+wait at 20 queries/s; batches above 16 and utilization below 35% at 2,000/s; and, unbatched at 2.75 times capacity, that only
+the excess is refused and the rest wait under 70 ms. These are properties of a model. The constants are not tuned.
+
+## Bulk import outruns the readers
+
+The first import of 500,000 documents, with all ten processes on 6 cores that other jobs also used, was acknowledged in 25.8 s
+and searchable only after 60.4 s. In a second run the watermark fell 18 s behind. Four readers each index every document, and
+sealing and merging runs took most of their CPU. Giving the log priority over queries cannot help when there are no queries.
+
+A reader that is more than 250 ms behind after a large batch therefore reports the partitions that dominate that batch as
+`flooded_partitions`. It is not `overloaded_partitions`, which refuses writes if any replica says so: one slow replica must not
+stop writes that its peer keeps up with.
+
+## Wrong guess
+
+A subscription first counted as current only when it received a recent batch. One that started at the latest cut of an idle log
+was then never joined with the others. It is now judged by its position.

@@ -31,6 +31,11 @@ A reader that is more than 250 ms behind after a large batch therefore reports t
 `flooded_partitions`. It is not `overloaded_partitions`, which refuses writes if any replica says so: one slow replica must not
 stop writes that its peer keeps up with.
 
+With a broker that holds a write for up to half its timeout while every responsive replica of a lane reports its partition, the
+same import (one run, on the same shared cores) was acknowledged in 47.3 s and searchable after 50.3 s. The watermark, sampled
+every 2 s, was at most 2.3 s behind, and above 2 s in 3 of 24 samples. So this bounds the lag, but not yet within 2 s: writes
+that are already admitted still have to be applied.
+
 ## Wrong guess
 
 A subscription first counted as current only when it received a recent batch. One that started at the latest cut of an idle log

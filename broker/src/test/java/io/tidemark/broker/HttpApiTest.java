@@ -105,6 +105,21 @@ class HttpApiTest extends BrokerFixture {
     }
 
     @Test
+    void neverReturnsTheChangesOfADroppedCollectionFromALaggingView() {
+        loadDocuments(20, 1);
+        long oldId = controller.findCollection("tickets").getId();
+        controller.freshCutAction = () -> {
+            controller.dropCollection(oldId);
+            controller.createCollection("tickets", 1);
+        };
+
+        assertThat(sendRequest("GET", TICKETS + "/changes?after_ts=0", null)
+                        .requireSuccess()
+                        .get("changes"))
+                .isEmpty();
+    }
+
+    @Test
     void reportsTheDeadlineOfAnUnknownCommit() {
         log.appendAction = () -> {
             throw new CommitUnknownException("The shard did not answer", 42);

@@ -163,6 +163,21 @@ class ReaderFaultTest extends BrokerFixture {
         sendSearch(Map.of()).requireSuccess();
     }
 
+    @Test
+    void searchesTheNewCollectionWhenAReaderKnowsOfADropFirst() {
+        long oldId = controller.findCollection("tickets").getId();
+        for (FakeReader reader : keywordReaders) {
+            reader.interceptor = (request, response) ->
+                    request.getCollectionId() == oldId ? createFailure(ErrorCode.COLLECTION_NOT_FOUND) : response;
+        }
+        controller.freshCutAction = () -> {
+            controller.dropCollection(oldId);
+            controller.createCollection("tickets", 1);
+        };
+
+        assertThat(sendSearch(Map.of()).requireSuccess().get("hits")).isEmpty();
+    }
+
     private JsonNode searchHits() {
         return sendSearch(Map.of("snapshot_ts", commitTs)).requireSuccess().get("hits");
     }

@@ -18,6 +18,7 @@ import io.tidemark.reader.rpc.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,16 +29,19 @@ final class CallExecutor {
 
     private final ReaderLane lane;
     private final IntFunction<@Nullable PartitionIndex> indexFinder;
+    private final LongPredicate isCollectionDropped;
 
     private record VectorCall(Call call, VectorQuery query) {}
 
-    CallExecutor(ReaderLane lane, IntFunction<@Nullable PartitionIndex> indexFinder) {
+    CallExecutor(
+            ReaderLane lane, IntFunction<@Nullable PartitionIndex> indexFinder, LongPredicate isCollectionDropped) {
         this.lane = lane;
         this.indexFinder = indexFinder;
+        this.isCollectionDropped = isCollectionDropped;
     }
 
     void executeCalls(List<Call> calls) {
-        try (SnapshotScope scope = new SnapshotScope(indexFinder)) {
+        try (SnapshotScope scope = new SnapshotScope(indexFinder, isCollectionDropped)) {
             List<VectorCall> vectorCalls = new ArrayList<>();
             for (Call call : calls) {
                 try {
@@ -69,7 +73,7 @@ final class CallExecutor {
         }
         if (call.isExpired(System.nanoTime())) {
             // If the time was spent waiting for a partition, this throws the error that names it.
-            request.getPartitionsList().forEach(partition -> scope.getSnapshot(partition, request.getSnapshotTs()));
+            request.getPartitionsList().forEach(partition -> scope.getSnapshot(partition, request));
             throw new TidemarkException(
                     ErrorCode.DEADLINE_EXCEEDED,
                     "The call waited longer than timeout_ms=" + request.getTimeoutMs() + " on the reader");
@@ -102,7 +106,7 @@ final class CallExecutor {
         }
         StoredDocuments.Builder documents = StoredDocuments.newBuilder();
         for (int i = 0; i < fetch.getIdsCount(); i++) {
-            StoredDocument document = scope.getSnapshot(fetch.getPartitions(i), request.getSnapshotTs())
+            StoredDocument document = scope.getSnapshot(fetch.getPartitions(i), request)
                     .fetchDocument(request.getCollectionId(), fetch.getIds(i));
             if (document != null) {
                 documents.addDocuments(document);

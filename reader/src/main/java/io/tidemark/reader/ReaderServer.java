@@ -52,7 +52,7 @@ public final class ReaderServer implements AutoCloseable {
                 Runtime.getRuntime().availableProcessors(),
                 lane.maxBatchSize(),
                 replicas::isLagging,
-                new CallExecutor(lane, replicas::findIndex)::executeCalls);
+                new CallExecutor(lane, replicas::findIndex, controller.getView()::isCollectionDropped)::executeCalls);
         gate = new SnapshotGate(replicas::isAwaitingSnapshot, workers::submitCalls);
         service = new ReaderRpcService(gate::submitCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");

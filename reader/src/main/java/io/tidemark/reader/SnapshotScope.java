@@ -12,29 +12,40 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshots that one batch holds. Calls at the same timestamp share them. Confined to one thread. */
 final class SnapshotScope implements AutoCloseable {
     private final IntFunction<@Nullable PartitionIndex> indexFinder;
+    private final LongPredicate isCollectionDropped;
     private final Map<Key, PartitionSnapshot> snapshots = new HashMap<>();
 
     private record Key(int partition, long snapshotTs) {}
 
-    SnapshotScope(IntFunction<@Nullable PartitionIndex> indexFinder) {
+    SnapshotScope(IntFunction<@Nullable PartitionIndex> indexFinder, LongPredicate isCollectionDropped) {
         this.indexFinder = indexFinder;
+        this.isCollectionDropped = isCollectionDropped;
     }
 
-    /** Throws {@link TidemarkException} unless exactly {@code snapshotTs} can be served. */
-    PartitionSnapshot getSnapshot(int partition, long snapshotTs) {
-        return snapshots.computeIfAbsent(new Key(partition, snapshotTs), this::acquireSnapshot);
+    /** Throws {@link TidemarkException} unless exactly the request's snapshot of its collection can be served. */
+    PartitionSnapshot getSnapshot(int partition, ReaderRequest request) {
+        PartitionSnapshot snapshot =
+                snapshots.computeIfAbsent(new Key(partition, request.getSnapshotTs()), this::acquireSnapshot);
+        // Merges discard a dropped collection's rows at every snapshot. Checked after the acquisition, so that it
+        // covers
+        // each merge that the snapshot includes.
+        if (isCollectionDropped.test(request.getCollectionId())) {
+            throw new TidemarkException(
+                    ErrorCode.COLLECTION_NOT_FOUND, "Collection " + request.getCollectionId() + " is dropped");
+        }
+        return snapshot;
     }
 
     <I> List<PartitionSources<I>> listSources(ReaderRequest request, IndexComponent<I> component) {
         List<PartitionSources<I>> sources = new ArrayList<>(request.getPartitionsCount());
         for (int i = 0; i < request.getPartitionsCount(); i++) {
-            sources.add(getSnapshot(request.getPartitions(i), request.getSnapshotTs())
-                    .getSources(component));
+            sources.add(getSnapshot(request.getPartitions(i), request).getSources(component));
         }
         return sources;
     }

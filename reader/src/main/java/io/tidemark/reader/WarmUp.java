@@ -57,7 +57,7 @@ final class WarmUp implements ResponseSink {
                 Runnable::run,
                 PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
         try (PartitionIndex index = new PartitionIndex(directory, directory, options)) {
-            CallExecutor executor = new CallExecutor(lane, _ -> index);
+            CallExecutor executor = new CallExecutor(lane, _ -> index, _ -> false);
             while (System.nanoTime() - endNanos < 0) {
                 List<Mutation> mutations = new ArrayList<>();
                 for (int i = 0; i < MUTATIONS_PER_ROUND; i++) {

@@ -76,6 +76,18 @@ class ReaderServingTest extends ReaderFixture {
     }
 
     @Test
+    void refusesADroppedCollectionEvenAtASnapshotBeforeTheDrop() throws Exception {
+        long snapshotTs = cluster.writeRecords(100);
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        cluster.controller.droppedCollectionIds.add(FakeCluster.COLLECTION_ID);
+        assertThat(reader.sendRequest(createCountRequest(snapshotTs))
+                        .join()
+                        .getFailure()
+                        .getCode())
+                .isEqualTo("collection_not_found");
+    }
+
+    @Test
     void stopsAnsweringABrokerThatDoesNotRead() throws Exception {
         ByteString id = FakeCluster.getId(0);
         long snapshotTs = cluster.log.commitRecord(WriteRecord.newBuilder()

@@ -45,10 +45,17 @@ public final class WriteService {
         }
     }
 
+    /** The name is resolved at a fresh cut, so that a lagging view cannot return the changes of a dropped collection. */
     public ChangePage readChanges(String name, long afterTs, int limit, Deadline deadline) {
-        Collection collection = collections.getCollection(name, deadline);
-        // Nothing commits before the creation, so that part of the range need not be in the log.
-        return log.readChanges(collection.getId(), Math.max(afterTs, collection.getCreatedTs()), limit);
+        while (true) {
+            Collection collection = collections.getCurrentCollection(name, deadline);
+            // Nothing commits before the creation, so that part of the range need not be in the log.
+            ChangePage page = log.readChanges(collection.getId(), Math.max(afterTs, collection.getCreatedTs()), limit);
+            // After a drop, through_ts could pass the first changes of a new collection of this name.
+            if (!view.isCollectionDropped(collection.getId())) {
+                return page;
+            }
+        }
     }
 
     private WriteRecord createRecord(Collection collection, WriteRequest request) {

@@ -137,7 +137,9 @@ public final class Round {
         ErrorCode code = failed == null
                 ? ErrorCode.UNAVAILABLE
                 : ErrorCode.parseWireName(failed.getFailure().getCode());
-        if (code == ErrorCode.SNAPSHOT_EXPIRED || code == ErrorCode.INVALID_REQUEST) {
+        if (code == ErrorCode.SNAPSHOT_EXPIRED
+                || code == ErrorCode.COLLECTION_NOT_FOUND
+                || code == ErrorCode.INVALID_REQUEST) {
             throw describeFailure(call, code);
         }
         List<Target> targets = chooseTargets(call, candidate -> !call.hasTried(candidate));

@@ -24,17 +24,21 @@ public final class DocumentService {
     }
 
     public Documents getDocuments(String name, GetRequest request, Deadline deadline, Reservation memory) {
-        try (SnapshotRead read = opener.openRead(
-                name, request.snapshot(), LANES, deadline, collection -> listPartitions(collection, request))) {
-            return new Documents(read.getSnapshotTs(), read.fetchDocuments(request.ids(), memory));
-        }
+        return opener.retryAfterDrop(name, deadline, () -> {
+            try (SnapshotRead read = opener.openRead(
+                    name, request.snapshot(), LANES, deadline, collection -> listPartitions(collection, request))) {
+                return new Documents(read.getSnapshotTs(), read.fetchDocuments(request.ids(), memory));
+            }
+        });
     }
 
     public DocumentCount countDocuments(String name, SnapshotRequest snapshot, Deadline deadline) {
-        try (SnapshotRead read = opener.openRead(name, snapshot, LANES, deadline)) {
-            long documentCount = read.computeStatistics(List.of()).getDocumentCount();
-            return new DocumentCount(read.getCollection(), read.getSnapshotTs(), documentCount);
-        }
+        return opener.retryAfterDrop(name, deadline, () -> {
+            try (SnapshotRead read = opener.openRead(name, snapshot, LANES, deadline)) {
+                long documentCount = read.computeStatistics(List.of()).getDocumentCount();
+                return new DocumentCount(read.getCollection(), read.getSnapshotTs(), documentCount);
+            }
+        });
     }
 
     private BitSet listPartitions(Collection collection, GetRequest request) {

@@ -1,5 +1,7 @@
 package io.tidemark.broker.search;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
@@ -15,6 +17,7 @@ import io.tidemark.broker.snapshot.SnapshotSelector;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The steps that every read starts with: find the collection, select a snapshot, and pass admission control. */
 public final class ReadOpener {
@@ -35,6 +38,24 @@ public final class ReadOpener {
         this.selector = selector;
         this.admission = admission;
         this.readers = readers;
+    }
+
+    /**
+     * Runs {@code attempt}, which opens its own read, again if a reader knows of a drop that this broker's view lacks. The
+     * name may by then belong to a new collection.
+     */
+    <T> T retryAfterDrop(String name, Deadline deadline, Supplier<T> attempt) {
+        while (true) {
+            boolean wasKnown = view.findCollection(name) != null;
+            try {
+                return attempt.get();
+            } catch (TidemarkException e) {
+                if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND || !wasKnown) {
+                    throw e;
+                }
+                collections.getCurrentCollection(name, deadline);
+            }
+        }
     }
 
     /** Opens a read of all of the collection's partitions. */

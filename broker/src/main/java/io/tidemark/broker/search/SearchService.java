@@ -30,6 +30,10 @@ public final class SearchService {
     }
 
     public SearchPage searchCollection(String name, SearchRequest request, Deadline deadline, Reservation memory) {
+        return opener.retryAfterDrop(name, deadline, () -> searchOnce(name, request, deadline, memory));
+    }
+
+    private SearchPage searchOnce(String name, SearchRequest request, Deadline deadline, Reservation memory) {
         long queryDigest = CursorCodec.computeQueryDigest(name, request);
         if (request.cursor() != null) {
             Cursor cursor = codec.decodeCursor(request.cursor());

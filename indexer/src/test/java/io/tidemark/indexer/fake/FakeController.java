@@ -43,6 +43,7 @@ public final class FakeController implements ControllerClient, ClusterView {
 
     public volatile long gcHorizonTs;
     public volatile boolean isIndexingPaused;
+    public final Set<Long> droppedCollectionIds = ConcurrentHashMap.newKeySet();
 
     private final FakeLog log;
     private final List<PartitionManifest> manifests = new CopyOnWriteArrayList<>();
@@ -169,7 +170,7 @@ public final class FakeController implements ControllerClient, ClusterView {
 
     @Override
     public boolean isCollectionDropped(long collectionId) {
-        return false;
+        return droppedCollectionIds.contains(collectionId);
     }
 
     @Override

@@ -54,6 +54,7 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
 
     volatile long maxAppliedTs = Long.MAX_VALUE;
     volatile List<Integer> overloadedPartitions = List.of();
+    volatile List<Integer> floodedPartitions = List.of();
 
     private final String name;
     private final List<Integer> partitions;
@@ -96,6 +97,7 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
         ReaderResponseBatch batch = ReaderResponseBatch.newBuilder()
                 .setProgress(ReaderProgress.newBuilder()
                         .addAllOverloadedPartitions(overloadedPartitions)
+                        .addAllFloodedPartitions(floodedPartitions)
                         .addPartitions(PartitionProgress.newBuilder()
                                 .setLane(lane)
                                 .addAllPartitions(partitions)

@@ -14,10 +14,14 @@ import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.fanout.ReplicaSet;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 
 /** Appends write requests to the log, and reads them back as a change feed. */
 public final class WriteService {
+    private static final long FLOOD_RECHECK_NANOS = 50_000_000;
+
     private final ClusterView view;
     private final LogClient log;
     private final CollectionService collections;
@@ -35,7 +39,7 @@ public final class WriteService {
         while (true) {
             Collection collection = collections.getCollection(name, deadline);
             try {
-                return appendRecord(createRecord(collection, request), deadline);
+                return appendRecord(createRecord(collection, request, deadline), deadline);
             } catch (TidemarkException e) {
                 // A record that is sequenced after the drop is void. The name may by now belong to a new collection.
                 if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND) {
@@ -58,18 +62,20 @@ public final class WriteService {
         }
     }
 
-    private WriteRecord createRecord(Collection collection, WriteRequest request) {
+    private WriteRecord createRecord(Collection collection, WriteRequest request, Deadline deadline) {
         WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
         int clusterPartitionCount = view.getPartitionCount();
+        BitSet partitions = new BitSet(clusterPartitionCount);
         for (Operation.Builder operation : request.operations()) {
             int partition = Partitioning.getPartition(collection, operation.getId(), clusterPartitionCount);
-            checkBacklog(partition);
+            partitions.set(partition);
             record.addOperations(operation.setPartition(partition));
         }
+        partitions.stream().forEach(partition -> checkBacklog(partition, deadline));
         return record.build();
     }
 
-    private void checkBacklog(int partition) {
+    private void checkBacklog(int partition, Deadline deadline) {
         for (Lane lane : ReaderPool.LANES) {
             ReplicaSet replicas = readers.getReplicaSet(lane, partition);
             if (replicas.isOverloaded()) {
@@ -78,6 +84,19 @@ public final class WriteService {
                         "The delta of " + replicas
                                 + " is full; retry later, and check that indexing is running and not paused");
             }
+            awaitReaders(replicas, deadline);
+        }
+    }
+
+    /** Holds a write to a flooded partition for up to half its timeout, so that queries stay fresh. */
+    private void awaitReaders(ReplicaSet replicas, Deadline deadline) {
+        while (replicas.isFlooded(System.nanoTime())) {
+            if (deadline.getRemainingNanos() < deadline.getTimeoutNanos() / 2) {
+                throw new TidemarkException(
+                        ErrorCode.OVERLOADED,
+                        "Writes arrive faster than the readers of " + replicas + " apply them; retry at a lower rate");
+            }
+            LockSupport.parkNanos(FLOOD_RECHECK_NANOS);
         }
     }
 

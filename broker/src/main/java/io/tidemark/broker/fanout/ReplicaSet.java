@@ -63,6 +63,20 @@ public final class ReplicaSet {
         waiters.awaitTimestamp(targetTs, timeoutNanos, () -> getServableTs(System.nanoTime()) >= targetTs);
     }
 
+    /** Returns true if some replica is responsive, and the partition's write volume makes each of those lag. */
+    public boolean isFlooded(long nowNanos) {
+        boolean isFlooded = false;
+        for (ReaderConnection reader : readers) {
+            if (getResponsiveTs(reader, nowNanos) > 0) {
+                if (!reader.getServedPartitions().isFlooded(partition)) {
+                    return false;
+                }
+                isFlooded = true;
+            }
+        }
+        return isFlooded;
+    }
+
     public boolean isOverloaded() {
         for (ReaderConnection reader : readers) {
             if (reader.getServedPartitions().isOverloaded(partition)) {

@@ -11,12 +11,14 @@ final class ServedPartitions {
 
     private final BitSet served = new BitSet();
     private final BitSet overloaded = new BitSet();
+    private final BitSet flooded = new BitSet();
     // Starts at firstPartition, so that a report costs little on a reader with one of hundreds of partitions.
     private final long[] appliedTimestamps;
     private final int firstPartition;
 
     private ServedPartitions(ReaderProgress progress, Lane lane) {
         progress.getOverloadedPartitionsList().forEach(overloaded::set);
+        progress.getFloodedPartitionsList().forEach(flooded::set);
         for (PartitionProgress group : progress.getPartitionsList()) {
             for (int i = 0; group.getLane() == lane && i < group.getPartitionsCount(); i++) {
                 served.set(group.getPartitions(i));
@@ -39,6 +41,10 @@ final class ServedPartitions {
     long getAppliedTs(int partition) {
         int index = partition - firstPartition;
         return index >= 0 && index < appliedTimestamps.length ? appliedTimestamps[index] : 0;
+    }
+
+    boolean isFlooded(int partition) {
+        return flooded.get(partition);
     }
 
     boolean isOverloaded(int partition) {

@@ -11,14 +11,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.ratis.io.CorruptedFileException;
-import org.apache.ratis.protocol.exceptions.ChecksumException;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs each group as a Ratis server in {@code raft/<group name>} of the node's data directory. */
 public final class RatisHost implements RaftHost {
     private static final Logger LOG = LoggerFactory.getLogger(RatisHost.class);
+    private static final List<String> FILE_PARSERS = List.of(
+            "SegmentedRaftLogCache.loadSegment(",
+            "RaftStorageMetadataFileImpl.load(",
+            "RaftStorageImpl.readRaftConfiguration(");
 
     private final NodeContext context;
     private final Consumer<Throwable> failureHandler;
@@ -50,15 +52,19 @@ public final class RatisHost implements RaftHost {
         return member;
     }
 
-    /** Ratis reports a gap, an overlap or a short closed segment as an {@code IllegalStateException} of its loader. */
+    /**
+     * Ratis has no common exception type for bad file content, so this accepts whatever its parsers throw, except
+     * failures of the operating system or the JVM: those can strike all members at once, and can pass.
+     */
     private static boolean isCorruption(Throwable failure) {
-        return Throwables.getCausalChain(failure).stream()
-                .anyMatch(cause -> cause instanceof ChecksumException
-                        || cause instanceof CorruptedFileException
-                        || cause instanceof InvalidProtocolBufferException
-                        || cause instanceof EOFException
-                        || (cause instanceof IllegalStateException
-                                && Throwables.getStackTraceAsString(cause).contains("loadSegment")));
+        Throwable cause = Throwables.getRootCause(failure);
+        if (cause instanceof CorruptedFileException || cause instanceof EOFException) {
+            return true;
+        }
+        StackTraceElement[] frames = cause.getStackTrace();
+        boolean isSystemFailure = cause instanceof Error
+                || (cause instanceof IOException && frames.length > 0 && "java.base".equals(frames[0].getModuleName()));
+        return !isSystemFailure && FILE_PARSERS.stream().anyMatch(Throwables.getStackTraceAsString(failure)::contains);
     }
 
     private static void quarantineDirectory(Path directory, Throwable cause) throws IOException {

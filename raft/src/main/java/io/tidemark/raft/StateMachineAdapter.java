@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -146,7 +147,7 @@ final class StateMachineAdapter extends BaseStateMachine {
                 path.toFile(), path.resolveSibling("pending").toFile())) {
             output.write(ByteBuffer.allocate(HEADER_BYTES)
                     .putInt(FORMAT_VERSION)
-                    .putInt(computeChecksum(state))
+                    .putInt(computeChecksum(FORMAT_VERSION, state))
                     .array());
             output.write(state.toByteArray());
         }
@@ -167,7 +168,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         int version = content.getInt();
         int checksum = content.getInt();
         ByteString state = UnsafeByteOperations.unsafeWrap(content.array(), HEADER_BYTES, content.remaining());
-        if (checksum != computeChecksum(state)) {
+        if (checksum != computeChecksum(version, state)) {
             throw new CorruptedFileException(path.toFile(), "the checksum does not match");
         }
         if (version != FORMAT_VERSION) {
@@ -176,8 +177,10 @@ final class StateMachineAdapter extends BaseStateMachine {
         return state;
     }
 
-    private static int computeChecksum(ByteString state) {
+    /** Covers the version too, so that a corrupt one is not taken for a newer format. */
+    private static int computeChecksum(int version, ByteString state) {
         CRC32C checksum = new CRC32C();
+        checksum.update(Ints.toByteArray(version));
         state.asReadOnlyByteBufferList().forEach(checksum::update);
         return (int) checksum.getValue();
     }

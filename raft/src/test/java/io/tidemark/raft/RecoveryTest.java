@@ -8,15 +8,19 @@ import com.google.protobuf.ByteString;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryTest {
     @TempDir
@@ -115,6 +119,34 @@ class RecoveryTest {
         group.startNode(0);
         group.waitForValues(0, "first");
         assertThat(group.getDirectory(0).resolve("raft/test.corrupt")).exists();
+    }
+
+    /** Each case overwrites the file at {@code offset}, or truncates it there if {@code hexBytes} is empty. */
+    @ParameterizedTest
+    @CsvSource({
+        "raft-meta, 5, ''",
+        "raft-meta.conf, 0, ''",
+        "snapshot\\..*, 0, 7f",
+        "log_inprogress_.*, 8, ffffff7f",
+        "log_inprogress_.*, 8, 00000000"
+    })
+    void memberWithAnyUnreadableFileCopiesTheLeader(String namePattern, int offset, String hexBytes) throws Exception {
+        var state = group.nodes[0].state();
+        group.nodes[0].member().compactLog(state.term, state.index, ByteString.copyFromUtf8("first"));
+        group.appendValue("second");
+        group.waitForValues(0, "first", "second");
+        group.stopNode(0);
+        Path path = listPaths(group.getDirectory(0)).stream()
+                .filter(candidate -> candidate.getFileName().toString().matches(namePattern))
+                .findFirst()
+                .orElseThrow();
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            file.write(HexFormat.of().parseHex(hexBytes));
+            file.setLength(hexBytes.isEmpty() ? offset : file.length());
+        }
+        group.startNode(0);
+        group.waitForValues(0, "first", "second");
     }
 
     @Test

@@ -39,8 +39,8 @@ public final class DemoCommand implements Callable<Integer> {
         Path directory = Files.createTempDirectory("tidemark-demo-");
         output.println("Starting a cluster of separate processes in " + directory + " ...");
         // If the start fails, the directory stays, because the error refers to the logs in it.
-        LocalCluster cluster =
-                LocalCluster.start(new LocalCluster.Options(directory, port, PARTITION_COUNT, REPLICA_COUNT, Map.of()));
+        LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(
+                directory, port, PARTITION_COUNT, REPLICA_COUNT, LocalCluster.CONTROLLER_COUNT, Map.of()));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster, directory)));
         try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
             new DemoScript(client, output).runSteps();

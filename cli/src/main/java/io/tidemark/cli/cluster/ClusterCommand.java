@@ -36,12 +36,23 @@ public final class ClusterCommand {
                             paramLabel = "COUNT",
                             description = "Readers in each lane, and brokers. Default: 2.")
                     int replicaCount,
+            @Option(
+                            names = "--log-nodes",
+                            defaultValue = "3",
+                            paramLabel = "COUNT",
+                            description = "Log nodes; the first three are also the controller. Default: 3.")
+                    int logNodeCount,
             @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; see docs/configuration.md.")
                     @Nullable
                     Map<String, String> settings)
             throws Exception {
         LocalCluster.Options options = new LocalCluster.Options(
-                dataDirectory, port, partitionCount, replicaCount, settings == null ? new HashMap<>() : settings);
+                dataDirectory,
+                port,
+                partitionCount,
+                replicaCount,
+                logNodeCount,
+                settings == null ? new HashMap<>() : settings);
         try (LocalCluster cluster = LocalCluster.start(options)) {
             System.out.println("Tidemark is serving at " + cluster.getBrokers() + "; node logs are in "
                     + dataDirectory.resolve(LocalCluster.LOG_DIRECTORY));

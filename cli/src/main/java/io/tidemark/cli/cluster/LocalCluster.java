@@ -17,6 +17,7 @@ import java.util.Objects;
 
 /** Starts the nodes of a cluster as child processes, and kills them when it is closed or the JVM exits. */
 public final class LocalCluster implements AutoCloseable {
+    public static final int CONTROLLER_COUNT = 3;
     static final String LOG_DIRECTORY = "logs";
     private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -24,11 +25,17 @@ public final class LocalCluster implements AutoCloseable {
 
     /** @param port the first broker's port, or 0 for free ports */
     public record Options(
-            Path dataDirectory, int port, int partitionCount, int replicaCount, Map<String, String> settings) {
+            Path dataDirectory,
+            int port,
+            int partitionCount,
+            int replicaCount,
+            int logNodeCount,
+            Map<String, String> settings) {
         public Options {
             dataDirectory = dataDirectory.toAbsolutePath();
             settings = Map.copyOf(settings);
             checkRange("--replicas", replicaCount, 1, 16);
+            checkRange("--log-nodes", logNodeCount, CONTROLLER_COUNT, 16);
             checkRange("--port", port, 0, 65_536 - replicaCount);
             checkRange("--partitions", partitionCount, 1, 4096);
             Settings _ = Settings.parseOverrides(settings);

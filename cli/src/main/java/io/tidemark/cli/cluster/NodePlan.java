@@ -21,13 +21,15 @@ record NodePlan(
         List<String> command,
         @Nullable URI url) {
     private static final String HOST = "127.0.0.1";
-    private static final int LOG_NODE_COUNT = 3;
 
     static List<NodePlan> planNodes(LocalCluster.Options options) throws IOException {
         ClusterLayout layout = new ClusterLayout(options.dataDirectory(), options.partitionCount());
         List<NodePlan> plans = new ArrayList<>();
-        for (int index = 0; index < LOG_NODE_COUNT; index++) {
-            plans.add(planNode(options, layout, index, 0, Role.CONTROLLER, Role.LOG));
+        for (int index = 0; index < options.logNodeCount(); index++) {
+            plans.add(
+                    index < LocalCluster.CONTROLLER_COUNT
+                            ? planNode(options, layout, index, 0, Role.CONTROLLER, Role.LOG)
+                            : planNode(options, layout, index, 0, Role.LOG));
         }
         plans.add(planNode(options, layout, 0, 0, Role.INDEXER));
         for (int index = 0; index < options.replicaCount(); index++) {
@@ -49,7 +51,7 @@ record NodePlan(
         String name = formatName(mainRole, index);
         Path dataDirectory = options.dataDirectory().resolve("nodes").resolve(name);
         List<String> roleNames = List.of(roles).stream().map(Role::getWireName).toList();
-        List<String> controllers = IntStream.range(0, LOG_NODE_COUNT)
+        List<String> controllers = IntStream.range(0, LocalCluster.CONTROLLER_COUNT)
                 .mapToObj(logIndex -> HOST + ":" + layout.getRpcPort(formatName(Role.LOG, logIndex)))
                 .toList();
 

@@ -1,6 +1,8 @@
 package io.tidemark.broker.json;
 
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.node.Role;
+import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
@@ -86,6 +88,19 @@ public final class StatusResponse implements JsonBody {
         json.writeNumberProperty("flushed_ts", manifest.getFlushedTs());
         json.writeNumberProperty("delta_row_count", deltaRowCounts[partition.index()]);
         json.writeNumberProperty("segment_count", manifest.getSegmentsCount());
+        writeReaderNames(json, "keyword_readers", Role.KEYWORD_READER, partition.index());
+        writeReaderNames(json, "vector_readers", Role.VECTOR_READER, partition.index());
+    }
+
+    private void writeReaderNames(JsonGenerator json, String fieldName, Role role, int partition) {
+        json.writeArrayPropertyStart(fieldName);
+        for (Assignment assignment : view.getAssignments()) {
+            if (assignment.getRole().equals(role.getWireName())
+                    && assignment.getPartitionsList().contains(partition)) {
+                json.writeString(assignment.getNode().getName());
+            }
+        }
+        json.writeEndArray();
     }
 
     private void writeLag(JsonGenerator json, PartitionStatus partition) {
@@ -109,6 +124,11 @@ public final class StatusResponse implements JsonBody {
         info.getRolesList().forEach(json::writeString);
         json.writeEndArray();
         json.writeBooleanProperty("alive", node.getIsAlive());
+        json.writeNumberProperty(
+                "served_partition_count",
+                node.getReport().getProgressList().stream()
+                        .mapToInt(progress -> progress.getPartitionsCount())
+                        .sum());
     }
 
     private record PartitionStatus(int index, long keywordTs, long vectorTs) {

@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks;
 
+import io.tidemark.benchmarks.failure.FailureCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = "Generates and replays workloads, and measures relevance.",
         mixinStandardHelpOptions = true,
-        subcommands = {GenerateCommand.class, RunCommand.class, RelevanceCommand.class})
+        subcommands = {GenerateCommand.class, RunCommand.class, RelevanceCommand.class, FailureCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchCommand implements Callable<Integer> {
     @Spec
@@ -19,6 +20,6 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        throw new ParameterException(spec.commandLine(), "Missing subcommand: generate, run or relevance");
+        throw new ParameterException(spec.commandLine(), "Missing subcommand: generate, run, relevance or failure");
     }
 }

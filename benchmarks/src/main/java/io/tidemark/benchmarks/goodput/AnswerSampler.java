@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Samples answers evenly over time in each query class, and probes the vector lane at their snapshots. */
-final class AnswerSampler implements ReplayListener {
+public final class AnswerSampler implements ReplayListener {
     private static final int MAX_REPORTED_VIOLATION_COUNT = 10;
     private static final int PROBE_TIMEOUT_MS = 5000;
 
@@ -45,7 +45,7 @@ final class AnswerSampler implements ReplayListener {
     private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     private final AtomicInteger refusedProbeCount = new AtomicInteger();
 
-    AnswerSampler(SearchEngine engine, long startNanos, Duration duration, int samplesPerClass) {
+    public AnswerSampler(SearchEngine engine, long startNanos, Duration duration, int samplesPerClass) {
         this.engine = engine;
         this.startNanos = startNanos;
         this.intervalNanos = duration.toNanos() / samplesPerClass;
@@ -70,7 +70,7 @@ final class AnswerSampler implements ReplayListener {
     }
 
     /** Checks the samples on all cores. {@code mirror} must hold every write of the trial. */
-    TrialReport.Answers checkSamples(ReferenceMirror mirror) {
+    public TrialReport.Answers checkSamples(ReferenceMirror mirror) {
         List<Verdict> verdicts = List.copyOf(samples).parallelStream()
                 .map(sample -> checkSample(mirror.getCollection(sample.collection()), sample))
                 .toList();

@@ -31,7 +31,7 @@ public final class CpuMonitor {
     }
 
     /** Returns the CPU time of each process that is alive. */
-    Map<Long, Duration> readCpuTimes() {
+    public Map<Long, Duration> readCpuTimes() {
         Map<Long, Duration> times = new HashMap<>();
         for (long pid : rolesByPid.keySet()) {
             ProcessHandle.of(pid)
@@ -42,7 +42,7 @@ public final class CpuMonitor {
     }
 
     /** Returns the CPU seconds of each role since {@code startTimes} were read. */
-    Map<String, Double> computeSecondsByRole(Map<Long, Duration> startTimes) {
+    public Map<String, Double> computeSecondsByRole(Map<Long, Duration> startTimes) {
         Map<String, Long> millisByRole = new TreeMap<>();
         readCpuTimes()
                 .forEach((pid, time) -> millisByRole.merge(

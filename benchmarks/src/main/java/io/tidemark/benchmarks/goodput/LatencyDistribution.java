@@ -6,14 +6,14 @@ import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** A thread-safe latency histogram. A refusal counts as {@link #REFUSAL_LATENCY}, so it can never improve a percentile. */
-final class LatencyDistribution {
+public final class LatencyDistribution {
     private static final Duration REFUSAL_LATENCY = Duration.ofSeconds(60);
     private static final long MAX_MICROS = REFUSAL_LATENCY.toNanos() / 1000;
 
     private final Histogram micros = new Histogram(MAX_MICROS, 3);
     private final Map<String, Long> refusalCounts = new TreeMap<>();
 
-    synchronized void recordNanos(long nanos) {
+    public synchronized void recordNanos(long nanos) {
         micros.recordValue(Math.clamp(nanos / 1000, 0, MAX_MICROS));
     }
 
@@ -22,7 +22,7 @@ final class LatencyDistribution {
         micros.recordValue(MAX_MICROS);
     }
 
-    synchronized LatencySummary summarizeLatencies() {
+    public synchronized LatencySummary summarizeLatencies() {
         return new LatencySummary(
                 micros.getTotalCount(),
                 computePercentileMs(50),

@@ -7,6 +7,7 @@ import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Records the requests that were scheduled at or after {@code startNanos}. */
-final class LatencyRecorder implements ReplayListener {
+public final class LatencyRecorder implements ReplayListener {
     final LatencyDistribution queries = new LatencyDistribution();
     final LatencyDistribution writes = new LatencyDistribution();
     final LatencyDistribution staleness = new LatencyDistribution();
@@ -27,7 +28,7 @@ final class LatencyRecorder implements ReplayListener {
     private final StalenessTracker stalenessTracker;
     private final long startNanos;
 
-    LatencyRecorder(StalenessTracker stalenessTracker, long startNanos) {
+    public LatencyRecorder(StalenessTracker stalenessTracker, long startNanos) {
         this.stalenessTracker = stalenessTracker;
         this.startNanos = startNanos;
     }
@@ -54,7 +55,7 @@ final class LatencyRecorder implements ReplayListener {
             listDistributions(labels)
                     .forEach(latencies -> latencies.recordNanos(timing.endNanos() - timing.scheduledNanos()));
             sendDelays.recordNanos(timing.sentNanos() - timing.scheduledNanos());
-            if (request.cursor() == null) {
+            if (request.cursor() == null && request.snapshotTs() == null) {
                 staleness.recordNanos(
                         stalenessTracker.computeStalenessNanos(response.snapshotTs(), timing.sentNanos()));
             }
@@ -66,6 +67,31 @@ final class LatencyRecorder implements ReplayListener {
         if (isMeasured(timing)) {
             listDistributions(labels).forEach(latencies -> latencies.recordRefusal(failure.getCode()));
         }
+    }
+
+    /** Combines the recorded requests with the other measurements of the same period. */
+    public TrialReport createReport(
+            double rate,
+            Duration duration,
+            TrialReport.Answers answers,
+            TrialReport.Backlog backlog,
+            Map<String, Double> cpuSeconds,
+            double workloadPassCount) {
+        double seconds = duration.toMillis() / 1000.0;
+        return new TrialReport(
+                rate,
+                seconds,
+                changeCount.sum() / seconds,
+                queries.summarizeLatencies(),
+                writes.summarizeLatencies(),
+                staleness.summarizeLatencies(),
+                minTsQueries.summarizeLatencies(),
+                sendDelays.summarizeLatencies(),
+                summarizeGroups(),
+                answers,
+                backlog,
+                cpuSeconds,
+                workloadPassCount);
     }
 
     Map<String, LatencySummary> summarizeGroups() {

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * Measures staleness on the client's clock alone: how long before a query was sent the first write that its snapshot
  * lacks had been acknowledged. Timestamps are cluster-wide, so writes to every collection count.
  */
-final class StalenessTracker {
+public final class StalenessTracker {
     private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** Holds only acknowledgments that raised the highest commit_ts: no other can be the first above a snapshot. */

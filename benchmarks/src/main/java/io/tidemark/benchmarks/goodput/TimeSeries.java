@@ -28,7 +28,7 @@ public final class TimeSeries implements ReplayListener, AutoCloseable {
     }
 
     /** Leaves the last three columns empty if {@code status} is null. */
-    void writeRow(double rate, @Nullable ClusterStatus status) {
+    public void writeRow(double rate, @Nullable ClusterStatus status) {
         LatencyRecorder ended = interval;
         interval = new LatencyRecorder(stalenessTracker, startNanos);
         LatencySummary queries = ended.queries.summarizeLatencies();

@@ -53,7 +53,7 @@ public record TrialReport(
     public record Backlog(
             int sampleCount, long maxDeltaRowCount, double growthRowsPerSecond, long mergeCount, long segmentCount) {
         /** Summarizes status samples that were taken evenly over {@code duration}. */
-        static Backlog of(List<ClusterStatus> samples, Duration duration) {
+        public static Backlog of(List<ClusterStatus> samples, Duration duration) {
             if (samples.size() < 2) {
                 return new Backlog(samples.size(), 0, 0, 0, 0);
             }

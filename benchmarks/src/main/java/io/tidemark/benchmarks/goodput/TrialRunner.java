@@ -41,17 +41,9 @@ public record TrialRunner(
             replayer.replayWorkload(rate, warmUp.plus(duration), List.of(recorder, timeSeries, mirror, sampler));
         }
         mirror.applyRecordedWrites();
-        double seconds = duration.toMillis() / 1000.0;
-        return new TrialReport(
+        return recorder.createReport(
                 rate,
-                seconds,
-                recorder.changeCount.sum() / seconds,
-                recorder.queries.summarizeLatencies(),
-                recorder.writes.summarizeLatencies(),
-                recorder.staleness.summarizeLatencies(),
-                recorder.minTsQueries.summarizeLatencies(),
-                recorder.sendDelays.summarizeLatencies(),
-                recorder.summarizeGroups(),
+                duration,
                 sampler.checkSamples(mirror),
                 TrialReport.Backlog.of(statuses.join(), duration),
                 cpuSeconds.join(),

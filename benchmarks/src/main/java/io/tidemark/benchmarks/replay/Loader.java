@@ -70,16 +70,16 @@ public final class Loader {
                 if (batch.documents.size() == MAX_BATCH_DOCUMENT_COUNT
                         || batch.characterCount >= MAX_BATCH_CHARACTER_COUNT) {
                     batches.remove(line.collection());
-                    executor.submitTask(() -> writeBatch(line.collection(), batch));
+                    executor.submitTask(() -> writeBatch(line.collection(), batch.documents));
                 }
             });
-            batches.forEach((collection, batch) -> executor.submitTask(() -> writeBatch(collection, batch)));
+            batches.forEach((collection, batch) -> executor.submitTask(() -> writeBatch(collection, batch.documents)));
         }
     }
 
     /** A batch with an unknown outcome is sent again: both copies hold the same documents. */
-    private void writeBatch(String collection, Batch batch) {
-        WriteRequest request = WriteRequest.ofUpserts(batch.documents).withTimeoutMs(TIMEOUT_MS);
+    public void writeBatch(String collection, List<Document> documents) {
+        WriteRequest request = WriteRequest.ofUpserts(documents).withTimeoutMs(TIMEOUT_MS);
         retryRequest(() -> {
             long sentNanos = System.nanoTime();
             try {
@@ -92,7 +92,7 @@ public final class Loader {
                 throw e;
             }
         });
-        documentCount.add(batch.documents.size());
+        documentCount.add(documents.size());
     }
 
     private static void retryRequest(Runnable request) {

@@ -13,25 +13,26 @@ import java.util.stream.Stream;
  * @param filterFields the fields that its filter reads, which stand in for its selectivity
  * @param tenantSize the order of magnitude of its collection's document count
  */
-public record QueryLabels(String queryClass, String filterFields, String tenantSize) {
+public record QueryLabels(String collection, String queryClass, String filterFields, String tenantSize) {
     public static final String READ_YOUR_WRITE = "read_your_write";
     public static final String NEXT_PAGE = "next_page";
 
     private static final int MAX_SHORT_WORD_COUNT = 8;
 
-    static QueryLabels of(SearchRequest request, long documentCount) {
+    public static QueryLabels of(String collection, SearchRequest request, long documentCount) {
         long wordCount =
                 request.query().strip().chars().filter(Character::isWhitespace).count() + 1;
         String length = wordCount == 1 ? "word" : wordCount <= MAX_SHORT_WORD_COUNT ? "short" : "paragraph";
         Filter filter = request.filter();
         return new QueryLabels(
+                collection,
                 request.mode().getJsonName() + "/" + length + (filter == null ? "/unfiltered" : "/filtered"),
                 filter == null ? "none" : listFields(filter).distinct().sorted().collect(Collectors.joining("+")),
                 "1e" + (Long.toString(documentCount).length() - 1));
     }
 
-    QueryLabels withQueryClass(String queryClass) {
-        return new QueryLabels(queryClass, filterFields, tenantSize);
+    public QueryLabels withQueryClass(String queryClass) {
+        return new QueryLabels(collection, queryClass, filterFields, tenantSize);
     }
 
     /** Returns the names of the three groups, each with its dimension as a prefix. */

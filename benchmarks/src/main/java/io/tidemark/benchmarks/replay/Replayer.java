@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,21 @@ public final class Replayer implements AutoCloseable {
 
     /** Sends {@code queryRate} queries a second and writes in proportion, and returns when all have ended. */
     public void replayWorkload(double queryRate, Duration duration, List<ReplayListener> listeners) {
-        double writeRate = queryRate * writes.getRecordCount() / queries.getRecordCount();
+        replayWorkload(queryRate, computeWriteRate(queryRate), duration, listeners, () -> false);
+    }
+
+    /** Returns the write requests a second that accompany {@code queryRate}. */
+    public double computeWriteRate(double queryRate) {
+        return queryRate * writes.getRecordCount() / queries.getRecordCount();
+    }
+
+    /** Sends at the given rates until {@code duration} has passed or {@code isStopped} returns true. */
+    public void replayWorkload(
+            double queryRate,
+            double writeRate,
+            Duration duration,
+            List<ReplayListener> listeners,
+            BooleanSupplier isStopped) {
         SplittableRandom queryArrivals = arrivalSeeds.split();
         SplittableRandom writeArrivals = arrivalSeeds.split();
         try (BoundedExecutor requests = new BoundedExecutor(Integer.MAX_VALUE);
@@ -70,10 +85,11 @@ public final class Replayer implements AutoCloseable {
                             writeRate,
                             duration,
                             writeArrivals,
+                            isStopped,
                             scheduledNanos ->
                                     requests.submitTask(enqueueWrite(writes.readRecord(), scheduledNanos, listeners))),
                     writeScheduler);
-            scheduleArrivals(queryRate, duration, queryArrivals, scheduledNanos -> {
+            scheduleArrivals(queryRate, duration, queryArrivals, isStopped, scheduledNanos -> {
                 Workload.QueryLine query = queries.readRecord();
                 requests.submitTask(() -> runQuery(query, scheduledNanos, listeners));
             });
@@ -90,10 +106,11 @@ public final class Replayer implements AutoCloseable {
         }
     }
 
-    private static void scheduleArrivals(double rate, Duration duration, SplittableRandom random, LongConsumer sender) {
+    private static void scheduleArrivals(
+            double rate, Duration duration, SplittableRandom random, BooleanSupplier isStopped, LongConsumer sender) {
         long startNanos = System.nanoTime();
         for (double offset = random.nextExponential() * 1e9 / rate;
-                offset < duration.toNanos();
+                offset < duration.toNanos() && !isStopped.getAsBoolean();
                 offset += random.nextExponential() * 1e9 / rate) {
             waitUntil(startNanos + (long) offset);
             sender.accept(startNanos + (long) offset);
@@ -217,7 +234,7 @@ public final class Replayer implements AutoCloseable {
     }
 
     private QueryLabels labelQuery(String collection, SearchRequest request) {
-        return QueryLabels.of(request, documentCounts.getOrDefault(collection, 0L));
+        return QueryLabels.of(collection, request, documentCounts.getOrDefault(collection, 0L));
     }
 
     private static TidemarkClientException createOverloadFailure() {

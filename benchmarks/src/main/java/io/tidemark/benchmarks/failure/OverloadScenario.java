@@ -1,0 +1,88 @@
+package io.tidemark.benchmarks.failure;
+
+import io.tidemark.benchmarks.goodput.Gate;
+import io.tidemark.benchmarks.goodput.LatencyDistribution;
+import io.tidemark.benchmarks.goodput.LatencySummary;
+import io.tidemark.benchmarks.goodput.TrialReport;
+import io.tidemark.benchmarks.replay.QueryLabels;
+import io.tidemark.benchmarks.replay.ReplayListener;
+import io.tidemark.benchmarks.replay.Timing;
+import io.tidemark.benchmarks.workload.WorkloadGenerator;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Offers three times the goodput, in queries and in writes. */
+@Command(name = "overload", description = "At three times the goodput, the excess must be refused quickly.")
+final class OverloadScenario extends Scenario {
+    private static final double OVERLOAD_FACTOR = 3;
+    private static final double MAX_P99_MS = 150;
+    /** Refusing everything would meet the latency gates too. */
+    private static final double MIN_ANSWERED_SHARE = 0.5;
+
+    private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(60);
+
+    private static final class Outcomes implements ReplayListener {
+        final LatencyDistribution answers = new LatencyDistribution();
+        final LatencyDistribution refusals = new LatencyDistribution();
+        final LatencyDistribution acknowledgments = new LatencyDistribution();
+
+        @Override
+        public void onPageAnswered(QueryLabels labels, SearchRequest request, SearchResponse response, Timing timing) {
+            answers.recordNanos(timing.endNanos() - timing.scheduledNanos());
+        }
+
+        @Override
+        public void onPageRefused(QueryLabels labels, TidemarkClientException failure, Timing timing) {
+            refusals.recordNanos(timing.endNanos() - timing.scheduledNanos());
+        }
+
+        @Override
+        public void onWriteCommitted(String collection, WriteRequest request, long commitTs, Timing timing) {
+            acknowledgments.recordNanos(timing.endNanos() - timing.scheduledNanos());
+        }
+    }
+
+    @Option(names = "--documents", paramLabel = "N", defaultValue = "1000000", description = "Documents to load.")
+    private int documentCount;
+
+    @Override
+    Setup createSetup() {
+        return new Setup(List.of(), new WorkloadGenerator(seed, documentCount, 1, 500_000, 2), 250_000);
+    }
+
+    @Override
+    void runScenario(Testbed testbed, Verdict verdict) throws IOException {
+        double goodput = findGoodput(testbed, verdict, 400);
+        Traffic traffic = new Traffic(testbed, verdict, OVERLOAD_FACTOR * goodput, OVERLOAD_DURATION);
+        Outcomes outcomes = new Outcomes();
+        traffic.startReplay(0, List.of(outcomes));
+        traffic.runPhase("overload", Set.of(Gate.STALENESS), () -> Testbed.waitFor(OVERLOAD_DURATION));
+        double seconds = traffic.getElapsedSeconds();
+        TrialReport report = Objects.requireNonNull(traffic.finishReplay().get("overload"));
+
+        LatencySummary answers = outcomes.answers.summarizeLatencies();
+        LatencySummary refusals = outcomes.refusals.summarizeLatencies();
+        LatencySummary acknowledgments = outcomes.acknowledgments.summarizeLatencies();
+        verdict.putFigure("answered_per_second", answers.count() / seconds);
+        verdict.putFigure("answered", answers);
+        verdict.putFigure("refused", refusals);
+        verdict.putFigure("acknowledged", acknowledgments);
+        verdict.putFigure("send_delay", report.sendDelay());
+        verdict.checkGate("answered_rate", answers.count() / seconds >= MIN_ANSWERED_SHARE * goodput);
+        verdict.checkGate("answered_latency", answers.p99Ms() <= MAX_P99_MS);
+        verdict.checkGate("refusal_latency", refusals.p99Ms() <= MAX_P99_MS);
+        verdict.checkGate("acknowledged_latency", acknowledgments.p99Ms() <= MAX_P99_MS);
+        verdict.checkGate(
+                "refusal_code",
+                Set.of("overloaded").containsAll(report.queries().refusals().keySet()));
+    }
+}

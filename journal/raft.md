@@ -33,7 +33,6 @@ The first plan was to use its default appender. These findings led to `FollowerA
    the first attempt is still running. `RatisMember.handleAppend` checks the flush index.
 4. **Requests as large as the largest entry.** The size limit of a request is also that of an entry, 33 MB here. At
    50 MB/s such a request outlasts the election timeout, so our requests stop at 2 MB.
-5. Followers learn the commit index only with the next request. Ours serve committed entries, so the appender sends it at once.
 
 None of these was reproduced as a failure; they come from the source.
 

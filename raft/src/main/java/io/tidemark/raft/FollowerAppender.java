@@ -37,7 +37,6 @@ final class FollowerAppender extends LogAppenderBase {
     private static final long RETRY_INTERVAL_MS = 50;
 
     private final BlockingQueue<Boolean> signals = new ArrayBlockingQueue<>(1);
-    private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean isReachable = true;
 
     FollowerAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
@@ -57,8 +56,7 @@ final class FollowerAppender extends LogAppenderBase {
     @Override
     public void run() throws InterruptedException, RaftLogIOException {
         while (isRunning()) {
-            // Followers serve committed entries, so they get a new commit index without waiting for a heartbeat.
-            if (shouldSendAppendEntries() || sentCommitIndex < getRaftLog().getLastCommittedIndex()) {
+            if (shouldSendAppendEntries()) {
                 replicateOnce();
             } else {
                 signals.poll(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
@@ -124,7 +122,6 @@ final class FollowerAppender extends LogAppenderBase {
         AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
         follower.updateLastRpcResponseTime();
         follower.updateLastRespondedAppendEntriesSendTime(sendTime);
-        sentCommitIndex = request.getLeaderCommit();
         switch (reply.getResult()) {
             case SUCCESS -> {
                 if (!entries.isEmpty()) {

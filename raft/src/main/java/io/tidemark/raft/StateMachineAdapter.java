@@ -44,6 +44,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final ReplicatedStateMachine delegate;
     private final Consumer<Throwable> failureHandler;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private volatile boolean isPaused;
     private @Nullable Runnable pendingRestore;
 
@@ -85,6 +86,12 @@ final class StateMachineAdapter extends BaseStateMachine {
         return storage;
     }
 
+    /** Ratis asks on every append, and its storage lists a directory each time until a snapshot exists. */
+    @Override
+    public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+        return latestSnapshot;
+    }
+
     /** Ratis pauses the state machine before it replaces the snapshot directory with the leader's. */
     @Override
     public synchronized void pause() {
@@ -109,6 +116,7 @@ final class StateMachineAdapter extends BaseStateMachine {
             ByteString state = readSnapshot(snapshot.getFile().getPath());
             pendingRestore = () -> delegate.restoreState(snapshot.getTerm(), snapshot.getIndex(), state);
             setLastAppliedTermIndex(snapshot.getTermIndex());
+            latestSnapshot = snapshot;
         }
     }
 
@@ -138,7 +146,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     /** Returns false if a snapshot at or above {@code entry} exists or is being installed. */
     synchronized boolean writeSnapshot(TermIndex entry, ByteString state) throws IOException {
-        SingleFileSnapshotInfo latest = storage.getLatestSnapshot();
+        SingleFileSnapshotInfo latest = latestSnapshot;
         if (isPaused || (latest != null && latest.getIndex() >= entry.getIndex())) {
             return false;
         }
@@ -155,7 +163,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         try (FileChannel directory = FileChannel.open(path.getParent())) {
             directory.force(true);
         }
-        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(path, null), entry));
+        latestSnapshot = storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(path, null), entry));
         storage.cleanupOldSnapshots(KEEP_LATEST);
         return true;
     }

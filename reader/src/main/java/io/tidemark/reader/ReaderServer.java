@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class ReaderServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReaderServer.class);
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
-    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(150);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final ReaderLane lane;

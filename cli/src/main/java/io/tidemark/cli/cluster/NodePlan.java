@@ -58,6 +58,11 @@ record NodePlan(
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("-Xmx" + computeHeapMebibytes(mainRole) + "m");
+        command.add("-XX:ActiveProcessorCount=" + computeProcessorCount(mainRole));
+        if (mainRole == Role.LOG) {
+            // A log node runs much code rarely, so profiling and optimizing it costs more CPU than it saves.
+            command.add("-XX:TieredStopAtLevel=1");
+        }
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "node"));
         command.add("--name=" + name);
@@ -79,6 +84,19 @@ record NodePlan(
 
     private static String formatName(Role role, int index) {
         return role.getWireName() + "-" + index;
+    }
+
+    /**
+     * Thread pools that were each sized for the whole machine would spend their time on wake-ups, and the vector lane
+     * would form smaller batches.
+     */
+    private static int computeProcessorCount(Role role) {
+        int divisor = switch (role) {
+            case CONTROLLER, LOG, BROKER -> 8;
+            case INDEXER, KEYWORD_READER, VECTOR_READER -> 4;
+        };
+        // With one thread, a cold broker collapses under load.
+        return Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), divisor));
     }
 
     /** The nodes share one machine, and the page cache needs the rest of its memory for segments. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Updates and replies are accepted from any member, because members send only committed state.
  */
 public final class ClientProtocol {
-    public static final long HEARTBEAT_INTERVAL_MICROS = 500_000;
+    public static final long HEARTBEAT_INTERVAL_MICROS = 1_000_000;
     static final long REQUEST_TIMEOUT_MICROS = 5_000_000;
 
     private final long clientId;

@@ -2,8 +2,8 @@ package io.tidemark.controller.leader;
 
 /** A token bucket: occasional demand gets a cut at once, and sustained demand one cut for each interval. */
 final class CutPacer {
-    static final long SUSTAINED_INTERVAL_MICROS = 20_000;
-    static final long IDLE_INTERVAL_MICROS = 200_000;
+    static final long SUSTAINED_INTERVAL_MICROS = 40_000;
+    static final long IDLE_INTERVAL_MICROS = 400_000;
     static final int BURST_CUT_COUNT = 10;
 
     private long nextTokenMicros = Long.MIN_VALUE;

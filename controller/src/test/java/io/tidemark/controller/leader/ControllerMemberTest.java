@@ -40,7 +40,7 @@ class ControllerMemberTest implements MemberEnvironment {
     void cutsArePacedByDemand() {
         sendHeartbeat(0);
         runFor(10_000, () -> {});
-        assertThat(log).as("idle cuts in 10 s").hasSize(50);
+        assertThat(log).as("idle cuts in 10 s").hasSize(25);
 
         runFor(50, () -> {});
         int idleCount = log.size();
@@ -52,7 +52,7 @@ class ControllerMemberTest implements MemberEnvironment {
         assertThat(messages.getLast().getRepliesList()).hasSize(2);
 
         runFor(10_000, () -> requestFreshCut(true));
-        assertThat(log.size() - idleCount).as("cuts in 10 s of demand").isBetween(500, 500 + CutPacer.BURST_CUT_COUNT);
+        assertThat(log.size() - idleCount).as("cuts in 10 s of demand").isBetween(250, 250 + CutPacer.BURST_CUT_COUNT);
     }
 
     @Test

@@ -184,6 +184,10 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
         } else {
             StoredDocuments.Builder stored = response.getDocumentsBuilder();
             for (ByteString id : request.getFetch().getIdsList()) {
+                if (stored.build().getSerializedSize() > request.getFetch().getMaxBytes()) {
+                    stored.setUnreadIdCount(stored.getUnreadIdCount() + 1);
+                    continue;
+                }
                 documents.stream()
                         .filter(document -> document.operation().getId().equals(id))
                         .forEach(document -> stored.addDocuments(StoredDocument.newBuilder()

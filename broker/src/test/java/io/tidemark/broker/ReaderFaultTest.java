@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,25 @@ class ReaderFaultTest extends BrokerFixture {
         });
 
         assertThat(keywordReaders.getLast().requests).anyMatch(ReaderRequest::hasStatistics);
+    }
+
+    @Test
+    void continuesAFetchThatReadersStopAtDifferentIds() throws IOException {
+        replaceReaders(List.of(LOW_PARTITIONS, HIGH_PARTITIONS));
+        List<String> ids =
+                IntStream.range(0, 60).mapToObj(index -> "large-" + index).toList();
+        List<String> liveIds = ids.stream().filter(id -> !id.endsWith("3")).toList();
+        long minTs = writeDocuments(liveIds.stream()
+                .map(id -> Map.of("id", id, "text", "x".repeat(id.endsWith("7") ? 300_000 : 20_000)))
+                .toList());
+        keywordReaders.forEach(reader -> reader.requests.clear());
+
+        JsonNode response = sendRequest(
+                        "POST", TICKETS + "/get", Map.of("ids", ids, "min_ts", minTs, "timeout_ms", 30_000))
+                .requireSuccess();
+
+        assertThat(response.get("documents").findValuesAsString("id")).isEqualTo(liveIds);
+        assertThat(keywordReaders.getFirst().requests).hasSizeGreaterThan(1);
     }
 
     @Test

@@ -105,11 +105,16 @@ final class CallExecutor {
                     "A fetch has " + fetch.getIdsCount() + " ids but " + fetch.getPartitionsCount() + " partitions");
         }
         StoredDocuments.Builder documents = StoredDocuments.newBuilder();
+        long remainingBytes = fetch.getMaxBytes() > 0 ? fetch.getMaxBytes() : Long.MAX_VALUE;
         for (int i = 0; i < fetch.getIdsCount(); i++) {
+            if (remainingBytes < 0) {
+                return documents.setUnreadIdCount(fetch.getIdsCount() - i);
+            }
             StoredDocument document = scope.getSnapshot(fetch.getPartitions(i), request)
                     .fetchDocument(request.getCollectionId(), fetch.getIds(i));
             if (document != null) {
                 documents.addDocuments(document);
+                remainingBytes -= document.getSerializedSize();
             }
         }
         return documents;

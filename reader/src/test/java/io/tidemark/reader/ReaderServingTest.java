@@ -88,6 +88,26 @@ class ReaderServingTest extends ReaderFixture {
     }
 
     @Test
+    void stopsAFetchAtMaxBytes() throws Exception {
+        WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
+        FetchRequest.Builder fetch = FetchRequest.newBuilder().setMaxBytes(1500);
+        for (int i = 0; i < 5; i++) {
+            record.addOperationsBuilder()
+                    .setId(FakeCluster.getId(i))
+                    .setText(ByteString.copyFromUtf8("x ".repeat(500)));
+            fetch.addIds(FakeCluster.getId(i)).addPartitions(0);
+        }
+        long snapshotTs = cluster.log.commitRecord(record.build());
+
+        ReaderResponse response = startReader(Role.KEYWORD_READER)
+                .sendRequest(createRequest(snapshotTs).setFetch(fetch))
+                .join();
+
+        assertThat(response.getDocuments().getDocumentsCount()).isEqualTo(2);
+        assertThat(response.getDocuments().getUnreadIdCount()).isEqualTo(3);
+    }
+
+    @Test
     void stopsAnsweringABrokerThatDoesNotRead() throws Exception {
         ByteString id = FakeCluster.getId(0);
         long snapshotTs = cluster.log.commitRecord(WriteRecord.newBuilder()

@@ -25,7 +25,10 @@ final class ShardAppender {
     /** A batch without a reply for this long no longer holds back later batches, and triggers probes. */
     static final long SLOW_APPEND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-    private static final long SLOW_SHARD_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** After a late batch, other shards are preferred for this multiple of its latency, so few writes meet a slow one. */
+    private static final int PENALTY_FACTOR = 100;
+
+    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
@@ -79,6 +82,7 @@ final class ShardAppender {
         if (recipients.remove(batch) != null) {
             // The leader never answered, so it has to answer a probe before it gets another batch.
             leader = null;
+            penalizeIfLate(batch);
         }
     }
 
@@ -138,9 +142,17 @@ final class ShardAppender {
         }
         if (batch != null) {
             batch.addReply(reply);
-            if (batch.isAnswered() && recipients.remove(batch) != null && isLate(batch)) {
-                penaltyEndNanos = nanoClock.getAsLong() + SLOW_SHARD_PENALTY_NANOS;
+            if (batch.isAnswered() && recipients.remove(batch) != null) {
+                penalizeIfLate(batch);
             }
+        }
+    }
+
+    private void penalizeIfLate(PendingBatch batch) {
+        if (isLate(batch)) {
+            long nowNanos = nanoClock.getAsLong();
+            long penaltyNanos = Math.min(MAX_PENALTY_NANOS, PENALTY_FACTOR * (nowNanos - batch.getCreatedNanos()));
+            penaltyEndNanos = nowNanos + Math.max(penaltyNanos, penaltyEndNanos - nowNanos);
         }
     }
 

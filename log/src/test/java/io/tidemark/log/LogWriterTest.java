@@ -124,6 +124,19 @@ class LogWriterTest {
     }
 
     @Test
+    void shardThatStaysSlowDelaysUnderOnePercentOfWrites() {
+        WriterSimulation simulation = simulateLoad(5, 120_000);
+        simulation.shards.getFirst().commitDelayMs = 500;
+
+        simulation.runUntil(130_000);
+
+        long lateCount = simulation.writes.stream()
+                .filter(write -> getLatencyMs(write) > 150)
+                .count();
+        assertThat(lateCount).isLessThan(simulation.writes.size() / 100);
+    }
+
+    @Test
     void spacesBatchesUnderLoad() {
         WriterSimulation simulation = simulateLoad(1, 2_000);
 

@@ -18,10 +18,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -91,6 +93,7 @@ final class RatisMember implements RaftMember {
                 .build();
         try {
             server.start();
+            checkLogContinuesSnapshot(server.getDivision(groupId), directory);
         } catch (IOException | RuntimeException failure) {
             server.close();
             throw failure;
@@ -102,6 +105,18 @@ final class RatisMember implements RaftMember {
         inboundExecutor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name(groupName + "-inbound").factory());
         isRunning = true;
+    }
+
+    /** Ratis accepts such a gap. The member then applies nothing, but still votes and can become the leader. */
+    private static void checkLogContinuesSnapshot(RaftServer.Division division, Path directory) throws IOException {
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        long snapshotIndex = snapshot == null ? -1 : snapshot.getIndex();
+        long startIndex = division.getRaftLog().getStartIndex();
+        if (startIndex > snapshotIndex + 1) {
+            throw new CorruptedFileException(
+                    directory.toFile(),
+                    "the log starts at index " + startIndex + ", but the snapshot ends at " + snapshotIndex);
+        }
     }
 
     /** The log of Ratis fails if two threads append at once, so all inbound messages run on this executor. */
@@ -144,7 +159,13 @@ final class RatisMember implements RaftMember {
 
     InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
         checkLeader(request.getLeaderTerm());
-        return server.installSnapshot(request);
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        if (reply.getResult() == InstallSnapshotResult.SUCCESS
+                && request.getSnapshotChunk().getDone()) {
+            stateMachine.syncInstalledSnapshot(
+                    TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+        }
+        return reply;
     }
 
     private void checkLeader(long leaderTerm) throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ReplicatedStateMachine} to Ratis and stores its snapshots: format version, CRC-32C, state. */
@@ -110,7 +112,36 @@ final class StateMachineAdapter extends BaseStateMachine {
         isPaused = false;
     }
 
+    /** Ratis does not fsync a snapshot that it installs, although it deletes the log that the snapshot replaces. */
+    synchronized void syncInstalledSnapshot(TermIndex entry) throws IOException {
+        Path path = storage.getSnapshotFile(entry.getTerm(), entry.getIndex()).toPath();
+        syncPath(path);
+        syncPath(path.resolveSibling(""));
+        // The installation replaces the whole directory.
+        syncPath(path.resolveSibling(".."));
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    /**
+     * Ratis adds an MD5 file to a snapshot that it installs. It then prefers that snapshot to any later one without such a
+     * file, even after the log between them is deleted.
+     */
+    private void deleteDigestFiles() throws IOException {
+        Path directory = storage.getSnapshotFile(0, 0).toPath().resolveSibling("");
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + MD5FileUtil.MD5_SUFFIX)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+    }
+
     private synchronized void loadSnapshot() throws IOException {
+        deleteDigestFiles();
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot != null) {
             ByteString state = readSnapshot(snapshot.getFile().getPath());
@@ -160,9 +191,7 @@ final class StateMachineAdapter extends BaseStateMachine {
             output.write(state.toByteArray());
         }
         // The rename must be durable before the log that it replaces is deleted.
-        try (FileChannel directory = FileChannel.open(path.getParent())) {
-            directory.force(true);
-        }
+        syncPath(path.resolveSibling(""));
         latestSnapshot = storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(path, null), entry));
         storage.cleanupOldSnapshots(KEEP_LATEST);
         return true;

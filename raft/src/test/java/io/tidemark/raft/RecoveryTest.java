@@ -108,6 +108,47 @@ class RecoveryTest {
     }
 
     @Test
+    void restartPrefersALaterOwnSnapshotToAnInstalledOne() throws Exception {
+        compactIntoClosedSegment("installed");
+        group.stopNode(0);
+        deleteDisk(0);
+        group.startNode(0);
+        group.waitForValues(0, "installed");
+        compactIntoClosedSegment("own");
+        group.appendValue("last");
+
+        group.stopNode(0);
+        group.startNode(0);
+        assertThat(group.nodes[0].state().values).startsWith("own");
+        group.waitForValues(0, "own", "last");
+    }
+
+    @Test
+    void memberWhoseSnapshotIsMissingCopiesTheLeader() throws Exception {
+        compactIntoClosedSegment("compacted");
+        group.appendValue("last");
+        group.stopNode(0);
+        for (Path path : listPaths(group.getDirectory(0))) {
+            if (path.getFileName().toString().startsWith("snapshot.")) {
+                Files.delete(path);
+            }
+        }
+        group.startNode(0);
+        group.waitForValues(0, "compacted", "last");
+    }
+
+    /** Only closed segments are deleted, and a value above the segment size closes one. */
+    private void compactIntoClosedSegment(String snapshot) throws Exception {
+        group.appendValue("x".repeat(9 << 20));
+        group.appendValue("before " + snapshot);
+        for (RaftGroupFixture.Node node : group.nodes) {
+            var state = node.state();
+            RaftGroupFixture.waitUntil("the last value", () -> state.values.contains("before " + snapshot));
+            node.member().compactLog(state.term, state.index, ByteString.copyFromUtf8(snapshot));
+        }
+    }
+
+    @Test
     void corruptLogIsMovedAsideAndCopiedFromTheLeader() throws Exception {
         group.stopNode(0);
         for (Path path : listPaths(group.getDirectory(0))) {

@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.failure.FailureCommand;
+import io.tidemark.benchmarks.faults.FaultsCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = "Generates and replays workloads, and measures relevance.",
         mixinStandardHelpOptions = true,
-        subcommands = {GenerateCommand.class, RunCommand.class, RelevanceCommand.class, FailureCommand.class})
+        subcommands = {GenerateCommand.class, RunCommand.class, RelevanceCommand.class, FailureCommand.class, FaultsCommand.class})
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchCommand implements Callable<Integer> {
     @Spec
@@ -20,6 +21,6 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        throw new ParameterException(spec.commandLine(), "Missing subcommand: generate, run, relevance or failure");
+        throw new ParameterException(spec.commandLine(), "Missing subcommand: generate, run, relevance, failure or faults");
     }
 }

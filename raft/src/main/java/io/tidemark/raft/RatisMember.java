@@ -38,13 +38,18 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A Ratis server with one group. Every inbound message passes the {@link RecoveryGuard}. */
 final class RatisMember implements RaftMember {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
     private static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
+    private final AtomicLong followedTerm = new AtomicLong();
+    private final String groupName;
     private final RaftGroupId groupId;
     private final RecoveryGuard guard;
     private final GuardedTransport transport;
@@ -67,15 +72,19 @@ final class RatisMember implements RaftMember {
             throw new IllegalArgumentException(
                     "This node's address " + address + " is not among the members of " + groupName + ": " + members);
         }
+        this.groupName = groupName;
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
         guard = new RecoveryGuard(
                 members.stream().filter(member -> !member.equals(address)).toList());
         transport = new GuardedTransport(context, groupName, members, guard);
-        stateMachine = new StateMachineAdapter(delegate, failure -> {
-            if (isRunning) {
-                failureHandler.accept(failure);
-            }
-        });
+        stateMachine = new StateMachineAdapter(
+                delegate,
+                failure -> {
+                    if (isRunning) {
+                        failureHandler.accept(failure);
+                    }
+                },
+                () -> LOG.info("Leading {} in term {}", groupName, getStatus().getTerm()));
         Parameters parameters = new Parameters();
         parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
         List<RaftPeer> peers = IntStream.range(0, members.size())
@@ -152,6 +161,16 @@ final class RatisMember implements RaftMember {
             // Ratis acknowledges a retried entry as soon as it is in memory, even if its first fsync is still running.
             if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
                 throw new IllegalStateException("Entry " + reply.getMatchIndex() + " is not yet on disk");
+            }
+            long term = request.getLeaderTerm();
+            boolean isCaughtUp = reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                    && reply.getNextIndex() > request.getLeaderCommit();
+            if (isCaughtUp && followedTerm.getAndSet(term) != term) {
+                LOG.info(
+                        "Following {} in term {}, caught up through index {}",
+                        groupName,
+                        term,
+                        request.getLeaderCommit());
             }
             return reply;
         });

@@ -45,12 +45,15 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     private final ReplicatedStateMachine delegate;
     private final Consumer<Throwable> failureHandler;
+    private final Runnable leadershipListener;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private volatile boolean isPaused;
     private @Nullable Runnable pendingRestore;
 
-    StateMachineAdapter(ReplicatedStateMachine delegate, Consumer<Throwable> failureHandler) {
+    StateMachineAdapter(
+            ReplicatedStateMachine delegate, Consumer<Throwable> failureHandler, Runnable leadershipListener) {
+        this.leadershipListener = leadershipListener;
         this.delegate = delegate;
         this.failureHandler = failureHandler;
     }
@@ -163,6 +166,11 @@ final class StateMachineAdapter extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(toMessage(result));
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        leadershipListener.run();
     }
 
     @Override

@@ -215,7 +215,7 @@ public final class ManagedCluster implements AutoCloseable {
         }
     }
 
-    private Path getLogFile(String name) {
+    public Path getLogFile(String name) {
         return directory.resolve("logs").resolve(name + ".log");
     }
 

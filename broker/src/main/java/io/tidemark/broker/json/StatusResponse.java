@@ -8,6 +8,7 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.PartitionBacklog;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.fanout.ReplicaSet;
 import java.util.Arrays;
@@ -124,11 +125,9 @@ public final class StatusResponse implements JsonBody {
         info.getRolesList().forEach(json::writeString);
         json.writeEndArray();
         json.writeBooleanProperty("alive", node.getIsAlive());
-        json.writeNumberProperty(
-                "served_partition_count",
-                node.getReport().getProgressList().stream()
-                        .mapToInt(progress -> progress.getPartitionsCount())
-                        .sum());
+        List<PartitionProgress> progress = node.getReport().getProgressList();
+        json.writeNumberProperty("served_partition_count", progress.stream().mapToInt(PartitionProgress::getPartitionsCount).sum());
+        json.writeNumberProperty("applied_ts", progress.stream().mapToLong(PartitionProgress::getAppliedTs).min().orElse(0));
     }
 
     private record PartitionStatus(int index, long keywordTs, long vectorTs) {

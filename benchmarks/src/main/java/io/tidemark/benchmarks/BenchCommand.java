@@ -13,7 +13,13 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = "Generates and replays workloads, and measures relevance.",
         mixinStandardHelpOptions = true,
-        subcommands = {GenerateCommand.class, RunCommand.class, RelevanceCommand.class, FailureCommand.class, FaultsCommand.class})
+        subcommands = {
+            GenerateCommand.class,
+            RunCommand.class,
+            RelevanceCommand.class,
+            FailureCommand.class,
+            FaultsCommand.class
+        })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchCommand implements Callable<Integer> {
     @Spec
@@ -21,6 +27,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        throw new ParameterException(spec.commandLine(), "Missing subcommand: generate, run, relevance, failure or faults");
+        throw new ParameterException(
+                spec.commandLine(), "Missing subcommand: generate, run, relevance, failure or faults");
     }
 }

@@ -86,7 +86,8 @@ final class ClusterProbe implements AutoCloseable {
             throw new IllegalStateException(name + " has exited; see " + cluster.getLogFile(name));
         }
         if (roles.contains("broker")) {
-            return isReady(cluster.getBrokers().get(cluster.listNodeNames("broker").indexOf(name)));
+            return isReady(
+                    cluster.getBrokers().get(cluster.listNodeNames("broker").indexOf(name)));
         }
         if (roles.contains("log") && countJoinedGroups(name) < findLeaders().size()) {
             return false;
@@ -120,7 +121,8 @@ final class ClusterProbe implements AutoCloseable {
 
     private long countJoinedGroups(String name) {
         String log = readLog(name);
-        int startOffset = log.lastIndexOf("Starting " + name + " with pid " + cluster.getNode(name).pid());
+        int startOffset = log.lastIndexOf(
+                "Starting " + name + " with pid " + cluster.getNode(name).pid());
         return startOffset < 0
                 ? 0
                 : JOIN_LINE

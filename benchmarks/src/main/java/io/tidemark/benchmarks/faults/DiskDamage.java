@@ -42,8 +42,8 @@ final class DiskDamage {
 
     private static List<Path> chooseFiles(Path directory, RandomGenerator random) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
-            List<Path> files = new ArrayList<>(paths.filter(path ->
-                            Files.isRegularFile(path) && path.toFile().length() > 0)
+            List<Path> files = new ArrayList<>(paths.filter(
+                            path -> Files.isRegularFile(path) && path.toFile().length() > 0)
                     .sorted()
                     .toList());
             Collections.shuffle(files, random);

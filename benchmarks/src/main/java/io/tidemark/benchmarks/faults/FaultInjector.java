@@ -42,20 +42,17 @@ public final class FaultInjector implements AutoCloseable {
         String name = probe.findNode(fault.target());
         String subject = fault.target() == Target.CLUSTER ? "cluster" : describeNode(name);
         Duration outage = fault.kind().getOutage();
-        Duration rejoinTime =
-                switch (fault.kind()) {
-                    case KILL -> restartNode(name, outage, _ -> {});
-                    case PAUSE, LONG_PAUSE -> pauseNode(name, outage);
-                    case EMPTY_DISK -> restartNode(name, outage, IOUtils::rm);
-                    case OLD_DISK -> restoreOldDisk(name, outage);
-                    case CORRUPT_FILES ->
-                        restartNode(name, outage, directory -> DiskDamage.corruptFiles(directory, random));
-                    case TRUNCATED_FILES ->
-                        restartNode(name, outage, directory -> DiskDamage.truncateFiles(directory, random));
-                    case STORE_OUTAGE -> hideObjectStore(outage);
-                    case REPLACED_INDEXER -> replaceIndexer(name);
-                    case RESTART_ALL -> restartAllNodes();
-                };
+        Duration rejoinTime = switch (fault.kind()) {
+            case KILL -> restartNode(name, outage, _ -> {});
+            case PAUSE, LONG_PAUSE -> pauseNode(name, outage);
+            case EMPTY_DISK -> restartNode(name, outage, IOUtils::rm);
+            case OLD_DISK -> restoreOldDisk(name, outage);
+            case CORRUPT_FILES -> restartNode(name, outage, directory -> DiskDamage.corruptFiles(directory, random));
+            case TRUNCATED_FILES -> restartNode(name, outage, directory -> DiskDamage.truncateFiles(directory, random));
+            case STORE_OUTAGE -> hideObjectStore(outage);
+            case REPLACED_INDEXER -> replaceIndexer(name);
+            case RESTART_ALL -> restartAllNodes();
+        };
         if (fault.target() == Target.INDEXER) {
             waitForFlush(probe.getLatestTs());
         }

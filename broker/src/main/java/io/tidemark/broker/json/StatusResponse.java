@@ -126,8 +126,17 @@ public final class StatusResponse implements JsonBody {
         json.writeEndArray();
         json.writeBooleanProperty("alive", node.getIsAlive());
         List<PartitionProgress> progress = node.getReport().getProgressList();
-        json.writeNumberProperty("served_partition_count", progress.stream().mapToInt(PartitionProgress::getPartitionsCount).sum());
-        json.writeNumberProperty("applied_ts", progress.stream().mapToLong(PartitionProgress::getAppliedTs).min().orElse(0));
+        json.writeNumberProperty(
+                "served_partition_count",
+                progress.stream()
+                        .mapToInt(PartitionProgress::getPartitionsCount)
+                        .sum());
+        json.writeNumberProperty(
+                "applied_ts",
+                progress.stream()
+                        .mapToLong(PartitionProgress::getAppliedTs)
+                        .min()
+                        .orElse(0));
     }
 
     private record PartitionStatus(int index, long keywordTs, long vectorTs) {

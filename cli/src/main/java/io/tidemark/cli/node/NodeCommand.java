@@ -95,7 +95,10 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig config = createConfig();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
-            LOG.info("Starting {} with pid {}", config.name(), ProcessHandle.current().pid());
+            LOG.info(
+                    "Starting {} with pid {}",
+                    config.name(),
+                    ProcessHandle.current().pid());
             startRoles(new NodeContext(config));
             LOG.info("{} is running as {} at {}", config.name(), roleNames, config.getAddress());
             Thread.currentThread().join();

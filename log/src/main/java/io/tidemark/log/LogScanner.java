@@ -1,6 +1,5 @@
 package io.tidemark.log;
 
-import io.grpc.Channel;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
@@ -13,7 +12,6 @@ import io.tidemark.log.proto.RecordList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the shards into {@code commit_ts} order by following the cuts, and drops void records. Confined to one thread. */
@@ -28,21 +26,17 @@ final class LogScanner implements AutoCloseable {
 
     private final ClusterView view;
     private final CutHistory history;
-    private final Function<String, Channel> channels;
+    private final ConsumerEnvironment environment;
     private final RecordFilter filter;
     private final Map<Integer, ShardReader> readers = new HashMap<>();
     private long positionTs;
     private int failureCount;
 
     LogScanner(
-            ClusterView view,
-            CutHistory history,
-            Function<String, Channel> channels,
-            RecordFilter filter,
-            long afterTs) {
+            ClusterView view, CutHistory history, ConsumerEnvironment environment, RecordFilter filter, long afterTs) {
         this.view = view;
         this.history = history;
-        this.channels = channels;
+        this.environment = environment;
         this.filter = filter;
         this.positionTs = afterTs;
     }
@@ -72,7 +66,7 @@ final class LogScanner implements AutoCloseable {
             checkNotTruncated();
             failureCount = positionTs > startTs ? 1 : failureCount + 1;
             if (failureCount % IMMEDIATE_RETRY_COUNT == 0) {
-                Thread.sleep(RETRY_DELAY_MS);
+                environment.sleepMillis(RETRY_DELAY_MS);
             }
             return failure;
         }
@@ -140,7 +134,7 @@ final class LogScanner implements AutoCloseable {
     }
 
     private ShardReader openReader(int shardId) {
-        return new ShardReader(LogFormat.getShard(view, shardId), filter, channels);
+        return new ShardReader(LogFormat.getShard(view, shardId), filter, environment);
     }
 
     @Override

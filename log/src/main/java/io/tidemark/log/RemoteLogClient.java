@@ -27,7 +27,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     private static final int CHANGE_READ_TIMEOUT_SECONDS = 5;
 
     private final ControllerClient controller;
-    private final Function<String, Channel> channels;
+    private final ConsumerEnvironment environment;
     private final CutHistory history;
     private final WriterLoop writer;
     private final Set<LogSubscription> subscriptions = ConcurrentHashMap.newKeySet();
@@ -38,7 +38,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     RemoteLogClient(Function<String, Channel> channels, ControllerClient controller) {
         this.controller = controller;
-        this.channels = channels;
+        this.environment = new GrpcConsumerEnvironment(channels);
         this.history = new CutHistory(controller);
         this.writer = new WriterLoop(controller.getView(), history, channels);
         controller.addCutListener(cut -> {
@@ -88,7 +88,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     }
 
     private LogScanner openScanner(RecordFilter filter, long afterTs) {
-        return new LogScanner(controller.getView(), history, channels, filter, afterTs);
+        return new LogScanner(controller.getView(), history, environment, filter, afterTs);
     }
 
     @Override

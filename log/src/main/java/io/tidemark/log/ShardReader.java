@@ -1,25 +1,18 @@
 package io.tidemark.log;
 
-import io.grpc.Channel;
-import io.grpc.stub.ClientCallStreamObserver;
-import io.grpc.stub.ClientResponseObserver;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
+import io.tidemark.log.ConsumerEnvironment.Event;
+import io.tidemark.log.ConsumerEnvironment.PageStream;
 import io.tidemark.log.proto.Entry;
 import io.tidemark.log.proto.EntryPage;
-import io.tidemark.log.proto.ShardServiceGrpc;
-import io.tidemark.log.proto.StreamRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +23,11 @@ final class ShardReader implements AutoCloseable {
     private static final long SILENCE_TIMEOUT_MS = 300;
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
     private static final long FAILED_MEMBER_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final int PREFETCH_PAGE_COUNT = 8;
     private static final int MAX_SKIPPED_ENTRY_COUNT = 32;
 
     private final LogShard shard;
     private final RecordFilter filter;
-    private final Function<String, Channel> channels;
+    private final ConsumerEnvironment environment;
     private final Queue<Entry> entries = new ArrayDeque<>();
     private final Map<String, Long> failureNanos = new HashMap<>();
     private int memberIndex;
@@ -45,11 +37,11 @@ final class ShardReader implements AutoCloseable {
     private long throughIndex = -1;
     private @Nullable PageStream stream;
 
-    ShardReader(LogShard shard, RecordFilter filter, Function<String, Channel> channels) {
+    ShardReader(LogShard shard, RecordFilter filter, ConsumerEnvironment environment) {
         this.shard = shard;
         this.filter = filter;
-        this.channels = channels;
-        this.memberIndex = ThreadLocalRandom.current().nextInt(shard.getMembersCount());
+        this.environment = environment;
+        this.memberIndex = environment.chooseMemberIndex(shard.getMembersCount());
     }
 
     /**
@@ -85,11 +77,11 @@ final class ShardReader implements AutoCloseable {
 
     private boolean redirectToLeader() {
         int leaderIndex = shard.getMembersList().indexOf(leader);
-        if (leaderIndex < 0 || leaderIndex == memberIndex || (stream != null && !stream.events.isEmpty())) {
+        if (leaderIndex < 0 || leaderIndex == memberIndex || (stream != null && stream.hasEvent())) {
             return false;
         }
         Long failedNanos = failureNanos.get(leader);
-        if (failedNanos != null && System.nanoTime() - failedNanos < FAILED_MEMBER_PENALTY_NANOS) {
+        if (failedNanos != null && environment.readNanos() - failedNanos < FAILED_MEMBER_PENALTY_NANOS) {
             return false;
         }
         close();
@@ -100,21 +92,18 @@ final class ShardReader implements AutoCloseable {
     private void receivePage() throws InterruptedException {
         String member = shard.getMembers(memberIndex);
         if (stream == null) {
-            stream = new PageStream();
-            ShardServiceGrpc.newStub(channels.apply(member))
-                    .streamEntries(
-                            filter.toRequest()
-                                    .setShardId(shard.getId())
-                                    .setAfterIndex(throughIndex)
-                                    .build(),
-                            stream);
+            stream = environment.openStream(
+                    member,
+                    filter.toRequest()
+                            .setShardId(shard.getId())
+                            .setAfterIndex(throughIndex)
+                            .build());
         }
         // The timeout doubles after each round over all members, so that a page that is merely slow arrives.
         long timeoutMs =
                 SILENCE_TIMEOUT_MS << Math.min(failureCount / shard.getMembersCount(), MAX_TIMEOUT_DOUBLING_COUNT);
-        switch (stream.events.poll(timeoutMs, TimeUnit.MILLISECONDS)) {
+        switch (stream.pollEvent(timeoutMs)) {
             case Event.Page(EntryPage page) -> {
-                stream.acknowledgePage();
                 leader = page.getLeader();
                 entries.addAll(page.getEntriesList());
                 if (page.getThroughIndex() > throughIndex) {
@@ -131,7 +120,7 @@ final class ShardReader implements AutoCloseable {
     private TidemarkException abandonMember(String member, String reason) {
         close();
         failureCount++;
-        failureNanos.put(member, System.nanoTime());
+        failureNanos.put(member, environment.readNanos());
         leader = "";
         memberIndex = (memberIndex + 1) % shard.getMembersCount();
         return new TidemarkException(
@@ -146,56 +135,6 @@ final class ShardReader implements AutoCloseable {
         if (stream != null) {
             stream.cancelCall();
             stream = null;
-        }
-    }
-
-    private sealed interface Event {
-        record Page(EntryPage page) implements Event {}
-
-        record Failure(Throwable cause) implements Event {}
-
-        record End() implements Event {}
-    }
-
-    /** One call, with a bounded number of unread pages. */
-    private static final class PageStream implements ClientResponseObserver<StreamRequest, EntryPage> {
-        private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
-        private @Nullable ClientCallStreamObserver<StreamRequest> call;
-        private int consumedPageCount;
-
-        @Override
-        public void beforeStart(ClientCallStreamObserver<StreamRequest> call) {
-            this.call = call;
-            call.disableAutoRequestWithInitial(PREFETCH_PAGE_COUNT);
-        }
-
-        // Each request wakes the event loop, so they are sent for several pages at a time.
-        void acknowledgePage() {
-            if (++consumedPageCount == PREFETCH_PAGE_COUNT / 2 && call != null) {
-                call.request(consumedPageCount);
-                consumedPageCount = 0;
-            }
-        }
-
-        void cancelCall() {
-            if (call != null) {
-                call.cancel("The consumer closed the stream", null);
-            }
-        }
-
-        @Override
-        public void onNext(EntryPage page) {
-            events.add(new Event.Page(page));
-        }
-
-        @Override
-        public void onError(Throwable cause) {
-            events.add(new Event.Failure(cause));
-        }
-
-        @Override
-        public void onCompleted() {
-            events.add(new Event.End());
         }
     }
 }

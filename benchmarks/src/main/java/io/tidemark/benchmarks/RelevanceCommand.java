@@ -3,6 +3,7 @@ package io.tidemark.benchmarks;
 import io.tidemark.benchmarks.relevance.DataSet;
 import io.tidemark.benchmarks.relevance.RelevanceEvaluator;
 import io.tidemark.benchmarks.relevance.RelevanceReport;
+import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Json;
 import io.tidemark.client.TidemarkClient;

@@ -13,6 +13,7 @@ import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.SearchEngine;
 import io.tidemark.benchmarks.replay.TidemarkEngine;
 import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Json;
 import io.tidemark.client.TidemarkClient;

@@ -8,6 +8,7 @@ import io.tidemark.cli.importer.BatchWriter;
 import io.tidemark.cli.importer.ColumnMapping;
 import io.tidemark.cli.importer.DocumentReader;
 import io.tidemark.cli.importer.ImportException;
+import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
@@ -107,7 +108,7 @@ public final class ImportCommand implements Callable<Integer> {
                 textColumns.isEmpty() ? ColumnMapping.DEFAULT.textColumns() : textColumns,
                 attributes.stream().map(AttributeColumn::parseOption).toList(),
                 ignoredColumns);
-        try (TidemarkClient client = brokers.openClient()) {
+        try (TidemarkClient client = brokers.createInteractiveClient()) {
             createCollection(client);
             BatchWriter writer = new BatchWriter(
                     request -> client.write(collection, request),

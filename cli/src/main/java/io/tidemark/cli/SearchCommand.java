@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.Filter;
 import io.tidemark.client.Json;
 import io.tidemark.client.SearchMode;
@@ -85,7 +86,7 @@ public final class SearchCommand implements Callable<Integer> {
                 timeoutMs,
                 null,
                 cursor);
-        try (TidemarkClient client = brokers.openClient()) {
+        try (TidemarkClient client = brokers.createInteractiveClient()) {
             printResponse(client.search(collection, request));
         }
         return 0;

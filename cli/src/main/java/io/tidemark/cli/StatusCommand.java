@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.TidemarkClient;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         PrintWriter output = spec.commandLine().getOut();
-        try (TidemarkClient client = brokers.openClient()) {
+        try (TidemarkClient client = brokers.createInteractiveClient()) {
             JsonNode status = client.getStatusJson();
             if (isJson) {
                 TerminalOutput.printJson(output, status);

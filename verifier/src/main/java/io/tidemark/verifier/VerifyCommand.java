@@ -1,10 +1,10 @@
 package io.tidemark.verifier;
 
+import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Writer;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -26,12 +27,8 @@ import tools.jackson.databind.JsonNode;
 public final class VerifyCommand implements Callable<Integer> {
     private static final int MAX_PRINTED_VIOLATION_COUNT = 20;
 
-    @Option(
-            names = "--url",
-            paramLabel = "URL",
-            defaultValue = "http://127.0.0.1:7700",
-            description = "A broker; repeatable. Default: ${DEFAULT-VALUE}.")
-    private List<URI> brokers = List.of();
+    @Mixin
+    private BrokerOptions brokers = new BrokerOptions();
 
     @Option(names = "--seconds", description = "The duration of the traffic. Default: ${DEFAULT-VALUE}.")
     private int durationSeconds = 30;
@@ -63,8 +60,8 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--seconds, --writers and --searchers must be at least 1");
         }
         List<String> texts = textFile == null ? List.of() : readTexts(textFile);
-        Verification verification =
-                new Verification(brokers, Duration.ofSeconds(durationSeconds), writerCount, searcherCount, seed, texts);
+        Verification verification = new Verification(
+                brokers.getBrokers(), Duration.ofSeconds(durationSeconds), writerCount, searcherCount, seed, texts);
         VerificationReport report;
         try (Writer output = historyFile == null ? Writer.nullWriter() : Files.newBufferedWriter(historyFile)) {
             report = verification.verifyCluster(output);

@@ -16,6 +16,7 @@ import picocli.CommandLine.Spec;
         subcommands = {
             GenerateCommand.class,
             RunCommand.class,
+            OperationsCommand.class,
             RelevanceCommand.class,
             FailureCommand.class,
             FaultsCommand.class
@@ -28,6 +29,6 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         throw new ParameterException(
-                spec.commandLine(), "Missing subcommand: generate, run, relevance, failure or faults");
+                spec.commandLine(), "Missing subcommand: generate, run, operations, relevance, failure or faults");
     }
 }

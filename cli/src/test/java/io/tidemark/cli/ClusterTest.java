@@ -29,7 +29,7 @@ class ClusterTest {
 
     private LocalCluster startCluster(int partitionCount) throws Exception {
         return LocalCluster.start(
-                new LocalCluster.Options(directory, 0, partitionCount, 2, Map.of("flush_interval", "500ms")));
+                new LocalCluster.Options(directory, 0, partitionCount, 2, 3, Map.of("flush_interval", "500ms")));
     }
 
     private static TidemarkClient connect(LocalCluster cluster) {

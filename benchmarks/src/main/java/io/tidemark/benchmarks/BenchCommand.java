@@ -2,6 +2,7 @@ package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.failure.FailureCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
+import io.tidemark.benchmarks.peer.CompareCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -19,7 +20,8 @@ import picocli.CommandLine.Spec;
             OperationsCommand.class,
             RelevanceCommand.class,
             FailureCommand.class,
-            FaultsCommand.class
+            FaultsCommand.class,
+            CompareCommand.class
         })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchCommand implements Callable<Integer> {
@@ -29,6 +31,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         throw new ParameterException(
-                spec.commandLine(), "Missing subcommand: generate, run, operations, relevance, failure or faults");
+                spec.commandLine(),
+                "Missing subcommand: generate, run, operations, relevance, failure, faults or compare");
     }
 }

@@ -72,7 +72,9 @@ public final class AnswerSampler implements ReplayListener {
     /** Checks the samples on all cores. {@code mirror} must hold every write of the trial. */
     public TrialReport.Answers checkSamples(ReferenceMirror mirror) {
         List<Verdict> verdicts = List.copyOf(samples).parallelStream()
-                .map(sample -> checkSample(mirror.getCollection(sample.collection()), sample))
+                .map(sample -> mirror.isForPeer()
+                        ? checkPeerSample(mirror.getCollection(sample.collection()), sample)
+                        : checkSample(mirror.getCollection(sample.collection()), sample))
                 .toList();
         Map<String, TrialReport.Recall> recalls = new TreeMap<>();
         for (Verdict verdict : verdicts) {
@@ -119,11 +121,7 @@ public final class AnswerSampler implements ReplayListener {
         if (probe == null) {
             return new Verdict(sample.labels(), violations, null);
         }
-        List<Hit> exactHits = reference
-                .search(
-                        toVectorRequest(sample.request()),
-                        sample.pages().getFirst().snapshotTs())
-                .listHits(100);
+        List<Hit> exactHits = searchExactly(reference, sample);
         return new Verdict(
                 sample.labels(),
                 violations,
@@ -132,6 +130,24 @@ public final class AnswerSampler implements ReplayListener {
                         ResponseChecker.computeRecall(
                                 exactHits.subList(0, Math.min(10, exactHits.size())), probe.top10()),
                         ResponseChecker.computeRecall(exactHits, probe.top100())));
+    }
+
+    private static Verdict checkPeerSample(ReferenceCollection reference, Sample sample) {
+        Probe probe = sample.probe();
+        return new Verdict(
+                sample.labels(),
+                List.of(),
+                probe == null
+                        ? null
+                        : TrialReport.Recall.computeWithTies(searchExactly(reference, sample), probe.top100()));
+    }
+
+    private static List<Hit> searchExactly(ReferenceCollection reference, Sample sample) {
+        return reference
+                .search(
+                        toVectorRequest(sample.request()),
+                        sample.pages().getFirst().snapshotTs())
+                .listHits(100);
     }
 
     private static SearchRequest toVectorRequest(SearchRequest request) {

@@ -53,8 +53,11 @@ public enum Gate {
         return isMeasured
                 && answers.recallByGroup().entrySet().stream()
                         .filter(group -> group.getKey().startsWith("class:"))
-                        .allMatch(group -> group.getValue().at10() >= MIN_RECALL_AT_10
-                                && group.getValue().at100() >= MIN_RECALL_AT_100);
+                        .allMatch(group -> isRecallSufficient(group.getValue()));
+    }
+
+    public static boolean isRecallSufficient(TrialReport.Recall recall) {
+        return recall.at10() >= MIN_RECALL_AT_10 && recall.at100() >= MIN_RECALL_AT_100;
     }
 
     @JsonValue

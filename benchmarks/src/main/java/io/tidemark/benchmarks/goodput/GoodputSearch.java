@@ -12,6 +12,11 @@ public final class GoodputSearch {
 
     /** Returns the highest rate for which {@code trial} returned true, or 0. */
     public static double findGoodput(double startRate, DoublePredicate trial) {
+        return findGoodput(startRate, STEP_FACTOR, RESOLUTION, trial);
+    }
+
+    /** Stops when a passed and a failed rate differ by at most the factor {@code resolution}. */
+    public static double findGoodput(double startRate, double stepFactor, double resolution, DoublePredicate trial) {
         double passedRate = 0;
         double failedRate = Double.POSITIVE_INFINITY;
         double rate = startRate;
@@ -19,7 +24,7 @@ public final class GoodputSearch {
                 trialCount < MAX_TRIAL_COUNT
                         && rate > passedRate
                         && rate < failedRate
-                        && failedRate > passedRate * RESOLUTION;
+                        && failedRate > Math.rint(passedRate * resolution) + 1;
                 trialCount++) {
             if (trial.test(rate)) {
                 passedRate = rate;
@@ -28,8 +33,8 @@ public final class GoodputSearch {
             }
             rate = Math.rint(
                     Double.isInfinite(failedRate)
-                            ? passedRate * STEP_FACTOR
-                            : passedRate == 0 ? failedRate / STEP_FACTOR : (passedRate + failedRate) / 2);
+                            ? passedRate * stepFactor
+                            : passedRate == 0 ? failedRate / stepFactor : (passedRate + failedRate) / 2);
         }
         return passedRate;
     }

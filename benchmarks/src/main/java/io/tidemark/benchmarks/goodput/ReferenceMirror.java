@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a reference copy of every collection from the writes that the benchmark sent. */
 public final class ReferenceMirror implements ReplayListener {
@@ -38,7 +39,9 @@ public final class ReferenceMirror implements ReplayListener {
 
     private record CommittedWrite(String collection, long commitTs, WriteRequest request) {}
 
-    private final TidemarkClient client;
+    /** Null for a peer, which has neither snapshots nor a change feed. */
+    private final @Nullable TidemarkClient client;
+
     private final Map<String, ReferenceCollection> collections = new ConcurrentHashMap<>();
     private final Queue<CommittedWrite> unappliedWrites = new ConcurrentLinkedQueue<>();
 
@@ -51,6 +54,23 @@ public final class ReferenceMirror implements ReplayListener {
     public ReferenceMirror(TidemarkClient client) {
         this.client = client;
         completeTs = client.getStatus().watermarkTs();
+    }
+
+    private ReferenceMirror() {
+        client = null;
+    }
+
+    /** Returns a mirror of acknowledged writes only, which is enough to measure recall but not to check answers. */
+    public static ReferenceMirror createForPeer() {
+        return new ReferenceMirror();
+    }
+
+    boolean isForPeer() {
+        return client == null;
+    }
+
+    private TidemarkClient getClient() {
+        return Objects.requireNonNull(client, "a peer's mirror has no client");
     }
 
     public ReferenceCollection getCollection(String collection) {
@@ -72,7 +92,16 @@ public final class ReferenceMirror implements ReplayListener {
 
     /** Applies the recorded writes. No write may be in flight. The change feed settles those of unknown outcome. */
     public void applyRecordedWrites() {
-        long watermarkTs = client.getStatus().watermarkTs();
+        if (!isForPeer()) {
+            settleUnknownWrites();
+        }
+        List.copyOf(unappliedWrites).parallelStream()
+                .forEach(write -> getCollection(write.collection()).applyWrite(write.commitTs(), write.request()));
+        unappliedWrites.clear();
+    }
+
+    private void settleUnknownWrites() {
+        long watermarkTs = getClient().getStatus().watermarkTs();
         Set<Long> acknowledged =
                 unappliedWrites.stream().map(CommittedWrite::commitTs).collect(Collectors.toSet());
         long endTs = LongStream.concat(
@@ -83,9 +112,6 @@ public final class ReferenceMirror implements ReplayListener {
                 .orElseThrow();
         commitDeadlines.keySet().forEach(collection -> readUnacknowledgedWrites(collection, endTs, acknowledged));
         commitDeadlines.clear();
-        List.copyOf(unappliedWrites).parallelStream()
-                .forEach(write -> getCollection(write.collection()).applyWrite(write.commitTs(), write.request()));
-        unappliedWrites.clear();
         completeTs = endTs;
     }
 
@@ -112,8 +138,8 @@ public final class ReferenceMirror implements ReplayListener {
     }
 
     private void copyDocuments(String collection, List<String> ids) {
-        for (StoredDocument stored : client.getDocuments(
-                        collection, GetRequest.of(ids).withMinTs(completeTs))
+        for (StoredDocument stored : getClient()
+                .getDocuments(collection, GetRequest.of(ids).withMinTs(completeTs))
                 .documents()) {
             Document document = new Document(stored.id(), stored.text(), stored.attributes());
             unappliedWrites.add(
@@ -128,7 +154,7 @@ public final class ReferenceMirror implements ReplayListener {
                 throw new IllegalStateException(
                         "the change feed of " + collection + " stopped at " + afterTs + ", before " + endTs);
             }
-            ChangesResponse page = client.getChanges(collection, afterTs, PAGE_SIZE);
+            ChangesResponse page = getClient().getChanges(collection, afterTs, PAGE_SIZE);
             for (ChangesResponse.Change change : page.changes()) {
                 if (!acknowledged.contains(change.commitTs())) {
                     unappliedWrites.add(new CommittedWrite(

@@ -2,6 +2,7 @@ package io.tidemark.benchmarks.goodput;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.client.ClusterStatus;
+import io.tidemark.client.Hit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,28 @@ public record TrialReport(
             int sampleCount,
             @JsonProperty("at_10") double at10,
             @JsonProperty("at_100") double at100) {
-        Recall combineWith(Recall other) {
+        /** Covers float rounding; distinct cosines near the top of a ranking differ by more. */
+        private static final float TIE_TOLERANCE = 2e-6f;
+
+        /** Counts a hit that ties with the last exact one as found, because a peer cannot order ties by id. */
+        public static Recall computeWithTies(List<Hit> exactTop100, List<Hit> top100) {
+            return new Recall(1, computeShare(exactTop100, top100, 10), computeShare(exactTop100, top100, 100));
+        }
+
+        private static double computeShare(List<Hit> exactHits, List<Hit> hits, int depth) {
+            int count = Math.min(depth, exactHits.size());
+            if (count == 0) {
+                return 1;
+            }
+            float minScore = exactHits.get(count - 1).score() - TIE_TOLERANCE;
+            return hits.stream()
+                            .limit(count)
+                            .filter(hit -> hit.score() >= minScore)
+                            .count()
+                    / (double) count;
+        }
+
+        public Recall combineWith(Recall other) {
             int total = sampleCount + other.sampleCount;
             return new Recall(
                     total,

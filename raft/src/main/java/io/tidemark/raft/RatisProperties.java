@@ -15,6 +15,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The settings in which a member differs from the defaults of Ratis; see {@code journal/raft.md}. */
 final class RatisProperties {
+    static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("33MB");
+
     private RatisProperties() {}
 
     static RaftProperties createProperties(Path directory) {
@@ -34,7 +36,7 @@ final class RatisProperties {
         Log.setPurgeGap(properties, 1);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
         Log.setSegmentCacheNumMax(properties, 2);
-        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("33MB"));
+        Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf("34MB"));
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("128MB"));

@@ -148,8 +148,39 @@ class RecoveryTest {
         }
     }
 
+    /** An unsynced entry spans several disk blocks, and a power loss keeps any subset of them. */
+    @Test
+    void tornLastEntryOnEveryMemberLosesNoEarlierEntry() throws Exception {
+        String tornValue = "t".repeat(10_000);
+        group.appendValue(tornValue);
+        for (int index = 0; index < 3; index++) {
+            group.waitForValues(index, "first", tornValue);
+        }
+        group.close();
+        for (Path path : listPaths(root)) {
+            int valueOffset = path.getFileName().toString().startsWith("log_")
+                    ? Files.readString(path, StandardCharsets.ISO_8859_1).indexOf(tornValue)
+                    : -1;
+            if (valueOffset >= 0) {
+                try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                    file.seek(valueOffset);
+                    file.write(new byte[4096]);
+                }
+            }
+        }
+        for (int index = 0; index < 3; index++) {
+            group.startNode(index);
+        }
+        group.appendValue("second");
+        assertThat(group.nodes[group.waitForLeader()].state().values).startsWith("first");
+    }
+
     @Test
     void corruptLogIsMovedAsideAndCopiedFromTheLeader() throws Exception {
+        String segmentClosingValue = "x".repeat(9 << 20);
+        group.appendValue(segmentClosingValue);
+        group.appendValue("last");
+        group.waitForValues(0, "first", segmentClosingValue, "last");
         group.stopNode(0);
         for (Path path : listPaths(group.getDirectory(0))) {
             if (path.getFileName().toString().startsWith("log_")) {
@@ -158,7 +189,7 @@ class RecoveryTest {
             }
         }
         group.startNode(0);
-        group.waitForValues(0, "first");
+        group.waitForValues(0, "first", segmentClosingValue, "last");
         assertThat(group.getDirectory(0).resolve("raft/test.corrupt")).exists();
     }
 

@@ -11,11 +11,17 @@ import java.util.concurrent.TimeUnit;
 /** One broker's idle connections, and whether it has recently failed to respond. */
 final class BrokerEndpoint implements AutoCloseable {
     private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+    static final Duration MAX_SILENCE = Duration.ofMillis(100);
 
     private final URI uri;
     private final Deque<BrokerConnection> idleConnections = new ConcurrentLinkedDeque<>();
-    private volatile long excludedUntilNanos = System.nanoTime();
     private volatile boolean isClosed;
+
+    // Guarded by this.
+    private int pendingCount;
+    private boolean isFailing;
+    private long silentSinceNanos;
+    private long excludedUntilNanos = System.nanoTime();
 
     BrokerEndpoint(URI uri) {
         if (uri.getHost() == null || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
@@ -49,12 +55,31 @@ final class BrokerEndpoint implements AutoCloseable {
         }
     }
 
-    void recordFailure() {
-        excludedUntilNanos = System.nanoTime() + EXCLUSION_NANOS;
+    /** Each call is followed by one of {@link #endRequest}. */
+    synchronized void beginRequest() {
+        if (pendingCount++ == 0) {
+            silentSinceNanos = System.nanoTime();
+        }
     }
 
-    boolean isExcluded() {
-        return System.nanoTime() - excludedUntilNanos < 0;
+    synchronized void endRequest(boolean hasResponse) {
+        pendingCount--;
+        isFailing = !hasResponse;
+        if (hasResponse) {
+            silentSinceNanos = System.nanoTime();
+        } else {
+            excludedUntilNanos = System.nanoTime() + EXCLUSION_NANOS;
+        }
+    }
+
+    /**
+     * A paused broker fails no request until its timeout, so silence excludes it too. After a failure it gets one
+     * request at a time until it responds.
+     */
+    synchronized boolean isExcluded() {
+        long nowNanos = System.nanoTime();
+        return nowNanos - excludedUntilNanos < 0
+                || (pendingCount > 0 && (isFailing || nowNanos - silentSinceNanos > MAX_SILENCE.toNanos()));
     }
 
     @Override

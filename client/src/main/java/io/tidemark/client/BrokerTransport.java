@@ -79,11 +79,21 @@ final class BrokerTransport implements AutoCloseable {
     }
 
     private BrokerConnection.Response sendRequest(BrokerEndpoint broker, Call call, byte[] body) {
+        BrokerConnection.Response response = null;
+        broker.beginRequest();
+        try {
+            response = exchangeRequest(broker, call, body);
+            return response;
+        } finally {
+            broker.endRequest(response != null);
+        }
+    }
+
+    private BrokerConnection.Response exchangeRequest(BrokerEndpoint broker, Call call, byte[] body) {
         BrokerConnection connection;
         try {
             connection = broker.acquireConnection(options.connectTimeout());
         } catch (IOException e) {
-            broker.recordFailure();
             throw createFailure(
                     0,
                     ApiError.CONNECTION_FAILED,
@@ -103,7 +113,6 @@ final class BrokerTransport implements AutoCloseable {
         } catch (IOException | HttpException e) {
             deadline.cancel(false);
             connection.close();
-            broker.recordFailure();
             throw createFailure(
                     0,
                     ApiError.NO_RESPONSE,

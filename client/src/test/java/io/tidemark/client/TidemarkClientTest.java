@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -120,6 +121,23 @@ class TidemarkClientTest {
                 TidemarkClient stalledClient = new TidemarkClient(
                         List.of(URI.create("http://localhost:" + stalled.getLocalPort())), options)) {
             assertThatThrownBy(() -> stalledClient.write("c", largeWrite)).hasMessageStartingWith("no_response");
+        }
+    }
+
+    @Test
+    void avoidsSilentBrokerBeforeAnyTimeout() throws Exception {
+        try (ServerSocket stalled = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                TidemarkClient twoBrokers = new TidemarkClient(
+                        List.of(URI.create("http://localhost:" + stalled.getLocalPort()), broker),
+                        ClientOptions.NO_RETRIES)) {
+            var _ = CompletableFuture.supplyAsync(() -> twoBrokers.write("c", WRITE.withTimeoutMs(30_000)));
+            try (Socket _ = stalled.accept()) {
+                Thread.sleep(BrokerEndpoint.MAX_SILENCE.multipliedBy(2));
+                for (int count = 0; count < 4; count++) {
+                    replies.add(new Reply(200, "{\"commit_ts\": 7}"));
+                    assertThat(twoBrokers.write("c", WRITE)).isEqualTo(7);
+                }
+            }
         }
     }
 

@@ -35,7 +35,8 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
 
     abstract int fromSourceRow(int sourceRow);
 
-    abstract void readTerm(int ordinal, TermKey key);
+    /** Sets the keys of {@code batch} from its ordinals, which it may overwrite. */
+    abstract void readTerms(TermBatch batch);
 
     abstract void readTermVector(int row, TermVector vector);
 

@@ -14,7 +14,11 @@ import org.apache.lucene.store.IndexOutput;
  */
 final class BlockWriter {
     private final TermTable dictionary;
-    private final TermKey key = new TermKey();
+    private final TermBatch batch;
+
+    /** The input block's ordinal of each term in batch. */
+    private final int[] batchInputOrdinals = new int[TermBatch.CAPACITY];
+
     private final TermVector vector = new TermVector();
     /** For each input block, the new ordinal plus 1 of each ordinal that has been seen. */
     private final IdentityHashMap<Block, int[]> ordinalMaps = new IdentityHashMap<>(4);
@@ -31,7 +35,8 @@ final class BlockWriter {
     private int entryCount;
     private long totalLength;
 
-    BlockWriter(int maxRowCount) {
+    BlockWriter(int maxRowCount, TermBatch batch) {
+ this.batch = batch;
         // Initial capacities for rows of about 50 tokens, whose vocabulary grows by Heaps' law.
         dictionary = new TermTable((int) (64 * Math.pow(maxRowCount, 0.75)));
         vectors = new int[48 * maxRowCount];
@@ -47,17 +52,15 @@ final class BlockWriter {
         block.readTermVector(row, vector);
         int[] ordinalMap = ordinalMaps.computeIfAbsent(block, input -> new int[input.getTermCount()]);
         vectors = Buffers.ensureCapacity(vectors, vectorIntCount + 1 + vector.entryCount);
-        postingCounts = Buffers.ensureCapacity(postingCounts, dictionary.getTermCount() + vector.entryCount);
+        for (int start = 0; start < vector.entryCount; start += TermBatch.CAPACITY) {
+            mapNewTerms(block, start, Math.min(vector.entryCount, start + TermBatch.CAPACITY), ordinalMap);
+        }
+        postingCounts = Buffers.ensureCapacity(postingCounts, dictionary.getTermCount());
         vectors[vectorIntCount] = vector.entryCount;
         int hash = 0;
         for (int i = 0; i < vector.entryCount; i++) {
             int entry = vector.entries[i];
-            int oldOrdinal = TermVector.getOrdinal(entry);
-            if (ordinalMap[oldOrdinal] == 0) {
-                block.readTerm(oldOrdinal, key);
-                ordinalMap[oldOrdinal] = dictionary.internTerm(key) + 1;
-            }
-            int ordinal = ordinalMap[oldOrdinal] - 1;
+            int ordinal = ordinalMap[TermVector.getOrdinal(entry)] - 1;
             postingCounts[ordinal] += TermVector.isFinal(entry) ? 1 : 0;
             vectors[vectorIntCount + 1 + i] = TermVector.createEntry(ordinal, TermVector.getFrequency(entry));
             hash = 31 * hash + ordinal;
@@ -68,6 +71,23 @@ final class BlockWriter {
         rowCount++;
         entryCount += vector.entryCount;
         totalLength += length;
+    }
+
+    /** Completes {@code ordinalMap} for entries [start, end) of the current term vector. */
+    private void mapNewTerms(Block block, int start, int end, int[] ordinalMap) {
+        int count = 0;
+        for (int i = start; i < end; i++) {
+            int inputOrdinal = TermVector.getOrdinal(vector.entries[i]);
+            batchInputOrdinals[count] = inputOrdinal;
+            count += (ordinalMap[inputOrdinal] - 1) >>> 31;
+        }
+        batch.count = count;
+        System.arraycopy(batchInputOrdinals, 0, batch.ordinals, 0, count);
+        block.readTerms(batch);
+        dictionary.internTerms(batch);
+        for (int i = 0; i < count; i++) {
+            ordinalMap[batchInputOrdinals[i]] = batch.ordinals[i] + 1;
+        }
     }
 
     /** Returns the index of an earlier vector that equals the one at vectorIntCount, or else retains that one. */

@@ -11,11 +11,23 @@ final class HeadBlock extends Block {
     /** A posting has the row in its high half and the frequency, saturated at this value, in its low half. */
     private static final int SATURATED_FREQUENCY = 0xFFFF;
 
-    private final TermTable dictionary = new TermTable(32);
-    private final TermKey token = new TermKey();
-    private int[][] postings = new int[32][];
-    private int[] postingCounts = new int[32];
+    // The fields of a term in termStates. They are adjacent, so that a token costs one cache miss here.
+    private static final int POSTINGS_START = 0;
+    private static final int POSTING_COUNT = 1;
+    /** The term's frequency in the row that is being appended. */
+    private static final int PENDING_FREQUENCY = 2;
+    private static final int STATE_INTS = 3;
 
+    private static final int MIN_POSTINGS_CAPACITY = 2;
+    private static final ThreadLocal<TermBatch> TOKENS = ThreadLocal.withInitial(TermBatch::new);
+
+    private final TermTable dictionary = new TermTable(32);
+    private int[] termStates = new int[32 * STATE_INTS];
+
+    /** Each term has a slice whose capacity is a power of two. A full one is copied to the end, and not reused. */
+    private int[] postings = new int[64];
+
+    private int postingsEnd;
     private int[] entries = new int[64];
     private int entryCount;
     private int[] entryStarts = new int[4];
@@ -24,10 +36,9 @@ final class HeadBlock extends Block {
     private int rowCount;
     private long totalLength;
 
-    /** The terms of the row that is being appended, and their frequencies by ordinal. */
+    /** The distinct terms of the row that is being appended. */
     private int[] pendingOrdinals = new int[32];
 
-    private int[] pendingFrequencies = new int[32];
     private int pendingCount;
 
     HeadBlock(Rows rows) {
@@ -39,13 +50,23 @@ final class HeadBlock extends Block {
     }
 
     synchronized void appendRow(int sourceRow, ByteString text) {
-        Analyzer.tokenizeText(text, this::countToken);
+        TermBatch tokens = TOKENS.get();
+        tokens.count = 0;
+        Analyzer.tokenizeText(text, (buffer, offset, byteCount) -> {
+            tokens.keys[tokens.count++].setBytes(buffer, offset, byteCount);
+            if (tokens.count == TermBatch.CAPACITY) {
+                countTokens(tokens);
+            }
+        });
+        countTokens(tokens);
         int length = 0;
         for (int i = 0; i < pendingCount; i++) {
-            int ordinal = pendingOrdinals[i];
-            length += pendingFrequencies[ordinal];
-            appendPosting(ordinal, pendingFrequencies[ordinal]);
-            pendingFrequencies[ordinal] = 0;
+            int state = STATE_INTS * pendingOrdinals[i];
+            int frequency = termStates[state + PENDING_FREQUENCY];
+            termStates[state + PENDING_FREQUENCY] = 0;
+            length += frequency;
+            appendPosting(state, frequency);
+            appendEntries(pendingOrdinals[i], frequency);
         }
         pendingCount = 0;
         entryStarts = Buffers.ensureCapacity(entryStarts, rowCount + 2);
@@ -57,28 +78,40 @@ final class HeadBlock extends Block {
         totalLength += length;
     }
 
-    private void countToken(byte[] buffer, int offset, int length) {
-        token.setBytes(buffer, offset, length);
-        int ordinal = dictionary.internTerm(token);
-        if (ordinal == postings.length) {
-            postings = Arrays.copyOf(postings, 2 * ordinal);
-            postingCounts = Arrays.copyOf(postingCounts, 2 * ordinal);
-            pendingFrequencies = Arrays.copyOf(pendingFrequencies, 2 * ordinal);
+    /** Moves {@code tokens} to the pending terms. */
+    private void countTokens(TermBatch tokens) {
+        dictionary.internTerms(tokens);
+        termStates = Buffers.ensureCapacity(termStates, STATE_INTS * dictionary.getTermCount());
+        pendingOrdinals = Buffers.ensureCapacity(pendingOrdinals, pendingCount + tokens.count);
+        int count = pendingCount;
+        for (int i = 0; i < tokens.count; i++) {
+            int ordinal = tokens.ordinals[i];
+            pendingOrdinals[count] = ordinal;
+            count += (termStates[STATE_INTS * ordinal + PENDING_FREQUENCY]++ - 1) >>> 31;
         }
-        if (pendingFrequencies[ordinal]++ == 0) {
-            pendingOrdinals = Buffers.ensureCapacity(pendingOrdinals, pendingCount + 1);
-            pendingOrdinals[pendingCount++] = ordinal;
-        }
+        pendingCount = count;
+        tokens.count = 0;
     }
 
-    private void appendPosting(int ordinal, int frequency) {
-        int index = postingCounts[ordinal]++;
-        if (index == 0) {
-            postings[ordinal] = new int[2];
-        } else if (index == postings[ordinal].length) {
-            postings[ordinal] = Arrays.copyOf(postings[ordinal], 2 * index);
+    private void appendPosting(int state, int frequency) {
+        int start = termStates[state + POSTINGS_START];
+        int count = termStates[state + POSTING_COUNT]++;
+        if (count != 1 && Integer.bitCount(count) <= 1) {
+            int capacity = Math.max(MIN_POSTINGS_CAPACITY, 2 * count);
+            if (postingsEnd + capacity > postings.length) {
+                postings = Buffers.ensureCapacity(postings, postingsEnd + capacity);
+            }
+            if (count > 0) {
+                System.arraycopy(postings, start, postings, postingsEnd, count);
+            }
+            start = postingsEnd;
+            termStates[state + POSTINGS_START] = start;
+            postingsEnd += capacity;
         }
-        postings[ordinal][index] = (rowCount << Character.SIZE) | Math.min(frequency, SATURATED_FREQUENCY);
+        postings[start + count] = (rowCount << Character.SIZE) | Math.min(frequency, SATURATED_FREQUENCY);
+    }
+
+    private void appendEntries(int ordinal, int frequency) {
         for (int remaining = frequency; remaining >= 0; remaining -= TermVector.CONTINUATION) {
             if (entryCount == entries.length) {
                 entries = Arrays.copyOf(entries, 2 * entryCount);
@@ -113,11 +146,17 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized void readTerm(int ordinal, TermKey key) {
-        for (int i = 0, wordCount = key.resize(dictionary.getByteCount(ordinal)); i < wordCount; i++) {
-            key.words[i] = dictionary.getWord(ordinal, i);
+    synchronized void readTerms(TermBatch batch) {
+        for (int term = 0; term < batch.count; term++) {
+            batch.keys[term].byteCount = dictionary.getByteCount(batch.ordinals[term]);
         }
-        key.updateHash();
+        for (int term = 0; term < batch.count; term++) {
+            TermKey key = batch.keys[term];
+            for (int i = 0, wordCount = key.resize(key.byteCount); i < wordCount; i++) {
+                key.words[i] = dictionary.getWord(batch.ordinals[term], i);
+            }
+            key.updateHash();
+        }
     }
 
     @Override
@@ -143,7 +182,7 @@ final class HeadBlock extends Block {
             int ordinal = dictionary.findTerm(keys[term]);
             terms.ordinals[term] = ordinal;
             if (ordinal >= 0) {
-                terms.postingCounts[term] = postingCounts[ordinal];
+                terms.postingCounts[term] = getPostingCount(terms, term);
                 terms.maxImpacts[term] = Bm25.MAX_IMPACT;
             }
         }
@@ -162,7 +201,7 @@ final class HeadBlock extends Block {
 
     @Override
     int getPostingCount(BlockTerms terms, int term) {
-        return postingCounts[terms.ordinals[term]];
+        return termStates[STATE_INTS * terms.ordinals[term] + POSTING_COUNT];
     }
 
     @Override
@@ -180,15 +219,15 @@ final class HeadBlock extends Block {
     @Override
     synchronized void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers) {
         short[] sums = buffers.sums;
-        int[] termPostings = postings[terms.ordinals[term]];
+        int start = termStates[STATE_INTS * terms.ordinals[term] + POSTINGS_START];
         float inverseAverageLength = (float) (1 / averageLength);
-        int count = terms.postingCounts[term];
-        while (count > 0 && termPostings[count - 1] >>> Character.SIZE >= terms.rowCount) {
-            count--;
+        int end = start + terms.postingCounts[term];
+        while (end > start && postings[end - 1] >>> Character.SIZE >= terms.rowCount) {
+            end--;
         }
-        for (int i = 0; i < count; i++) {
-            int row = termPostings[i] >>> Character.SIZE;
-            int frequency = termPostings[i] & SATURATED_FREQUENCY;
+        for (int i = start; i < end; i++) {
+            int row = postings[i] >>> Character.SIZE;
+            int frequency = postings[i] & SATURATED_FREQUENCY;
             int impact = frequency == SATURATED_FREQUENCY
                     ? Bm25.MAX_IMPACT
                     : Bm25.computeImpact((float) frequency, Bm25.computeLengthNorm(lengths[row], inverseAverageLength));

@@ -99,12 +99,21 @@ final class SegmentBlock extends Block {
     }
 
     @Override
-    void readTerm(int ordinal, TermKey key) {
-        long record = data.get(INT, recordOffsetsStart + (long) Integer.BYTES * ordinal);
-        for (int i = 0, wordCount = key.resize(data.get(INT, record)); i < wordCount; i++) {
-            key.words[i] = data.get(LONG, record + RECORD_HEADER_BYTES + (long) Long.BYTES * i);
+    void readTerms(TermBatch batch) {
+        int[] records = batch.ordinals;
+        for (int term = 0; term < batch.count; term++) {
+            records[term] = data.get(INT, recordOffsetsStart + (long) Integer.BYTES * records[term]);
         }
-        key.updateHash();
+        for (int term = 0; term < batch.count; term++) {
+            batch.keys[term].byteCount = data.get(INT, records[term]);
+        }
+        for (int term = 0; term < batch.count; term++) {
+            TermKey key = batch.keys[term];
+            for (int i = 0, wordCount = key.resize(key.byteCount); i < wordCount; i++) {
+                key.words[i] = data.get(LONG, records[term] + RECORD_HEADER_BYTES + (long) Long.BYTES * i);
+            }
+            key.updateHash();
+        }
     }
 
     @Override

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter {
     private final List<InputCursor> cursors;
     private final IndexOutput output;
+    private final TermBatch batch = new TermBatch();
 
     SegmentWriter(List<Input<KeywordIndex>> inputs, IndexOutput output) {
         this.cursors = inputs.stream().map(InputCursor::new).toList();
@@ -35,7 +36,7 @@ final class SegmentWriter {
             cursor.locateRows(startRow, indexes, sourceRows);
         }
         for (int row = 0; row < rowCount; ) {
-            BlockWriter writer = new BlockWriter(rowCount - row);
+            BlockWriter writer = new BlockWriter(rowCount - row, batch);
             for (; row < rowCount && !writer.isFull(); row++) {
                 Block block = indexes[row].findBlock(sourceRows[row]);
                 writer.copyRow(block, block.fromSourceRow(sourceRows[row]));

@@ -36,10 +36,19 @@ final class TermTable {
         return value == 0 ? -1 : getOrdinal(value);
     }
 
-    /** Returns the ordinal of {@code key}, which is added if it is absent. */
-    int internTerm(TermKey key) {
-        int slot = findSlot(key);
-        return slots[slot] != 0 ? getOrdinal(slots[slot]) : addTerm(key, slot);
+    /** Sets the ordinal of each key of {@code batch}, and adds those that are absent. */
+    void internTerms(TermBatch batch) {
+        int[] ordinals = batch.ordinals;
+        for (int i = 0; i < batch.count; i++) {
+            ordinals[i] = (int) slots[TermKey.getFirstSlot(batch.keys[i].hash, slots.length)];
+        }
+        for (int i = 0; i < batch.count; i++) {
+            ordinals[i] = (int) pool[ordinals[i]];
+        }
+        for (int i = 0; i < batch.count; i++) {
+            int slot = findSlot(batch.keys[i]);
+            ordinals[i] = slots[slot] != 0 ? getOrdinal(slots[slot]) : addTerm(batch.keys[i], slot);
+        }
     }
 
     int getByteCount(int ordinal) {

@@ -10,7 +10,9 @@ import java.util.Arrays;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.StringHelper;
 
 /**
  * The attribute index of up to {@link #MAX_ROW_COUNT} consecutive rows: sorted terms, their postings, and a column of
@@ -29,6 +31,8 @@ final class AttributeBlock {
     private final int columnCount;
     private final MemorySegment postingStarts;
     private final MemorySegment termOffsets;
+    private final int slotCount;
+    private final MemorySegment slots;
     private final MemorySegment columnTerms;
     private final MemorySegment columns;
     private final MemorySegment postings;
@@ -41,26 +45,77 @@ final class AttributeBlock {
         long tableBytes = (termCount + 1L) * Integer.BYTES;
         postingStarts = data.asSlice(2L * Integer.BYTES);
         termOffsets = postingStarts.asSlice(tableBytes);
-        columnTerms = termOffsets.asSlice(tableBytes);
+        slotCount = countSlots(termCount);
+        slots = termOffsets.asSlice(tableBytes);
+        columnTerms = slots.asSlice((long) Integer.BYTES * slotCount);
         columns = columnTerms.asSlice(2L * Integer.BYTES * columnCount);
         postings = columns.asSlice((long) Short.BYTES * columnCount * rowCount);
         termBytes = postings.asSlice((long) Short.BYTES * getInt(postingStarts, termCount));
     }
 
+    /** Returns the size of the linear-probing table whose slots hold a term's ordinal plus one, or zero. */
+    static int countSlots(int termCount) {
+        return 2 * termCount + 1;
+    }
+
+    /** Part of the file format. */
+    static int getFirstSlot(BytesRef term, int slotCount) {
+        long hash = Integer.toUnsignedLong(StringHelper.murmurhash3_x86_32(term, 0));
+        return (int) ((hash * slotCount) >>> Integer.SIZE);
+    }
+
     /** Sets bit {@code row + bitOffset} for each row in [startRow, endRow) with a term in [minimum, maximum]. */
     void addMatches(byte[] minimum, byte[] maximum, int startRow, int endRow, FixedBitSet bits, int bitOffset) {
-        int firstTerm = Columns.findFirst(0, termCount, term -> compareTerm(term, minimum) >= 0);
-        if (firstTerm == termCount || compareTerm(firstTerm, maximum) > 0) {
+        boolean isOneTerm = Arrays.equals(minimum, maximum);
+        int firstTerm = isOneTerm ? findTerm(minimum) : findRangeStart(minimum);
+        if (firstTerm < 0) {
             return;
         }
-        int endTerm = Arrays.equals(minimum, maximum)
-                ? firstTerm + 1
-                : Columns.findFirst(firstTerm, termCount, term -> compareTerm(term, maximum) > 0);
+        int endTerm = isOneTerm ? firstTerm + 1 : findRangeEnd(firstTerm, maximum);
+        if (firstTerm < endTerm) {
+            addRows(firstTerm, endTerm, startRow, endRow, bits, bitOffset);
+        }
+    }
+
+    /** Returns the term's ordinal, or -1. */
+    private int findTerm(byte[] term) {
+        for (int slot = getFirstSlot(new BytesRef(term), slotCount); ; slot = slot + 1 == slotCount ? 0 : slot + 1) {
+            int ordinal = getInt(slots, slot) - 1;
+            if (ordinal < 0 || compareTerm(ordinal, term) == 0) {
+                return ordinal;
+            }
+        }
+    }
+
+    private int findRangeStart(byte[] minimum) {
+        return Columns.findFirst(0, termCount, term -> compareTerm(term, minimum) >= 0);
+    }
+
+    /** A range without an upper bound ends with its field, so the end of the field's column is tried first. */
+    private int findRangeEnd(int firstTerm, byte[] maximum) {
+        int column = findColumn(firstTerm);
+        if (column >= 0) {
+            int columnEnd = getInt(columnTerms, 2L * column + 1);
+            if (compareTerm(columnEnd - 1, maximum) <= 0
+                    && (columnEnd == termCount || compareTerm(columnEnd, maximum) > 0)) {
+                return columnEnd;
+            }
+        }
+        return Columns.findFirst(firstTerm, termCount, term -> compareTerm(term, maximum) > 0);
+    }
+
+    /** Returns the column of the term's field, or -1. */
+    private int findColumn(int term) {
+        int column = Columns.findFirst(0, columnCount, index -> getInt(columnTerms, 2L * index + 1) > term);
+        return column < columnCount && getInt(columnTerms, 2L * column) <= term ? column : -1;
+    }
+
+    private void addRows(int firstTerm, int endTerm, int startRow, int endRow, FixedBitSet bits, int bitOffset) {
         int startPosting = getInt(postingStarts, firstTerm);
         int endPosting = getInt(postingStarts, endTerm);
         if (endPosting - startPosting > (endRow - startRow) / ROWS_PER_POSTING) {
-            int column = Columns.findFirst(0, columnCount, index -> getInt(columnTerms, 2L * index + 1) > firstTerm);
-            if (column < columnCount && getInt(columnTerms, 2L * column) <= firstTerm) {
+            int column = findColumn(firstTerm);
+            if (column >= 0) {
                 int baseTerm = getInt(columnTerms, 2L * column);
                 scanColumn(
                         columns.asSlice((long) Short.BYTES * column * rowCount),
@@ -73,7 +128,7 @@ final class AttributeBlock {
                 return;
             }
         }
-        if (endTerm == firstTerm + 1) {
+        if (endTerm == firstTerm + 1 && endRow - startRow < rowCount) {
             // One term's rows ascend, so a small collection skips the postings of its neighbours.
             startPosting = Columns.findFirst(startPosting, endPosting, index -> getPosting(index) >= startRow);
             endPosting = Columns.findFirst(startPosting, endPosting, index -> getPosting(index) >= endRow);

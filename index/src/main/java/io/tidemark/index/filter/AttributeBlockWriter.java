@@ -60,6 +60,9 @@ final class AttributeBlockWriter {
             termOffset = Math.addExact(termOffset, terms.get(termId, term).length);
             output.writeInt(termOffset);
         }
+        for (int slot : buildSlots(sortedIds)) {
+            output.writeInt(slot);
+        }
         for (Column column : columns) {
             output.writeInt(column.firstTerm());
             output.writeInt(column.endTerm());
@@ -72,6 +75,19 @@ final class AttributeBlockWriter {
             terms.get(termId, term);
             output.writeBytes(term.bytes, term.offset, term.length);
         }
+    }
+
+    private int[] buildSlots(int[] sortedIds) {
+        int[] slots = new int[AttributeBlock.countSlots(sortedIds.length)];
+        BytesRef term = new BytesRef();
+        for (int ordinal = 0; ordinal < sortedIds.length; ordinal++) {
+            int slot = AttributeBlock.getFirstSlot(terms.get(sortedIds[ordinal], term), slots.length);
+            while (slots[slot] != 0) {
+                slot = slot + 1 == slots.length ? 0 : slot + 1;
+            }
+            slots[slot] = ordinal + 1;
+        }
+        return slots;
     }
 
     /** Returns the rows by term ordinal, and fills {@code postingStarts} with each ordinal's first index. */

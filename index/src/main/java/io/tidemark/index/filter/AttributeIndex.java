@@ -20,16 +20,20 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates filters on a segment, whose rows are indexed in {@link AttributeBlock}s. */
 public final class AttributeIndex {
     /** A smaller bitmap is built about as fast as it is found in the cache. */
-    private static final int MIN_CACHED_ROW_COUNT = 1 << 14;
-    /** The heap that a parsed filter takes for each serialized byte, roughly. */
-    private static final int FILTER_HEAP_FACTOR = 16;
+    private static final int MIN_CACHED_ROW_COUNT = 1 << 11;
+
+    /** A bitmap with fewer than one match in this many rows is cheap to rebuild from postings, and is not cached. */
+    private static final int MAX_CACHED_ROWS_PER_MATCH = 32;
+
+    /** The heap that a cache entry takes besides its bits and its filter, roughly. */
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     private static final AtomicLong NEXT_INDEX_ID = new AtomicLong();
     /** Shared by the process. Entries of closed segments reference no file, and age out. */
     private static final Cache<CacheKey, Matches> BITMAPS = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
-            .weigher((CacheKey key, Matches matches) -> matches.bits().length() / Byte.SIZE
-                    + FILTER_HEAP_FACTOR * key.filter().getSerializedSize())
+            .weigher((CacheKey key, Matches matches) ->
+                    matches.bits().length() / Byte.SIZE + key.filter().size() + ENTRY_OVERHEAD_BYTES)
             .executor(Runnable::run)
             .build();
 
@@ -71,16 +75,29 @@ public final class AttributeIndex {
     }
 
     private Matches findMatches(RowRange range, Filter filter) {
+        CompiledFilter compiled = CompiledFilter.compileFilter(filter);
         if (range.getRowCount() < MIN_CACHED_ROW_COUNT) {
-            return computeMatches(range, filter);
+            return computeMatches(range, compiled.condition());
         }
-        return BITMAPS.get(new CacheKey(indexId, range.startRow(), filter), _ -> computeMatches(range, filter));
+        CacheKey key = new CacheKey(indexId, range.startRow(), compiled.serialized());
+        Matches matches = BITMAPS.getIfPresent(key);
+        if (matches == null) {
+            matches = computeMatches(range, compiled.condition());
+            if (matches.rowCount() >= range.getRowCount() / MAX_CACHED_ROWS_PER_MATCH
+                    || !isSimple(compiled.condition())) {
+                BITMAPS.put(key, matches);
+            }
+        }
+        return matches;
     }
 
-    private Matches computeMatches(RowRange range, Filter filter) {
-        FixedBitSet bits = range.getRowCount() == 0
-                ? new FixedBitSet(0)
-                : evaluateCondition(Condition.compileFilter(filter), range);
+    /** Returns true if the cost of {@code condition} is one lookup and its matches. */
+    private static boolean isSimple(Condition condition) {
+        return condition instanceof Condition.TermRanges terms && terms.minimums().length == 1;
+    }
+
+    private Matches computeMatches(RowRange range, Condition condition) {
+        FixedBitSet bits = range.getRowCount() == 0 ? new FixedBitSet(0) : evaluateCondition(condition, range);
         return new Matches(bits, bits.cardinality());
     }
 
@@ -125,7 +142,7 @@ public final class AttributeIndex {
         }
     }
 
-    private record CacheKey(long indexId, int startRow, Filter filter) {}
+    private record CacheKey(long indexId, int startRow, ByteString filter) {}
 
     private record Matches(FixedBitSet bits, int rowCount) {}
 

@@ -17,6 +17,8 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
      */
     static final int MAX_SIZE = 1 << 22;
 
+    static final int LOOKUP_STEP_COUNT = 3;
+
     final Rows rows;
     final LiveCounts liveCounts = new LiveCounts();
 
@@ -46,7 +48,13 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Loads the start of the term vector with {@code key} into the CPU cache, and returns an arbitrary value. */
     abstract int prefetchTermVector(int key);
 
-    abstract BlockTerms findTerms(TermKey[] keys, long snapshotTs);
+    abstract BlockTerms createTerms(long snapshotTs, int termCount);
+
+    /**
+     * Runs one of the {@link #LOOKUP_STEP_COUNT} steps that fill {@code terms}. The caller runs each step for all blocks
+     * before the next one, so that their cache misses overlap.
+     */
+    abstract void findTerms(TermKey[] keys, BlockTerms terms, int step);
 
     /** Returns the number of rows, visible or not, with a query term that is present. The caller holds the monitor. */
     abstract int getPostingCount(BlockTerms terms, int term);
@@ -63,15 +71,14 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Adds {@code corrections} to {@code counts}. */
     void applyCorrections(BlockTerms terms, RowCorrections corrections, CollectionCounts counts) {
         TermVector vector = new TermVector();
+        int[] frequencies = new int[terms.ordinals.length];
         for (int i = 0; i < corrections.getCount(); i++) {
             readTermVector(corrections.getRow(i), vector);
             int sign = corrections.getSign(i);
             counts.totalLength += (long) sign * vector.computeLength();
-            for (int j = 0; j < vector.entryCount; j++) {
-                int term = terms.findQueryTerm(TermVector.getOrdinal(vector.entries[j]));
-                if (term >= 0 && TermVector.isFinal(vector.entries[j])) {
-                    counts.documentFrequencies[term] += sign;
-                }
+            terms.findFrequencies(vector, frequencies);
+            for (int term = 0; term < frequencies.length; term++) {
+                counts.documentFrequencies[term] += (long) sign * Integer.signum(frequencies[term]);
             }
         }
     }

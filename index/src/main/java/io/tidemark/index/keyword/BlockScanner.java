@@ -1,7 +1,6 @@
 package io.tidemark.index.keyword;
 
 import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
-import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -198,12 +197,7 @@ final class BlockScanner {
             return;
         }
         collector.setScannedShare(totalRows == 0 ? 1 : (scannedRows + scannedBlockRows) / totalRows);
-        for (int i = 0; i < count; i++) {
-            int sum = buffers.candidates[i] & MAX_SUM;
-            collector.collectCandidate(
-                    blockIndex, buffers.candidates[i] >>> SUM_BITS, (float) (sum * boundPerSum), (float)
-                            (sum * scorePerSum));
-        }
+        collector.collectCandidates(blockIndex, buffers.candidates, count, boundPerSum, scorePerSum);
         collector.updateThreshold();
     }
 }

@@ -1,8 +1,13 @@
 package io.tidemark.index.keyword;
 
+import java.util.Arrays;
+
 /** The terms of one query, looked up in one block. The arrays are in query order. Not thread-safe. */
 final class BlockTerms {
     private static final int[] NO_SLOTS = {};
+
+    /** Up to this many terms, a SIMD search for each is faster than a hash lookup of each entry. */
+    private static final int MAX_SEARCHED_TERM_COUNT = 16;
 
     final Block block;
     final long snapshotTs;
@@ -30,12 +35,24 @@ final class BlockTerms {
         postingOffsets = new int[termCount];
     }
 
-    /** Returns the index in the query of the term with {@code ordinal}, or -1. */
-    int findQueryTerm(int ordinal) {
+    /** Sets the frequency in {@code vector} of each query term. */
+    void findFrequencies(TermVector vector, int[] frequencies) {
+        if (ordinals.length <= MAX_SEARCHED_TERM_COUNT) {
+            for (int term = 0; term < ordinals.length; term++) {
+                frequencies[term] = ordinals[term] < 0 ? 0 : vector.findFrequency(ordinals[term]);
+            }
+            return;
+        }
         if (slots.length == 0) {
             buildSlots();
         }
-        return slots[findSlot(ordinal)] - 1;
+        Arrays.fill(frequencies, 0);
+        for (int i = 0; i < vector.entryCount; i++) {
+            int term = slots[findSlot(TermVector.getOrdinal(vector.entries[i]))] - 1;
+            if (term >= 0) {
+                frequencies[term] += TermVector.getFrequency(vector.entries[i]);
+            }
+        }
     }
 
     private void buildSlots() {

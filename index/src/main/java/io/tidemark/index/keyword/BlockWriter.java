@@ -36,7 +36,7 @@ final class BlockWriter {
     private long totalLength;
 
     BlockWriter(int maxRowCount, TermBatch batch) {
- this.batch = batch;
+        this.batch = batch;
         // Initial capacities for rows of about 50 tokens, whose vocabulary grows by Heaps' law.
         dictionary = new TermTable((int) (64 * Math.pow(maxRowCount, 0.75)));
         vectors = new int[48 * maxRowCount];

@@ -63,22 +63,14 @@ final class Bm25 {
     /** Returns the exact score. The order of the operations is part of the public contract. */
     float scoreRow(BlockTerms terms, int row) {
         terms.block.readTermVector(row, vector);
-        int length = 0;
-        for (int i = 0; i < vector.entryCount; i++) {
-            int entry = vector.entries[i];
-            length += TermVector.getFrequency(entry);
-            int term = terms.findQueryTerm(TermVector.getOrdinal(entry));
-            if (term >= 0) {
-                frequencies[term] += TermVector.getFrequency(entry);
-            }
-        }
+        terms.findFrequencies(vector, frequencies);
+        int length = vector.computeLength();
         double lengthNorm = K1 * ((1 - B) + B * length / averageLength);
         double score = 0;
         for (int term = 0; term < idfs.length; term++) {
             int frequency = frequencies[term];
             if (frequency != 0) {
                 score += idfs[term] * frequency / (frequency + lengthNorm);
-                frequencies[term] = 0;
             }
         }
         return (float) score;

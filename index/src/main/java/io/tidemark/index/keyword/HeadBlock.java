@@ -16,6 +16,7 @@ final class HeadBlock extends Block {
     private static final int POSTING_COUNT = 1;
     /** The term's frequency in the row that is being appended. */
     private static final int PENDING_FREQUENCY = 2;
+
     private static final int STATE_INTS = 3;
 
     private static final int MIN_POSTINGS_CAPACITY = 2;
@@ -176,8 +177,19 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized BlockTerms findTerms(TermKey[] keys, long snapshotTs) {
-        BlockTerms terms = new BlockTerms(this, snapshotTs, countCommittedRows(snapshotTs), keys.length);
+    synchronized BlockTerms createTerms(long snapshotTs, int termCount) {
+        return new BlockTerms(this, snapshotTs, countCommittedRows(snapshotTs), termCount);
+    }
+
+    /** Every term of the rows that {@code terms} counts is already in the dictionary. */
+    @Override
+    void findTerms(TermKey[] keys, BlockTerms terms, int step) {
+        if (step == LOOKUP_STEP_COUNT - 1) {
+            findTerms(keys, terms);
+        }
+    }
+
+    private synchronized void findTerms(TermKey[] keys, BlockTerms terms) {
         for (int term = 0; term < keys.length; term++) {
             int ordinal = dictionary.findTerm(keys[term]);
             terms.ordinals[term] = ordinal;
@@ -186,7 +198,6 @@ final class HeadBlock extends Block {
                 terms.maxImpacts[term] = Bm25.MAX_IMPACT;
             }
         }
-        return terms;
     }
 
     private int countCommittedRows(long snapshotTs) {

@@ -1,5 +1,8 @@
 package io.tidemark.index.keyword;
 
+import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
+import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
+
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.SearchAfter;
@@ -20,17 +23,25 @@ final class HitCollector {
     private static final int MAX_DEFERRED_BLOCKS = 1 << 16;
     private static final int SCORE_CACHE_SIZE = 64;
 
+    /** The number of candidates whose cache misses overlap, once each is scored at once. */
+    private static final int BATCH_SIZE = 32;
+
     private final List<QueryBlock> blocks;
     private final Bm25 scorer;
     private final @Nullable SearchAfter after;
     private final TopHits topHits;
     private final ThresholdEstimator estimator;
 
-    /** The bound's float bits, the block's index and the row, in 32, 16 and 16 bits. */
+    /**
+     * The bound's float bits, the block's index and the row, in 32, 16 and 16 bits. The last two are complemented, so
+     * that descending order visits equal bounds in id order.
+     */
     private final long[] deferred;
 
     /** Stored so that the compiler cannot remove the loads. */
     private final int[] prefetchResults;
+
+    private final int[] vectorKeys = new int[BATCH_SIZE];
 
     private int deferredCount;
     private boolean isDeferring;
@@ -42,9 +53,11 @@ final class HitCollector {
     private final long[] cachedKeys = new long[SCORE_CACHE_SIZE];
 
     private final float[] cachedScores = new float[SCORE_CACHE_SIZE];
-    /** The last segment block in which a row lost, and its score. Later rows have higher ids, so they lose a tie. */
+    /** The last row of a segment block that lost. Later rows of that block have higher ids, so they lose a tie. */
     private int rejectedBlockIndex = -1;
 
+    private int rejectedRow;
+    private int rejectedVectorKey;
     private float rejectedScore;
 
     HitCollector(List<QueryBlock> blocks, Bm25 scorer, KeywordRequest request) {
@@ -58,7 +71,7 @@ final class HitCollector {
         }
         estimator = new ThresholdEstimator(request.getHitCount(), (float) maxScore);
         deferred = new long[4 * request.getHitCount() + 512];
-        prefetchResults = new int[request.getHitCount()];
+        prefetchResults = new int[Math.max(BATCH_SIZE, request.getHitCount())];
         isDeferring = blocks.size() <= MAX_DEFERRED_BLOCKS;
     }
 
@@ -84,28 +97,30 @@ final class HitCollector {
         }
     }
 
-    /** The candidates of a block must arrive consecutively and in row order. */
-    void collectCandidate(int blockIndex, int row, float upperBound, float approximateScore) {
-        if (upperBound < assumedThreshold) {
-            return;
-        }
+    /**
+     * Collects {@code count} candidates of one block, in the form that {@link ImpactKernels} defines, and may overwrite
+     * them. The candidates of a block must arrive consecutively and in row order.
+     */
+    void collectCandidates(int blockIndex, int[] candidates, int count, double boundPerSum, double scorePerSum) {
         QueryBlock block = blocks.get(blockIndex);
-        if (!isDeferring) {
-            collectImmediately(block, blockIndex, row, upperBound);
-        } else if (isEligible(block, row)) {
-            if (after == null || upperBound < after.getScore()) {
-                estimator.addScore(approximateScore);
+        int index = 0;
+        for (; index < count && isDeferring; index++) {
+            int sum = candidates[index] & MAX_SUM;
+            int row = candidates[index] >>> SUM_BITS;
+            float upperBound = (float) (sum * boundPerSum);
+            if (upperBound >= assumedThreshold && isEligible(block, row)) {
+                deferCandidate(blockIndex, row, upperBound, (float) (sum * scorePerSum));
             }
-            deferred[deferredCount++] = ((long) Float.floatToRawIntBits(upperBound) << Integer.SIZE)
-                    | ((long) blockIndex << Character.SIZE)
-                    | row;
-            if (deferredCount == deferred.length) {
-                updateThreshold();
-                discardDeferredBelowThreshold();
-                if (deferredCount > deferred.length * 3 / 4) {
-                    scoreDeferred();
-                }
+        }
+        while (index < count) {
+            float threshold = getThreshold();
+            int batchSize = 0;
+            for (; index < count && batchSize < BATCH_SIZE; index++) {
+                int candidate = candidates[index];
+                candidates[batchSize] = candidate >>> SUM_BITS;
+                batchSize += (float) ((candidate & MAX_SUM) * boundPerSum) >= threshold ? 1 : 0;
             }
+            scoreBatch(block, blockIndex, candidates, batchSize);
         }
     }
 
@@ -113,12 +128,20 @@ final class HitCollector {
     void scoreDeferred() {
         discardDeferredBelowThreshold();
         Arrays.sort(deferred, 0, deferredCount);
-        prefetchBestDeferred();
-        for (int i = deferredCount - 1; i >= 0 && getBound(deferred[i]) >= topHits.getMinimumScore(); i--) {
-            int blockIndex = getBlockIndex(deferred[i]);
-            int row = getRow(deferred[i]);
-            BlockTerms terms = blocks.get(blockIndex).terms();
-            topHits.offerHit(scoreRow(terms, blockIndex, row), terms.block.rows, terms.block.toSourceRow(row));
+        for (int end = deferredCount; end > 0 && getBound(deferred[end - 1]) >= topHits.getMinimumScore(); ) {
+            int start = Math.max(0, end - (end == deferredCount ? prefetchResults.length : BATCH_SIZE));
+            prefetchDeferred(start, end);
+            for (int i = end - 1; i >= start && getBound(deferred[i]) >= topHits.getMinimumScore(); i--) {
+                int blockIndex = getBlockIndex(deferred[i]);
+                int row = getRow(deferred[i]);
+                BlockTerms terms = blocks.get(blockIndex).terms();
+                int vectorKey = terms.block.getTermVectorKey(row);
+                float score = scoreRow(terms, blockIndex, row, vectorKey);
+                if (!isRejected(blockIndex, row, score)) {
+                    offerRow(terms.block, blockIndex, row, vectorKey, score);
+                }
+            }
+            end = start;
         }
         deferredCount = 0;
         isDeferring = false;
@@ -133,35 +156,75 @@ final class HitCollector {
         return topHits.toHits();
     }
 
-    /** Short loops overlap the cache misses that scoring would otherwise take one after another. */
-    private void prefetchBestDeferred() {
-        for (int i = 0; i < Math.min(prefetchResults.length, deferredCount); i++) {
-            long candidate = deferred[deferredCount - 1 - i];
-            prefetchResults[i] =
-                    blocks.get(getBlockIndex(candidate)).terms().block.getTermVectorKey(getRow(candidate));
+    private void deferCandidate(int blockIndex, int row, float upperBound, float approximateScore) {
+        if (after == null || upperBound < after.getScore()) {
+            estimator.addScore(approximateScore);
         }
-        for (int i = 0; i < Math.min(prefetchResults.length, deferredCount); i++) {
-            long candidate = deferred[deferredCount - 1 - i];
-            prefetchResults[i] =
-                    blocks.get(getBlockIndex(candidate)).terms().block.prefetchTermVector(prefetchResults[i]);
+        deferred[deferredCount++] = ((long) Float.floatToRawIntBits(upperBound) << Integer.SIZE)
+                | Integer.toUnsignedLong(~((blockIndex << Character.SIZE) | row));
+        if (deferredCount == deferred.length) {
+            updateThreshold();
+            discardDeferredBelowThreshold();
+            if (deferredCount > deferred.length * 3 / 4) {
+                scoreDeferred();
+            }
         }
     }
 
-    private void collectImmediately(QueryBlock queryBlock, int blockIndex, int row, float upperBound) {
-        if (upperBound < topHits.getMinimumScore()) {
-            return;
+    /** Short loops overlap the cache misses that scoring would otherwise take one after another. */
+    private void prefetchDeferred(int start, int end) {
+        for (int i = start; i < end; i++) {
+            // A segment keeps the row's id in the cache line of its commit timestamp.
+            Block block = getBlock(deferred[i]);
+            prefetchResults[i - start] = (int) block.rows.getCommitTs(block.toSourceRow(getRow(deferred[i])));
         }
+        for (int i = start; i < end; i++) {
+            prefetchResults[i - start] = getBlock(deferred[i]).getTermVectorKey(getRow(deferred[i]));
+        }
+        for (int i = start; i < end; i++) {
+            prefetchResults[i - start] = getBlock(deferred[i]).prefetchTermVector(prefetchResults[i - start]);
+        }
+    }
+
+    /** Scores and offers {@code count} ascending rows, which are above every row of the block so far. */
+    private void scoreBatch(QueryBlock queryBlock, int blockIndex, int[] rows, int count) {
         Block block = queryBlock.terms().block;
-        float score = scoreRow(queryBlock.terms(), blockIndex, row);
-        if (blockIndex == rejectedBlockIndex && score <= rejectedScore) {
-            return;
+        int skippedKey = blockIndex == rejectedBlockIndex ? rejectedVectorKey : -1;
+        int retainedCount = 0;
+        for (int i = 0; i < count; i++) {
+            vectorKeys[i] = block.getTermVectorKey(rows[i]);
         }
+        for (int i = 0; i < count; i++) {
+            rows[retainedCount] = rows[i];
+            vectorKeys[retainedCount] = vectorKeys[i];
+            retainedCount += vectorKeys[i] == skippedKey ? 0 : 1;
+        }
+        for (int i = 0; i < retainedCount; i++) {
+            prefetchResults[i] = block.prefetchTermVector(vectorKeys[i]);
+        }
+        for (int i = 0; i < retainedCount; i++) {
+            float score = scoreRow(queryBlock.terms(), blockIndex, rows[i], vectorKeys[i]);
+            if (score >= topHits.getMinimumScore()
+                    && !isRejected(blockIndex, rows[i], score)
+                    && isAfterCursor(score, block.rows, block.toSourceRow(rows[i]))
+                    && isEligible(queryBlock, rows[i])) {
+                offerRow(block, blockIndex, rows[i], vectorKeys[i], score);
+            }
+        }
+    }
+
+    private boolean isRejected(int blockIndex, int row, float score) {
+        return blockIndex == rejectedBlockIndex && row > rejectedRow && score <= rejectedScore;
+    }
+
+    private void offerRow(Block block, int blockIndex, int row, int vectorKey, float score) {
         int sourceRow = block.toSourceRow(row);
-        if (isAfterCursor(score, block.rows, sourceRow)
-                && isEligible(queryBlock, row)
-                && !topHits.offerHit(score, block.rows, sourceRow)
-                && block instanceof SegmentBlock) {
+        if (!topHits.offerHit(score, block.rows, sourceRow)
+                && block instanceof SegmentBlock
+                && isAfterCursor(score, block.rows, sourceRow)) {
             rejectedBlockIndex = blockIndex;
+            rejectedRow = row;
+            rejectedVectorKey = vectorKey;
             rejectedScore = score;
         }
     }
@@ -178,8 +241,7 @@ final class HitCollector {
         return block.filter().testRow(sourceRow) && terms.block.rows.isVisible(sourceRow, terms.snapshotTs);
     }
 
-    private float scoreRow(BlockTerms terms, int blockIndex, int row) {
-        int vectorKey = terms.block.getTermVectorKey(row);
+    private float scoreRow(BlockTerms terms, int blockIndex, int row, int vectorKey) {
         long key = ~(((long) blockIndex << Integer.SIZE) | vectorKey);
         int slot = (vectorKey + blockIndex) & (SCORE_CACHE_SIZE - 1);
         if (cachedKeys[slot] != key) {
@@ -198,12 +260,16 @@ final class HitCollector {
         deferredCount = retainedCount;
     }
 
+    private Block getBlock(long deferredCandidate) {
+        return blocks.get(getBlockIndex(deferredCandidate)).terms().block;
+    }
+
     private static int getBlockIndex(long deferredCandidate) {
-        return (int) deferredCandidate >>> Character.SIZE;
+        return ~(int) deferredCandidate >>> Character.SIZE;
     }
 
     private static int getRow(long deferredCandidate) {
-        return (int) deferredCandidate & 0xFFFF;
+        return ~(int) deferredCandidate & 0xFFFF;
     }
 
     private static float getBound(long deferredCandidate) {

@@ -10,6 +10,7 @@ import io.tidemark.api.proto.Statistics;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -69,17 +70,25 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             List<ByteString> terms) {
-        TermKey[] keys = terms.stream().map(TermKey::copyOf).toArray(TermKey[]::new);
+        TermKey[] keys = new TermKey[terms.size()];
+        Arrays.setAll(keys, term -> TermKey.copyOf(terms.get(term)));
+        List<BlockTerms> allBlocks = new ArrayList<>();
         List<SourceTerms> sources = new ArrayList<>();
         for (PartitionSources<KeywordIndex> partition : partitions) {
             for (Source<KeywordIndex> source : partition.sources()) {
                 List<BlockTerms> blocks = new ArrayList<>();
                 for (Block block : source.index().listBlocks(collectionId)) {
-                    blocks.add(block.findTerms(keys, snapshotTs));
+                    blocks.add(block.createTerms(snapshotTs, keys.length));
+                    allBlocks.add(blocks.getLast());
                 }
                 if (!blocks.isEmpty()) {
                     sources.add(new SourceTerms(source.index(), blocks));
                 }
+            }
+        }
+        for (int step = 0; step < Block.LOOKUP_STEP_COUNT; step++) {
+            for (BlockTerms blockTerms : allBlocks) {
+                blockTerms.block.findTerms(keys, blockTerms, step);
             }
         }
         return sources;

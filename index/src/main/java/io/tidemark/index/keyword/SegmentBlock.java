@@ -131,25 +131,29 @@ final class SegmentBlock extends Block {
     @Override
     int prefetchTermVector(int key) {
         long offset = vectorsStart + (long) Integer.BYTES * key;
+        long limit = data.byteSize() - Integer.BYTES;
         return data.get(INT, offset)
-                + data.get(INT, Math.min(offset + CACHE_LINE_BYTES, data.byteSize() - Integer.BYTES));
+                + data.get(INT, Math.min(offset + CACHE_LINE_BYTES, limit))
+                + data.get(INT, Math.min(offset + 2 * CACHE_LINE_BYTES, limit));
     }
 
-    /** Runs each step for all terms before the next step, so that their cache misses overlap. */
     @Override
-    BlockTerms findTerms(TermKey[] keys, long snapshotTs) {
-        BlockTerms terms = new BlockTerms(this, snapshotTs, rowCount, keys.length);
+    BlockTerms createTerms(long snapshotTs, int termCount) {
+        return new BlockTerms(this, snapshotTs, rowCount, termCount);
+    }
+
+    /** The first two steps only load the slots and the records into the CPU cache. */
+    @Override
+    void findTerms(TermKey[] keys, BlockTerms terms, int step) {
+        int[] loaded = terms.ordinals;
         for (int term = 0; term < keys.length; term++) {
-            terms.postingOffsets[term] =
-                    (int) (readSlot(TermKey.getFirstSlot(keys[term].hash, slotCount)) >>> Integer.SIZE);
+            switch (step) {
+                case 0 ->
+                    loaded[term] = (int) (readSlot(TermKey.getFirstSlot(keys[term].hash, slotCount)) >>> Integer.SIZE);
+                case 1 -> loaded[term] = data.get(INT, loaded[term]);
+                default -> findTerm(keys[term], terms, term);
+            }
         }
-        for (int term = 0; term < keys.length; term++) {
-            terms.ordinals[term] = data.get(INT, terms.postingOffsets[term]);
-        }
-        for (int term = 0; term < keys.length; term++) {
-            findTerm(keys[term], terms, term);
-        }
-        return terms;
     }
 
     private void findTerm(TermKey key, BlockTerms terms, int term) {

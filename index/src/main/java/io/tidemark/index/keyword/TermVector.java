@@ -1,5 +1,9 @@
 package io.tidemark.index.keyword;
 
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
 /**
  * A reusable copy of one row's terms. An entry has a term ordinal in its high 24 bits and a frequency in its low 8. A
  * term's frequency is the sum over its adjacent entries: any number of continuations, which count 255, then one final
@@ -8,7 +12,11 @@ package io.tidemark.index.keyword;
 final class TermVector {
     static final int CONTINUATION = 255;
 
-    int[] entries = new int[64];
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+
+    /** One SIMD vector of zeros follows the entries. */
+    int[] entries = new int[128];
+
     int entryCount;
 
     static int createEntry(int ordinal, int frequency) {
@@ -29,16 +37,28 @@ final class TermVector {
 
     /** The caller then sets the first {@code newEntryCount} entries. */
     void resize(int newEntryCount) {
-        entries = Buffers.ensureCapacity(entries, newEntryCount);
+        entries = Buffers.ensureCapacity(entries, newEntryCount + INTS.length());
         entryCount = newEntryCount;
+        IntVector.zero(INTS).intoArray(entries, newEntryCount);
     }
 
     /** Returns the row's token count. */
     int computeLength() {
-        int length = 0;
-        for (int i = 0; i < entryCount; i++) {
-            length += getFrequency(entries[i]);
+        return sumFrequencies(0, 0);
+    }
+
+    /** Returns the frequency of the term with {@code ordinal}, without a branch on any entry. */
+    int findFrequency(int ordinal) {
+        return sumFrequencies(~0xFF, createEntry(ordinal, 0));
+    }
+
+    /** Sums the frequencies of the entries whose bits in {@code mask} equal {@code bits}. */
+    private int sumFrequencies(int mask, int bits) {
+        IntVector sums = IntVector.zero(INTS);
+        for (int i = 0; i < entryCount; i += INTS.length()) {
+            IntVector group = IntVector.fromArray(INTS, entries, i);
+            sums = sums.add(group.and(0xFF), group.and(mask).eq(bits));
         }
-        return length;
+        return sums.reduceLanes(VectorOperators.ADD);
     }
 }

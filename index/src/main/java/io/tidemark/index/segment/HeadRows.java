@@ -3,6 +3,7 @@ package io.tidemark.index.segment;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.Condition;
 import io.tidemark.index.io.Columns;
 import java.util.Arrays;
@@ -165,7 +166,7 @@ final class HeadRows implements RowTable {
 
     @Override
     public RowFilter compileFilter(long collectionId, Filter filter) {
-        Condition condition = Condition.compileFilter(filter);
+        Condition condition = CompiledFilter.compileFilter(filter).condition();
         return new RowFilter() {
             @Override
             public boolean test(int row) {

@@ -3,12 +3,10 @@ package io.tidemark.index.segment;
 import static io.tidemark.index.io.Columns.getInt;
 import static io.tidemark.index.io.Columns.getLong;
 
-import com.google.protobuf.ByteString;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.NativeLongList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Iterator;
 import java.util.stream.IntStream;
 
@@ -96,23 +94,6 @@ final class KeyTable {
 
     int getFirstRow(int key) {
         return getInt(firstRows, key);
-    }
-
-    ByteString getId(int key) {
-        return Columns.copyByteString(idBytes, getLong(idOffsets, key), getLong(idOffsets, key + 1L));
-    }
-
-    int compareId(int key, ByteString id) {
-        long start = getLong(idOffsets, key);
-        int length = (int) (getLong(idOffsets, key + 1L) - start);
-        int commonLength = Math.min(length, id.size());
-        for (int index = 0; index < commonLength; index++) {
-            int order = Byte.compareUnsigned(idBytes.get(ValueLayout.JAVA_BYTE, start + index), id.byteAt(index));
-            if (order != 0) {
-                return order;
-            }
-        }
-        return length - id.size();
     }
 
     long countOperations(long afterTs) {

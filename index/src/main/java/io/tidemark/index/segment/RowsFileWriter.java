@@ -27,6 +27,10 @@ final class RowsFileWriter {
     private final NativeLongList collectionIds;
     private final NativeLongList collectionFirstKeys;
     private final NativeLongList idOffsets;
+
+    /** For each key, the first two words of its id. */
+    private final NativeLongList idWords;
+
     private final NativeLongList keyHashes;
     private final NativeLongList keyFirstRows;
     private final NativeLongList keyFirstOperations;
@@ -51,6 +55,7 @@ final class RowsFileWriter {
         collectionIds = new NativeLongList(arena);
         collectionFirstKeys = new NativeLongList(arena);
         idOffsets = new NativeLongList(arena);
+        idWords = new NativeLongList(arena);
         keyHashes = new NativeLongList(arena);
         keyFirstRows = new NativeLongList(arena);
         keyFirstOperations = new NativeLongList(arena);
@@ -90,6 +95,8 @@ final class RowsFileWriter {
         }
         output.writeBytes(key.id, key.id.length);
         idOffsets.add(output.getFilePointer() - bodyStart);
+        idWords.add(RowHeaders.readIdWord(key.id, 0));
+        idWords.add(RowHeaders.readIdWord(key.id, Long.BYTES));
         keyHashes.add(key.hash);
         keyFirstRows.add(getRowCount());
         keyFirstOperations.add(operationTimestamps.size());
@@ -143,14 +150,19 @@ final class RowsFileWriter {
                 output.writeInt(getFirstRow(collection));
             }
         });
-        writeSection(RowsSection.ROW_KEYS, () -> {
+        writeSection(RowsSection.ROW_HEADERS, () -> {
             for (int key = 0; key < getKeyCount(); key++) {
                 for (long row = keyFirstRows.get(key); row < keyFirstRows.get(key + 1); row++) {
-                    output.writeInt(key);
+                    RowHeaders.writeHeader(
+                            output,
+                            commitTimestamps.get((int) row),
+                            idOffsets.get(key),
+                            idOffsets.get(key + 1),
+                            idWords.get(2 * key),
+                            idWords.get(2 * key + 1));
                 }
             }
         });
-        writeLongs(RowsSection.COMMIT_TIMESTAMPS, commitTimestamps);
         for (int collection = 0; collection < collectionIds.size(); collection++) {
             commitTimestamps.sortRecords(getFirstRow(collection), getFirstRow(collection + 1), 1);
         }
@@ -200,7 +212,7 @@ final class RowsFileWriter {
     }
 
     private void writeSection(RowsSection section, IORunnable contentWriter) throws IOException {
-        sectionBounds[2 * section.getIndex()] = output.alignFilePointer(Long.BYTES) - bodyStart;
+        sectionBounds[2 * section.getIndex()] = output.alignFilePointer(RowHeaders.HEADER_BYTES) - bodyStart;
         contentWriter.run();
         sectionBounds[2 * section.getIndex() + 1] = output.getFilePointer() - bodyStart;
     }

@@ -17,15 +17,14 @@ enum RowsSection {
     KEY_FIRST_OPERATIONS,
     OPERATION_TIMESTAMPS,
     KEY_SLOTS,
-    ROW_KEYS,
-    COMMIT_TIMESTAMPS,
+    ROW_HEADERS,
     SORTED_COMMIT_TIMESTAMPS,
     END_LOG,
     ATTRIBUTE_BYTES,
     ATTRIBUTE_OFFSETS,
     ATTRIBUTE_INDEX;
 
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final int COUNT = values().length;
 
     @SuppressWarnings("EnumOrdinal")

@@ -17,8 +17,7 @@ final class SegmentRows implements RowTable {
 
     private final KeyTable keys;
     private final MemorySegment collectionFirstRows;
-    private final MemorySegment rowKeys;
-    private final MemorySegment commitTimestamps;
+    private final RowHeaders headers;
     private final MemorySegment sortedCommitTimestamps;
     private final MemorySegment attributeBytes;
     private final MemorySegment attributeOffsets;
@@ -32,12 +31,11 @@ final class SegmentRows implements RowTable {
     SegmentRows(MemorySegment body, long hiddenThroughTs, Arena arena) {
         keys = new KeyTable(body);
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
-        rowKeys = RowsSection.ROW_KEYS.sliceBody(body);
-        commitTimestamps = RowsSection.COMMIT_TIMESTAMPS.sliceBody(body);
+        headers = new RowHeaders(body);
         sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.sliceBody(body);
         attributeBytes = RowsSection.ATTRIBUTE_BYTES.sliceBody(body);
         attributeOffsets = RowsSection.ATTRIBUTE_OFFSETS.sliceBody(body);
-        rowCount = Columns.countLongs(commitTimestamps);
+        rowCount = headers.getRowCount();
         collectionCount = keys.getCollectionCount();
         attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);
         ends = new EndTimestamps(rowCount, collectionCount, arena);
@@ -95,17 +93,17 @@ final class SegmentRows implements RowTable {
 
     @Override
     public ByteString getId(int row) {
-        return keys.getId(getInt(rowKeys, row));
+        return headers.getId(row);
     }
 
     @Override
     public int compareId(int row, ByteString id) {
-        return keys.compareId(getInt(rowKeys, row), id);
+        return headers.compareId(row, id);
     }
 
     @Override
     public long getCommitTs(int row) {
-        return getLong(commitTimestamps, row);
+        return headers.getCommitTs(row);
     }
 
     @Override

@@ -87,7 +87,7 @@ class PartitionSimulationTest {
             latestTs += random.nextInt(1, 3);
             long collectionId = 1L + random.nextInt(random.nextInt(1, COLLECTION_COUNT + 1));
             Set<String> ids = new LinkedHashSet<>();
-            random.ints(random.nextInt(1, 4), 0, idCount).forEach(id -> ids.add((id % 3 == 0 ? "é" : "t") + id));
+            random.ints(random.nextInt(1, 4), 0, idCount).forEach(id -> ids.add(createId(id)));
             for (String id : ids) {
                 fixture.log.add(
                         random.nextInt(4) == 0
@@ -95,6 +95,11 @@ class PartitionSimulationTest {
                                 : RandomData.createUpsert(random, latestTs, collectionId, id));
             }
         }
+    }
+
+    /** The lengths are on both sides of the 16 bytes that a row header holds. */
+    private static String createId(int number) {
+        return (number % 3 == 0 ? "é" : "t") + "-".repeat(number % 2 == 0 ? 0 : 12 + number % 7) + number;
     }
 
     private void applyLog() throws IOException {

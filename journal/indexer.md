@@ -36,5 +36,4 @@ cores in two runs on a shared machine. Idle, its threads used about 0.01 cores.
 
 ## Not done
 
-A segment is rewritten only when newer data triggers a merge. A partition that receives no more writes keeps the rows of dropped
-collections, and its expired versions, on disk.
+A partition that receives no more writes keeps the expired versions in its ordinary segments on disk.

@@ -45,8 +45,12 @@ the next thing to try there.
 A segment is merged with all newer ones once it is no more than twice their size, or three times for the oldest, which
 bounds its garbage at a third. `MergePolicyTest` checks that 6,000 flushes of 2,500 rows never leave more than 9 segments and
 rewrite a row fewer than 16 times on average. A fixed cap on the count was rejected on paper: in a large partition it rewrites
-a middle-sized segment at every flush. The policy sees only row and key counts, so a dropped collection's rows stay until
-new writes cause a merge.
+a middle-sized segment at every flush. 
+
+At first the policy saw only row and key counts, so a dropped collection's rows stayed until new writes caused a merge. The
+manifest now lists the collections of 16 evenly spaced rows of each segment, and a segment is rewritten by itself once two
+of them are dropped. Exact counts would put every collection of every segment into the controller's state. The output has
+no dropped row, so the rule cannot loop.
 
 ## Measurements
 

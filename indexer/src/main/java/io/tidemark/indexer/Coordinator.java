@@ -12,6 +12,7 @@ import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -141,13 +142,13 @@ final class Coordinator {
 
     /** The partitions with the most segments go first, because their queries gain the most. */
     private void startMerges(long nowNanos) {
-        long gcHorizonTs = view.getGcHorizonTs();
+        Retention retention = builder.getRetention();
         assignedPartitions.stream()
                 .mapToObj(view::getManifest)
                 .filter(manifest -> manifest.getSegmentsCount() > 0)
                 .sorted(Comparator.comparingInt(manifest -> -manifest.getSegmentsCount()))
                 .forEachOrdered(manifest -> states.get(manifest.getPartition())
-                        .selectMerge(manifest.getSegmentsList(), gcHorizonTs)
+                        .selectMerge(manifest.getSegmentsList(), retention)
                         .ifPresent(merge -> startMerge(manifest.getPartition(), merge, nowNanos)));
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.indexer;
 
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -51,7 +52,7 @@ final class PartitionState {
     }
 
     /** Segments that are newer than a running merge can be merged beside it, so they do not pile up during a long one. */
-    Optional<MergePolicy.Merge> selectMerge(List<SegmentInfo> segments, long gcHorizonTs) {
+    Optional<MergePolicy.Merge> selectMerge(List<SegmentInfo> segments, Retention retention) {
         long mergingThroughTs = segments.stream()
                 .filter(segment -> segment.getExpiresTs() == 0 && isMerging(segment))
                 .mapToLong(SegmentInfo::getThroughTs)
@@ -62,7 +63,7 @@ final class PartitionState {
                         segment.getExpiresTs() == 0 ? segment.getThroughTs() > mergingThroughTs : !isMerging(segment))
                 .toList();
         // Tombstones must be kept if an older segment was hidden from the policy.
-        return MergePolicy.selectMerge(candidates, gcHorizonTs)
+        return MergePolicy.selectMerge(candidates, retention)
                 .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs == 0));
     }
 

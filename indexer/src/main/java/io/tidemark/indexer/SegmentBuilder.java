@@ -84,7 +84,7 @@ final class SegmentBuilder {
         return directory.resolve(Integer.toString(partition));
     }
 
-    private Retention getRetention() {
+    Retention getRetention() {
         return new Retention(view.getGcHorizonTs(), view::isCollectionDropped);
     }
 }

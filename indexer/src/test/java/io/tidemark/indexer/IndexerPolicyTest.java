@@ -6,6 +6,7 @@ import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,12 +41,13 @@ class IndexerPolicyTest {
                         .build())
                 .toList();
         PartitionState state = new PartitionState();
-        assertThat(state.selectMerge(segments, 0)).contains(new MergePolicy.Merge(segments, true));
+        assertThat(state.selectMerge(segments, Retention.KEEP_ALL)).contains(new MergePolicy.Merge(segments, true));
 
         ManifestEdit.Builder edit =
                 ManifestEdit.newBuilder().addRemovedSegments("s0").addRemovedSegments("s1");
         state.addTask(new Task(Task.Kind.LARGE_MERGE, "output", edit, () -> {}));
-        assertThat(state.selectMerge(segments, 0)).contains(new MergePolicy.Merge(segments.subList(2, 4), false));
+        assertThat(state.selectMerge(segments, Retention.KEEP_ALL))
+                .contains(new MergePolicy.Merge(segments.subList(2, 4), false));
     }
 
     @Test

@@ -172,7 +172,7 @@ class IndexerTest {
         cluster.waitUntilFlushed();
         waitUntil(() -> cluster.listPartitions().stream()
                 .allMatch(partition -> MergePolicy.selectMerge(
-                                controller.getManifest(partition).getSegmentsList(), 0)
+                                controller.getManifest(partition).getSegmentsList(), Retention.KEEP_ALL)
                         .isEmpty()));
         List<String> expectedKeys = FakeController.listKeys(controller.listSegments());
         waitUntil(() -> cluster.store.listKeys("").equals(expectedKeys));

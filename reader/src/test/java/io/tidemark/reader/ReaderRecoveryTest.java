@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.PartitionBacklog;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.fake.FakeController;
 import java.nio.file.Files;
@@ -21,7 +22,7 @@ class ReaderRecoveryTest extends ReaderFixture {
         cluster.waitUntilFlushed();
         waitUntil(() -> cluster.listPartitions().stream()
                 .allMatch(partition -> MergePolicy.selectMerge(
-                                cluster.controller.getManifest(partition).getSegmentsList(), 0)
+                                cluster.controller.getManifest(partition).getSegmentsList(), Retention.KEEP_ALL)
                         .isEmpty()));
         startReader(Role.KEYWORD_READER);
         stopNodes();

@@ -23,6 +23,9 @@ public final class MergePolicy {
     private static final int MAX_HISTORY_SEGMENT_COUNT = 8;
     private static final int HISTORY_MERGE_WIDTH = 4;
 
+    /** A segment is rewritten by itself once one in this many of its rows is in a dropped collection. */
+    private static final int DROPPED_FRACTION_DIVISOR = 8;
+
     private MergePolicy() {}
 
     /**
@@ -36,9 +39,10 @@ public final class MergePolicy {
     }
 
     /** Returns the next merge for all {@code segments} of a manifest, in any order. Call it again after each edit. */
-    public static Optional<Merge> selectMerge(List<SegmentInfo> segments, long gcHorizonTs) {
+    public static Optional<Merge> selectMerge(List<SegmentInfo> segments, Retention retention) {
         return selectTieredMerge(segments, OLDEST_SIZE_RATIO, SIZE_RATIO)
-                .or(() -> selectHistoryMerge(segments, gcHorizonTs));
+                .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()))
+                .or(() -> selectRewrite(segments, retention));
     }
 
     /** Returns the inputs of the next merge among a delta's adjacent {@code runs}, or an empty list. */
@@ -67,10 +71,7 @@ public final class MergePolicy {
     }
 
     private static Optional<Merge> selectTieredMerge(List<SegmentInfo> segments, double oldestRatio, double ratio) {
-        List<SegmentInfo> ordinary = segments.stream()
-                .filter(segment -> segment.getExpiresTs() == 0)
-                .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
-                .toList();
+        List<SegmentInfo> ordinary = listOrdinarySegments(segments);
         long newerSize = sumSizes(ordinary);
         for (int index = 0; index < ordinary.size() - 1; index++) {
             long size = getSize(ordinary.get(index));
@@ -80,6 +81,28 @@ public final class MergePolicy {
             }
         }
         return Optional.empty();
+    }
+
+    /** Frees the rows of dropped collections without waiting for writes. History segments expire instead. */
+    private static Optional<Merge> selectRewrite(List<SegmentInfo> segments, Retention retention) {
+        List<SegmentInfo> ordinary = listOrdinarySegments(segments);
+        for (int index = 0; index < ordinary.size(); index++) {
+            List<Long> samples = ordinary.get(index).getSampledCollectionIdsList();
+            long droppedCount = samples.stream()
+                    .filter(retention.isCollectionDropped()::test)
+                    .count();
+            if (droppedCount > 0 && droppedCount * DROPPED_FRACTION_DIVISOR >= samples.size()) {
+                return Optional.of(new Merge(List.of(ordinary.get(index)), index == 0));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static List<SegmentInfo> listOrdinarySegments(List<SegmentInfo> segments) {
+        return segments.stream()
+                .filter(segment -> segment.getExpiresTs() == 0)
+                .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
+                .toList();
     }
 
     private static Optional<Merge> selectHistoryMerge(List<SegmentInfo> segments, long gcHorizonTs) {

@@ -15,6 +15,8 @@ import org.apache.lucene.util.IOUtils;
 
 /** Writes the files of one segment. Closing it before {@link #keepFiles()} deletes them. */
 final class SegmentBuilder implements AutoCloseable {
+    private static final int COLLECTION_SAMPLE_COUNT = 16;
+
     private final Path directory;
     private final String name;
     private final List<? extends RowSource> inputs;
@@ -55,6 +57,10 @@ final class SegmentBuilder implements AutoCloseable {
             MemorySegment body = SegmentFiles.mapBody(
                     directory, info.build(), SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION, arena);
             Rows rows = new SegmentRows(body, 0, arena);
+            for (int sample = 0; sample < COLLECTION_SAMPLE_COUNT; sample++) {
+                long row = (2L * sample + 1) * rows.getRowCount() / (2 * COLLECTION_SAMPLE_COUNT);
+                info.addSampledCollectionIds(rows.getCollectionId((int) row));
+            }
             for (IndexComponent<?> component : components) {
                 info.addFiles(writeComponent(component, rows));
             }

@@ -60,7 +60,7 @@ final class PartitionFixture {
 
     void mergeByPolicy() throws IOException {
         segments.removeAll(MergePolicy.listExpiredSegments(segments, gcHorizonTs));
-        Optional<MergePolicy.Merge> merge = MergePolicy.selectMerge(segments, gcHorizonTs);
+        Optional<MergePolicy.Merge> merge = MergePolicy.selectMerge(segments, getRetention());
         if (merge.isPresent()) {
             mergeSegments(merge.get());
         }

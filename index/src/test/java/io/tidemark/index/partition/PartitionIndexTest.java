@@ -8,6 +8,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.CorruptSegmentException;
@@ -43,6 +44,29 @@ class PartitionIndexTest {
     @BeforeEach
     void createFixture(@TempDir Path directory) {
         fixture = new PartitionFixture(directory);
+    }
+
+    @Test
+    void rewritesSegmentsOfDroppedCollectionsWithoutFurtherWrites(@TempDir Path root) throws IOException {
+        PartitionFixture partition = new PartitionFixture(root);
+        Random seeded = new Random(1);
+        for (int row = 1; row <= 1000; row++) {
+            long collectionId = row <= 10 ? 1 : row <= 300 ? 2 : 3;
+            partition.log.add(RandomData.createUpsert(seeded, row, collectionId, "id" + row));
+        }
+        partition.flushThrough(1000);
+        long[] expectedRowCounts = {1000, 700, 0};
+        for (int dropped = 0; dropped < expectedRowCounts.length; dropped++) {
+            partition.droppedCollections.add(dropped + 1L);
+            partition.mergeByPolicy();
+            PartitionManifest manifest = partition.getManifest();
+            assertThat(manifest.getSegmentsList().stream()
+                            .mapToLong(SegmentInfo::getRowCount)
+                            .sum())
+                    .isEqualTo(expectedRowCounts[dropped]);
+            partition.mergeByPolicy();
+            assertThat(partition.getManifest()).isEqualTo(manifest);
+        }
     }
 
     @Test

@@ -18,7 +18,7 @@ class MergePolicyTest {
         long mergedRowCount = 0;
         for (int flush = 1; flush <= flushCount; flush++) {
             segments.add(createSegment(flush, flushSize, 0));
-            Optional<MergePolicy.Merge> merge = MergePolicy.selectMerge(segments, 0);
+            Optional<MergePolicy.Merge> merge = MergePolicy.selectMerge(segments, Retention.KEEP_ALL);
             if (merge.isPresent()) {
                 List<SegmentInfo> inputs = merge.get().inputs();
                 assertThat(segments).endsWith(inputs.toArray(SegmentInfo[]::new));
@@ -39,7 +39,8 @@ class MergePolicyTest {
         SegmentInfo tombstones =
                 createSegment(2, 0, 0).toBuilder().setKeyCount(40_000).build();
         List<SegmentInfo> segments = List.of(createSegment(1, 100_000, 0), tombstones);
-        assertThat(MergePolicy.selectMerge(segments, 0)).contains(new MergePolicy.Merge(segments, true));
+        assertThat(MergePolicy.selectMerge(segments, Retention.KEEP_ALL))
+                .contains(new MergePolicy.Merge(segments, true));
     }
 
     @Test
@@ -48,8 +49,10 @@ class MergePolicyTest {
                 .mapToObj(timestamp -> createSegment(timestamp, 2000, timestamp))
                 .toList();
         assertThat(MergePolicy.listExpiredSegments(history, 3)).isEqualTo(history.subList(0, 3));
-        assertThat(MergePolicy.selectMerge(history, 3)).contains(new MergePolicy.Merge(history.subList(3, 7), false));
-        assertThat(MergePolicy.selectMerge(history, 4)).isEmpty();
+        assertThat(MergePolicy.selectMerge(history, new Retention(3, _ -> false)))
+                .contains(new MergePolicy.Merge(history.subList(3, 7), false));
+        assertThat(MergePolicy.selectMerge(history, new Retention(4, _ -> false)))
+                .isEmpty();
     }
 
     private static SegmentInfo createSegment(long throughTs, int rowCount, long expiresTs) {

@@ -29,7 +29,6 @@ import picocli.CommandLine.Spec;
         showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class OperationsCommand implements Callable<Integer> {
-    private static final int DOCUMENTS_PER_PARTITION = 250_000;
     private static final int LOAD_PARALLELISM = 8;
 
     @Spec
@@ -68,7 +67,7 @@ final class OperationsCommand implements Callable<Integer> {
                     new OperationSuite(client, workload, new OperationTimer(sampleCount, this::printRow));
             if (!skipLoad) {
                 new Loader(
-                                new TidemarkEngine(client, DOCUMENTS_PER_PARTITION),
+                                new TidemarkEngine(client, TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION),
                                 new ReplayListener() {},
                                 LOAD_PARALLELISM)
                         .loadWorkload(workload);

@@ -90,7 +90,7 @@ final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--documents-per-partition",
             paramLabel = "N",
-            defaultValue = "250000",
+            defaultValue = "" + TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION,
             description = "The sizing rule for collections.")
     private int documentsPerPartition;
 

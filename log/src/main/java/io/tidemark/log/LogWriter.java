@@ -28,7 +28,7 @@ final class LogWriter {
     /** The result of {@link #advanceState()} when no record is pending. */
     static final long NO_TIMER = -1;
 
-    private static final int BATCH_BYTES = 1 << 20;
+    static final int BATCH_BYTES = 1 << 20;
     private static final int MAX_FULL_BATCHES_PER_SHARD = 2;
     // Trades write latency for CPU on the log nodes; see journal/write-log.md.
     private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -111,6 +111,10 @@ final class LogWriter {
             }
         }
         return !queue.isEmpty() && nextBatchNanos - nowNanos > 0 ? nextBatchNanos - nowNanos : TIMER_INTERVAL_NANOS;
+    }
+
+    boolean hasQueuedRecords() {
+        return !queue.isEmpty();
     }
 
     void abandonRecords() {

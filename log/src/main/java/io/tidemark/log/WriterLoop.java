@@ -11,37 +11,35 @@ import io.tidemark.log.proto.AppendRequest;
 import io.tidemark.log.proto.ShardServiceGrpc;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs a {@link LogWriter} on a thread with the system clock and gRPC, and bounds its memory. Thread-safe. */
 final class WriterLoop implements AutoCloseable {
     static final long MAX_PENDING_BYTES = 48 << 20;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(WriterLoop.class);
     private static final int RECORD_OVERHEAD_BYTES = 256;
     private static final int OPERATION_OVERHEAD_BYTES = 128;
 
     private final Function<String, Channel> channels;
-    private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+    private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
     private final AtomicLong pendingBytes = new AtomicLong();
     private final LogWriter writer;
     private final Thread thread =
             Thread.ofPlatform().name("log-writer").daemon().unstarted(this::runLoop);
     // Guarded by this.
     private boolean isClosed;
+    private volatile boolean isBatchWaiting;
 
     WriterLoop(ClusterView view, CutHistory history, Function<String, Channel> channels) {
         this.channels = channels;
         this.writer = new LogWriter(
-                new SecureRandom().nextLong(), view, history, this::sendRequest, System::nanoTime, events::add);
+                new SecureRandom().nextLong(), view, history, this::sendRequest, System::nanoTime, this::submitEvent);
     }
 
     CompletableFuture<Long> appendRecord(WriteRecord record, Duration timeout) {
@@ -69,30 +67,38 @@ final class WriterLoop implements AutoCloseable {
         if (thread.getState() == Thread.State.NEW) {
             thread.start();
         }
-        return events.add(() -> writer.addRecord(record));
+        events.add(() -> writer.addRecord(record));
+        // A waiting batch has a timer, so only a record that may fill it needs to wake the thread.
+        if (!isBatchWaiting || pendingBytes.get() >= LogWriter.BATCH_BYTES) {
+            LockSupport.unpark(thread);
+        }
+        return true;
+    }
+
+    private void submitEvent(Runnable event) {
+        events.add(event);
+        LockSupport.unpark(thread);
     }
 
     void handleCut() {
         if (pendingBytes.get() > 0) {
-            events.add(() -> {});
+            LockSupport.unpark(thread);
         }
     }
 
     private void runLoop() {
         try {
-            long delayNanos = LogWriter.NO_TIMER;
-            while (true) {
-                Runnable event = delayNanos == LogWriter.NO_TIMER
-                        ? events.take()
-                        : events.poll(delayNanos, TimeUnit.NANOSECONDS);
-                if (event != null) {
-                    event.run();
-                }
+            while (!Thread.interrupted()) {
+                isBatchWaiting = false;
                 runEvents();
-                delayNanos = writer.advanceState();
+                long delayNanos = writer.advanceState();
+                isBatchWaiting = writer.hasQueuedRecords();
+                if (delayNanos == LogWriter.NO_TIMER) {
+                    LockSupport.park();
+                } else {
+                    LockSupport.parkNanos(delayNanos);
+                }
             }
-        } catch (InterruptedException exception) {
-            LOGGER.debug("Closed the log writer");
         } finally {
             close();
             runEvents();
@@ -124,7 +130,7 @@ final class WriterLoop implements AutoCloseable {
 
                     @Override
                     public void onCompleted() {
-                        events.add(() -> callback.accept(reply));
+                        submitEvent(() -> callback.accept(reply));
                     }
                 });
     }

@@ -33,7 +33,7 @@ public record Settings(
     private static final Map<String, String> DEFAULTS = Map.of(
             "snapshot_retention", "5m",
             "log_retention", "10m",
-            "flush_interval", "30s",
+            "flush_interval", "10s",
             "replica_timeout", "10s",
             "replica_count", "2",
             "log_shard_count", "2",

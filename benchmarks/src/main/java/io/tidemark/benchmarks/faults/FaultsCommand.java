@@ -83,7 +83,7 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(
             names = "--documents-per-partition",
             paramLabel = "N",
-            defaultValue = "250000",
+            defaultValue = "" + TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION,
             description = "The sizing rule for collections.")
     private int documentsPerPartition;
 

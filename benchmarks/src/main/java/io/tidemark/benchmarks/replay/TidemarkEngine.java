@@ -9,6 +9,9 @@ import io.tidemark.client.WriteRequest;
 
 /** A Tidemark cluster whose collections get one partition for each {@code documentsPerPartition} expected documents. */
 public record TidemarkEngine(TidemarkClient client, int documentsPerPartition) implements SearchEngine {
+    /** The sizing rule of {@code docs/benchmarking.md}. */
+    public static final int DEFAULT_DOCUMENTS_PER_PARTITION = 500_000;
+
     @Override
     public void createCollection(Workload.CollectionLine collection) {
         long partitionCount = Math.max(1, Math.ceilDiv(collection.expectedDocumentCount(), documentsPerPartition));

@@ -7,8 +7,10 @@ import java.time.Duration;
  * of expensive reads, which a lower limit would not speed up. Not thread-safe.
  */
 final class ConcurrencyLimit {
-    static final int MIN_LIMIT = 8;
-    static final long TARGET_LATENCY_NANOS = Duration.ofMillis(45).toNanos();
+    /** Below this the readers' batches are so small that each read costs more, and the limit would never recover. */
+    static final int MIN_LIMIT = 16;
+
+    static final long TARGET_LATENCY_NANOS = Duration.ofMillis(60).toNanos();
     private static final int INITIAL_LIMIT = 64;
     private static final int MAX_LIMIT = 4_096;
 

@@ -4,7 +4,9 @@ import java.time.Duration;
 
 /** When one lane's slow calls are duplicated, and how many may be. See {@code journal/fan-out.md}. */
 public final class HedgePolicy {
-    private static final long MIN_DELAY_NANOS = Duration.ofMillis(25).toNanos();
+    /** A healthy reader is silent for up to one batch interval plus one batch. */
+    private static final long MIN_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
     private static final int CALLS_PER_HEDGE = 20;
     private static final int MAX_CREDIT = 32 * CALLS_PER_HEDGE;
     private static final int SMOOTHING_DIVISOR = 32;

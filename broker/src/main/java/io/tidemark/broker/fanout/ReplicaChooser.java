@@ -1,16 +1,19 @@
 package io.tidemark.broker.fanout;
 
+import com.google.common.hash.Hashing;
 import io.tidemark.api.proto.Lane;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 
 /** Covers a set of partitions with few, lightly loaded readers, greedily. */
 final class ReplicaChooser {
     // Costs are in pending calls. A reader that is behind the snapshot waits for it, so it is usable as a last resort.
     private static final int PARTIAL_COVER_COST = 2;
+    /** All brokers prefer one replica for each snapshot, which gives it larger batches; see {@code journal/goodput.md}. */
+    private static final int NOT_PREFERRED_COST = 32;
+
     private static final int SUSPECTED_COST = 1 << 20;
     private static final int BEHIND_COST = 1 << 21;
     private static final int SILENT_COST = 1 << 22;
@@ -26,7 +29,7 @@ final class ReplicaChooser {
         while (!uncovered.isEmpty()) {
             int partition = uncovered.nextSetBit(0);
             List<ReaderConnection> readers = pool.getReplicaSet(lane, partition).getReaders();
-            int firstIndex = ThreadLocalRandom.current().nextInt(Math.max(1, readers.size()));
+            int firstIndex = Hashing.consistentHash(snapshotTs, Math.max(1, readers.size()));
             Target best = null;
             int lowestCost = Integer.MAX_VALUE;
             for (int i = 0; i < readers.size(); i++) {
@@ -38,7 +41,8 @@ final class ReplicaChooser {
                 }
                 BitSet covered = served.selectPartitions(uncovered, Math.min(appliedTs, snapshotTs));
                 int cost = reader.getPendingCallCount()
-                        + (covered.equals(uncovered) ? 0 : PARTIAL_COVER_COST)
+                        + (i == 0 ? 0 : NOT_PREFERRED_COST)
+                        + (covered.equals(uncovered) ? 0 : NOT_PREFERRED_COST + PARTIAL_COVER_COST)
                         + (reader.isSuspected() ? SUSPECTED_COST : 0)
                         + (appliedTs < snapshotTs ? BEHIND_COST : 0)
                         + (reader.isResponsive(nowNanos) ? 0 : SILENT_COST);

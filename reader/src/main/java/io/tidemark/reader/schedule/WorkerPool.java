@@ -34,6 +34,7 @@ public final class WorkerPool implements AutoCloseable {
      * @param isLogLagging while true, searches get a quarter of the threads, which leaves CPU for log application
      * @param batchExecutor completes every call of a batch
      */
+    @SuppressWarnings("ThreadPriorityCheck") // A hint that favours log application; correctness does not need it.
     public WorkerPool(
             int searchThreadCount, int maxBatchSize, BooleanSupplier isLogLagging, Consumer<List<Call>> batchExecutor) {
         this.batchExecutor = batchExecutor;
@@ -42,7 +43,11 @@ public final class WorkerPool implements AutoCloseable {
                 () -> isLogLagging.getAsBoolean() ? Math.ceilDiv(searchThreadCount, 4) : searchThreadCount,
                 System.nanoTime());
         for (int i = 0; i <= searchThreadCount; i++) {
-            Thread.ofPlatform().daemon().name("reader-worker-" + i).start(this::runWorker);
+            Thread.ofPlatform()
+                    .daemon()
+                    .priority(Thread.NORM_PRIORITY - 1)
+                    .name("reader-worker-" + i)
+                    .start(this::runWorker);
         }
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.failure.FailureCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
+import io.tidemark.benchmarks.partition.PartitionCommand;
 import io.tidemark.benchmarks.peer.CompareCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Spec;
             RunCommand.class,
             OperationsCommand.class,
             RelevanceCommand.class,
+            PartitionCommand.class,
             FailureCommand.class,
             FaultsCommand.class,
             CompareCommand.class

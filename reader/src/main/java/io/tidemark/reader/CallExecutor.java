@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers a batch of calls on the calling thread. A call that fails does not affect the others. */
-final class CallExecutor {
+public final class CallExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(CallExecutor.class);
 
     private final ReaderLane lane;
@@ -33,14 +33,14 @@ final class CallExecutor {
 
     private record VectorCall(Call call, VectorQuery query) {}
 
-    CallExecutor(
+    public CallExecutor(
             ReaderLane lane, IntFunction<@Nullable PartitionIndex> indexFinder, LongPredicate isCollectionDropped) {
         this.lane = lane;
         this.indexFinder = indexFinder;
         this.isCollectionDropped = isCollectionDropped;
     }
 
-    void executeCalls(List<Call> calls) {
+    public void executeCalls(List<Call> calls) {
         try (SnapshotScope scope = new SnapshotScope(indexFinder, isCollectionDropped)) {
             List<VectorCall> vectorCalls = new ArrayList<>();
             for (Call call : calls) {

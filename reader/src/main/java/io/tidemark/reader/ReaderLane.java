@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Set;
 
 /** What differs between keyword readers and vector readers. */
-record ReaderLane(Lane lane, Role role, List<IndexComponent<?>> components, int maxBatchSize) {
-    static ReaderLane fromRoles(Set<Role> roles) {
+public record ReaderLane(Lane lane, Role role, List<IndexComponent<?>> components, int maxBatchSize) {
+    public static ReaderLane fromRoles(Set<Role> roles) {
         if (roles.contains(Role.KEYWORD_READER) == roles.contains(Role.VECTOR_READER)) {
             throw new IllegalArgumentException(
                     "A reader needs exactly one of the roles keyword-reader and vector-reader, but has " + roles);

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One collection of a generated workload: its tickets' contents, the writes that change them and its queries. */
-final class Tenant {
+public final class Tenant {
     private static final long FIRST_CREATED_AT = 1_700_000_000;
     private static final int SECONDS_PER_TICKET = 30;
     private static final int GROUP_COUNT = 100;
@@ -52,6 +52,11 @@ final class Tenant {
         this.ticketCount = initialTicketCount;
     }
 
+    /** Returns the only tenant of the whole-corpus workload. */
+    public static Tenant createWholeCorpus(long seed, int ticketCount) {
+        return new Tenant(new TicketText(seed), 0, "tickets", ticketCount);
+    }
+
     Workload.CollectionLine toCollectionLine() {
         return new Workload.CollectionLine(name, initialTicketCount);
     }
@@ -64,7 +69,7 @@ final class Tenant {
     }
 
     /** Returns a create (25%), an edit (62%), a merge (8%) or a delete (5%). */
-    Workload.WriteLine generateWrite(SplittableRandom random) {
+    public Workload.WriteLine generateWrite(SplittableRandom random) {
         boolean readYourWrite = random.nextInt(100) == 0;
         int percentile = random.nextInt(100);
         int editedTicket = sampleEditedTicket(random);
@@ -87,7 +92,7 @@ final class Tenant {
     }
 
     /** A quarter of the query texts come from a Zipf-popular pool; the others are drawn afresh. */
-    Workload.QueryLine generateQuery(SplittableRandom random) {
+    public Workload.QueryLine generateQuery(SplittableRandom random) {
         SplittableRandom textRandom = random.nextInt(4) == 0
                 ? deriveRandom(Purpose.POPULAR_QUERY, TicketText.sampleZipf(random, POPULAR_QUERY_COUNT, 10), 0)
                 : random;
@@ -152,8 +157,8 @@ final class Tenant {
                 : random.nextInt(ticketCount);
     }
 
-    /** A revision keeps the ticket's description and changes its status, its assignee and its latest comment. */
-    private Document generateTicket(int ticket, int revision) {
+    /** A revision keeps the ticket's description and changes its status, its assignee and its latest comment. Thread-safe. */
+    public Document generateTicket(int ticket, int revision) {
         SplittableRandom random = deriveRandom(Purpose.TICKET, ticket, 0);
         SplittableRandom revisionRandom = deriveRandom(Purpose.REVISION, ticket, revision);
         int topic = TicketText.sampleTopic(random, index);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The top hits of one lane over a whole collection. Each reader is first asked only for the hits that its share of the
  * partitions is likely to contribute, and is asked again if it may hold more.
  */
-final class LaneRanking {
+public final class LaneRanking {
     private static final double DEPTH_STANDARD_DEVIATIONS = 4;
     private static final int DEPTH_MARGIN = 2;
     private static final ByteString ZERO_VECTOR = ByteString.copyFrom(new byte[Embedding.DIMENSION_COUNT]);
@@ -52,7 +52,7 @@ final class LaneRanking {
     }
 
     /** Ids hash uniformly to partitions, so a reader's part of the top hits is binomial. */
-    static int computeDepth(int hitCount, double partitionShare) {
+    public static int computeDepth(int hitCount, double partitionShare) {
         double mean = hitCount * partitionShare;
         double deviation = Math.sqrt(mean * (1 - partitionShare));
         return Math.min(hitCount, (int) Math.ceil(mean + DEPTH_STANDARD_DEVIATIONS * deviation) + DEPTH_MARGIN);

@@ -36,7 +36,8 @@ final class ClusterProbe implements AutoCloseable {
 
     ClusterProbe(ManagedCluster cluster) {
         this.cluster = cluster;
-        this.client = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT);
+        // Broker faults hit the first one, where a probe would hang.
+        this.client = new TidemarkClient(List.of(cluster.getBrokers().getLast()), ClientOptions.DEFAULT);
     }
 
     /** Returns the name of the node that led each Raft group in its highest term. */

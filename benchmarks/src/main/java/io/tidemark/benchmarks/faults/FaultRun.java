@@ -13,7 +13,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -66,7 +65,7 @@ final class FaultRun implements ReplayListener {
         output.printf(
                 Locale.ROOT,
                 ROW_FORMAT,
-                LocalTime.now(ZoneId.systemDefault()).truncatedTo(ChronoUnit.SECONDS),
+                String.format(Locale.ROOT, "%tT", LocalTime.now(ZoneId.systemDefault())),
                 faultName,
                 trial.writes().gapMs(),
                 trial.writes().slowestMs(),
@@ -80,7 +79,10 @@ final class FaultRun implements ReplayListener {
     }
 
     private static String describeFailures(String label, GapRecorder.Window window) {
-        return window.failureCounts().isEmpty() ? "" : "; failed " + label + " " + window.failureCounts();
+        return window.failureCounts().isEmpty()
+                ? ""
+                : "; failed " + label + " " + window.failureCounts() + " in seconds "
+                        + window.failureCountsBySecond().keySet();
     }
 
     @Override
@@ -90,7 +92,7 @@ final class FaultRun implements ReplayListener {
 
     @Override
     public void onWriteFailed(String collection, TidemarkClientException failure, Timing timing) {
-        writes.recordFailure(failure.getCode());
+        writes.recordFailure(failure.getCode(), timing);
     }
 
     @Override
@@ -100,6 +102,6 @@ final class FaultRun implements ReplayListener {
 
     @Override
     public void onPageRefused(QueryLabels labels, TidemarkClientException failure, Timing timing) {
-        searches.recordFailure(failure.getCode());
+        searches.recordFailure(failure.getCode(), timing);
     }
 }

@@ -11,16 +11,25 @@ final class GapRecorder {
      * @param gapMs the longest interval without any success
      * @param slowestMs the longest latency of a success, which also shows a stall of only some requests
      * @param failureCounts by error code
+     * @param failureCountsBySecond by the second of the window, which tells an outage from a rejoin
      */
-    record Window(long successCount, long gapMs, long slowestMs, Map<String, Long> failureCounts) {}
+    record Window(
+            long successCount,
+            long gapMs,
+            long slowestMs,
+            Map<String, Long> failureCounts,
+            Map<Long, Long> failureCountsBySecond) {}
 
     private final Map<String, Long> failureCounts = new TreeMap<>();
+    private final Map<Long, Long> failureCountsBySecond = new TreeMap<>();
+    private long startNanos;
     private long successCount;
     private long lastSuccessNanos;
     private long gapNanos;
     private long slowestNanos;
 
     GapRecorder(long startNanos) {
+        this.startNanos = startNanos;
         lastSuccessNanos = startNanos;
     }
 
@@ -31,7 +40,8 @@ final class GapRecorder {
         lastSuccessNanos = Math.max(lastSuccessNanos, timing.endNanos());
     }
 
-    synchronized void recordFailure(String code) {
+    synchronized void recordFailure(String code, Timing timing) {
+        failureCountsBySecond.merge(TimeUnit.NANOSECONDS.toSeconds(timing.endNanos() - startNanos), 1L, Long::sum);
         failureCounts.merge(code, 1L, Long::sum);
     }
 
@@ -41,7 +51,10 @@ final class GapRecorder {
                 successCount,
                 TimeUnit.NANOSECONDS.toMillis(Math.max(gapNanos, nowNanos - lastSuccessNanos)),
                 TimeUnit.NANOSECONDS.toMillis(slowestNanos),
-                new TreeMap<>(failureCounts));
+                new TreeMap<>(failureCounts),
+                new TreeMap<>(failureCountsBySecond));
+        failureCountsBySecond.clear();
+        startNanos = nowNanos;
         failureCounts.clear();
         successCount = 0;
         gapNanos = 0;

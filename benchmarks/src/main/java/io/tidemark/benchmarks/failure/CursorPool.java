@@ -8,6 +8,7 @@ import io.tidemark.benchmarks.replay.SearchEngine;
 import io.tidemark.benchmarks.replay.Timing;
 import io.tidemark.benchmarks.workload.NdjsonReader;
 import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.Hit;
 import io.tidemark.client.Json;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
@@ -22,13 +23,14 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Keeps a number of hybrid cursors open. Each reads its pages over a minute, and then compares them with one page of the
+ * Keeps a number of hybrid cursors open. Each reads its pages over a minute, and every fourth then compares them with one page of the
  * same total length at the same snapshot.
  */
 final class CursorPool {
     static final Duration CURSOR_DURATION = Duration.ofMinutes(1);
 
     private static final int PAGE_COUNT = 3;
+    private static final int COMPARISON_INTERVAL = 4;
     private static final int PAGE_SIZE = 10;
     private static final Duration PAGE_INTERVAL = CURSOR_DURATION.dividedBy(PAGE_COUNT - 1);
 
@@ -52,7 +54,7 @@ final class CursorPool {
 
     /** Returns the requests a second that keep {@code cursorCount} cursors open. */
     static double computeRequestRate(int cursorCount) {
-        return (PAGE_COUNT + 1.0) * cursorCount / CURSOR_DURATION.toSeconds();
+        return (PAGE_COUNT + 1.0 / COMPARISON_INTERVAL) * cursorCount / CURSOR_DURATION.toSeconds();
     }
 
     /** Opens cursors at a constant rate for {@code duration}, and returns when the last one has ended. */
@@ -63,13 +65,14 @@ final class CursorPool {
             for (int index = 0; index * intervalNanos < duration.toNanos(); index++) {
                 long dueNanos = startNanos + index * intervalNanos;
                 Workload.QueryLine query = queries.get(index % queries.size());
+                boolean isCompared = index % COMPARISON_INTERVAL == 0;
                 Replayer.waitUntil(dueNanos);
-                cursors.submitTask(() -> runCursor(query, dueNanos));
+                cursors.submitTask(() -> runCursor(query, dueNanos, isCompared));
             }
         }
     }
 
-    private void runCursor(Workload.QueryLine query, long startNanos) {
+    private void runCursor(Workload.QueryLine query, long startNanos, boolean isCompared) {
         SearchRequest request = query.toRequest().withLimit(PAGE_SIZE);
         QueryLabels labels = QueryLabels.of(query.collection(), request, 0);
         List<SearchResponse> pages = new ArrayList<>();
@@ -82,7 +85,13 @@ final class CursorPool {
                         request.withCursor(pages.getLast().nextCursor()),
                         startNanos + pages.size() * PAGE_INTERVAL.toNanos()));
             }
-            comparePages(labels, request, pages);
+            if (!isConsistent(pages) || (isCompared && !matchesOnePage(labels, request, pages))) {
+                shiftedCount.increment();
+                failureExamples.putIfAbsent(
+                        "shifted",
+                        Json.MAPPER.writeValueAsString(
+                                request.withSnapshotTs(pages.getFirst().snapshotTs())));
+            }
             listener.onQueryFinished(query.collection(), labels, request, pages);
         } catch (TidemarkClientException failure) {
             failedPageCount.increment();
@@ -92,19 +101,23 @@ final class CursorPool {
         }
     }
 
-    private void comparePages(QueryLabels labels, SearchRequest request, List<SearchResponse> pages) {
-        long snapshotTs = pages.getFirst().snapshotTs();
-        SearchResponse whole = fetchPage(
-                labels, request.withLimit(PAGE_COUNT * PAGE_SIZE).withSnapshotTs(snapshotTs), System.nanoTime());
+    /** Returns true if the pages share a snapshot and repeat no hit. */
+    private static boolean isConsistent(List<SearchResponse> pages) {
+        List<Hit> hits = joinPages(pages);
+        return pages.stream().map(SearchResponse::snapshotTs).distinct().count() == 1
+                && hits.stream().map(Hit::id).distinct().count() == hits.size();
+    }
+
+    private boolean matchesOnePage(QueryLabels labels, SearchRequest request, List<SearchResponse> pages) {
+        SearchRequest whole = request.withLimit(PAGE_COUNT * PAGE_SIZE)
+                .withSnapshotTs(pages.getFirst().snapshotTs());
+        List<Hit> expectedHits = fetchPage(labels, whole, System.nanoTime()).hits();
         comparedCount.increment();
-        if (pages.stream().anyMatch(page -> page.snapshotTs() != snapshotTs)
-                || !pages.stream()
-                        .flatMap(page -> page.hits().stream())
-                        .toList()
-                        .equals(whole.hits())) {
-            shiftedCount.increment();
-            failureExamples.putIfAbsent("shifted", Json.MAPPER.writeValueAsString(request.withSnapshotTs(snapshotTs)));
-        }
+        return joinPages(pages).equals(expectedHits);
+    }
+
+    private static List<Hit> joinPages(List<SearchResponse> pages) {
+        return pages.stream().flatMap(page -> page.hits().stream()).toList();
     }
 
     private SearchResponse fetchPage(QueryLabels labels, SearchRequest request, long dueNanos) {

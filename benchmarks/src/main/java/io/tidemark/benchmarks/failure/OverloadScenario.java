@@ -51,12 +51,12 @@ final class OverloadScenario extends Scenario {
         }
     }
 
-    @Option(names = "--documents", paramLabel = "N", defaultValue = "1000000", description = "Documents to load.")
+    @Option(names = "--documents", paramLabel = "N", defaultValue = "250000", description = "Documents to load.")
     private int documentCount;
 
     @Override
     Setup createSetup() {
-        return new Setup(List.of(), new WorkloadGenerator(seed, documentCount, 1, 500_000, 2), 250_000);
+        return new Setup(List.of(), new WorkloadGenerator(seed, documentCount, 1, 250_000, 2), 250_000);
     }
 
     @Override

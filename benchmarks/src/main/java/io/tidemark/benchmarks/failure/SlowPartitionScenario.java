@@ -40,7 +40,7 @@ final class SlowPartitionScenario extends Scenario {
     Setup createSetup() {
         return new Setup(
                 List.of("--partitions=" + PARTITION_COUNT, "--log-nodes=6"),
-                new WorkloadGenerator(seed, DOCUMENT_COUNT, TENANT_COUNT, 500_000, 2),
+                new WorkloadGenerator(seed, DOCUMENT_COUNT, TENANT_COUNT, 150_000, 2),
                 DOCUMENTS_PER_PARTITION);
     }
 

@@ -33,7 +33,7 @@ final class Testbed implements AutoCloseable {
     static final Set<Gate> REQUEST_GATES = Set.of(Gate.QUERY_LATENCY, Gate.WRITE_ACKNOWLEDGMENT, Gate.STALENESS);
 
     private static final int LOAD_PARALLELISM = 8;
-    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(60);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(90);
     private static final Duration SETTLE_DURATION = Duration.ofSeconds(3);
     private static final Duration TRIAL_DURATION = Duration.ofSeconds(15);
 

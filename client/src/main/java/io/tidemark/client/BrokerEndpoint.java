@@ -6,11 +6,15 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** One broker's idle connections, and whether it has recently failed to respond. */
 final class BrokerEndpoint implements AutoCloseable {
     private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A restarted broker is slow until its JIT has compiled the request path, so its share grows over this time. */
+    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     static final Duration MAX_SILENCE = Duration.ofMillis(100);
 
     private final URI uri;
@@ -21,7 +25,7 @@ final class BrokerEndpoint implements AutoCloseable {
     private int pendingCount;
     private boolean isFailing;
     private long silentSinceNanos;
-    private long excludedUntilNanos = System.nanoTime();
+    private long excludedUntilNanos = System.nanoTime() - SLOW_START_NANOS;
 
     BrokerEndpoint(URI uri) {
         if (uri.getHost() == null || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
@@ -80,6 +84,11 @@ final class BrokerEndpoint implements AutoCloseable {
         long nowNanos = System.nanoTime();
         return nowNanos - excludedUntilNanos < 0
                 || (pendingCount > 0 && (isFailing || nowNanos - silentSinceNanos > MAX_SILENCE.toNanos()));
+    }
+
+    /** Returns true with a probability that falls to zero after a failure. */
+    synchronized boolean isWarmingUp() {
+        return System.nanoTime() - excludedUntilNanos < ThreadLocalRandom.current().nextLong(SLOW_START_NANOS);
     }
 
     @Override

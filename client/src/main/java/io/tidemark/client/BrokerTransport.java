@@ -143,6 +143,9 @@ final class BrokerTransport implements AutoCloseable {
 
     private BrokerEndpoint selectBroker() {
         int firstIndex = Math.floorMod(nextBrokerIndex.getAndIncrement(), brokers.size());
+        if (brokers.get(firstIndex).isWarmingUp()) {
+            firstIndex = (firstIndex + 1) % brokers.size();
+        }
         for (int offset = 0; offset < brokers.size(); offset++) {
             BrokerEndpoint broker = brokers.get((firstIndex + offset) % brokers.size());
             if (!broker.isExcluded()) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class ReaderConnection {
     /** A reader sends progress at least every 200 ms. */
     private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+
+    /** A restarted reader is slow until its JIT has compiled the lane, so its share of calls grows over this time. */
+    private static final long SLOW_START_NANOS = Duration.ofSeconds(30).toNanos();
 
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int INBOUND_MESSAGE_WINDOW = 64;
@@ -52,6 +56,7 @@ final class ReaderConnection {
 
     private volatile ServedPartitions servedPartitions = ServedPartitions.NONE;
     private volatile long lastMessageNanos = System.nanoTime() - SILENCE_TIMEOUT_NANOS;
+    private volatile long servingStartNanos = System.nanoTime();
     private volatile boolean isSuspected;
 
     ReaderConnection(
@@ -80,6 +85,11 @@ final class ReaderConnection {
 
     boolean isResponsive(long nowNanos) {
         return getSilenceNanos(nowNanos) < SILENCE_TIMEOUT_NANOS;
+    }
+
+    /** Returns true with a probability that falls to zero after the reader has started to serve. */
+    boolean isWarmingUp(long nowNanos) {
+        return nowNanos - servingStartNanos < ThreadLocalRandom.current().nextLong(SLOW_START_NANOS);
     }
 
     boolean isSuspected() {
@@ -219,6 +229,9 @@ final class ReaderConnection {
             lastMessageNanos = System.nanoTime();
             isSuspected = false;
             if (batch.hasProgress()) {
+                if (servedPartitions.isEmpty()) {
+                    servingStartNanos = System.nanoTime();
+                }
                 servedPartitions = ServedPartitions.fromProgress(batch.getProgress(), lane);
                 progressListener.accept(batch.getProgress());
             }

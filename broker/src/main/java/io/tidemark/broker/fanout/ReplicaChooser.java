@@ -14,6 +14,7 @@ final class ReplicaChooser {
     /** All brokers prefer one replica for each snapshot, which gives it larger batches; see {@code journal/goodput.md}. */
     private static final int NOT_PREFERRED_COST = 32;
 
+    private static final int WARM_UP_COST = 128;
     private static final int SUSPECTED_COST = 1 << 20;
     private static final int BEHIND_COST = 1 << 21;
     private static final int SILENT_COST = 1 << 22;
@@ -43,6 +44,7 @@ final class ReplicaChooser {
                 int cost = reader.getPendingCallCount()
                         + (i == 0 ? 0 : NOT_PREFERRED_COST)
                         + (covered.equals(uncovered) ? 0 : NOT_PREFERRED_COST + PARTIAL_COVER_COST)
+                        + (reader.isWarmingUp(nowNanos) ? WARM_UP_COST : 0)
                         + (reader.isSuspected() ? SUSPECTED_COST : 0)
                         + (appliedTs < snapshotTs ? BEHIND_COST : 0)
                         + (reader.isResponsive(nowNanos) ? 0 : SILENT_COST);

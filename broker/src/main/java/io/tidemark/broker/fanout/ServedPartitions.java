@@ -43,6 +43,10 @@ final class ServedPartitions {
         return index >= 0 && index < appliedTimestamps.length ? appliedTimestamps[index] : 0;
     }
 
+    boolean isEmpty() {
+        return served.isEmpty();
+    }
+
     boolean isFlooded(int partition) {
         return flooded.get(partition);
     }

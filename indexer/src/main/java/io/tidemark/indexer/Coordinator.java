@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.BackgroundThreads;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.ManifestEdit;
@@ -44,8 +45,8 @@ final class Coordinator {
     private final SegmentBuilder builder;
     private final long maxBufferBytes;
     private final EventLoop loop = new EventLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
-    private final ExecutorService taskExecutor = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("indexer-task-", 0).factory());
+    private final ExecutorService taskExecutor =
+            Executors.newCachedThreadPool(BackgroundThreads.createFactory("indexer-task-"));
     private final EditCommitter committer;
     private final FlushSchedule schedule;
     private final List<PartitionState> states;

@@ -9,7 +9,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,12 +23,22 @@ import org.slf4j.LoggerFactory;
  * what it already has. A replica that fails leaves the feed, and the others continue.
  */
 final class LogFeed implements LogClient.LogConsumer {
+    static final int NO_PARTITION = -1;
+
     private static final Logger LOG = LoggerFactory.getLogger(LogFeed.class);
     private static final long MAX_LAG_MICROS = 250_000;
     /** Smaller batches take less time to apply than to hand to other threads, and are not the cause of lag. */
     private static final int MIN_LARGE_BATCH_SIZE = 512;
+    /** A partition is dominant if it has this share of several consecutive large batches. */
+    private static final double MIN_DOMINANT_SHARE = 0.8;
+
+    private static final int MIN_DOMINATED_BATCH_COUNT = 3;
+    /** An isolated feed can be joined again once it has had no large batch for this long. */
+    private static final long ISOLATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final ClusterView view;
+    private final ForkJoinPool bulkPool;
+    private final boolean startedIsolated;
     private final Runnable progressListener;
     private final List<Replica> replicas;
     private final int subscribedPartitionCount;
@@ -36,7 +49,19 @@ final class LogFeed implements LogClient.LogConsumer {
     /** The partitions with at least half the mean share of the latest batch, if that was large. */
     private volatile List<Integer> heavyPartitions = List.of();
 
-    LogFeed(List<Replica> replicas, ClusterView view, Runnable progressListener) {
+    private volatile long lastLargeBatchNanos = System.nanoTime();
+    private volatile int dominantPartition = NO_PARTITION;
+    private volatile int dominatedBatchCount;
+
+    /** @param bulkPool has a low priority, and applies the large batches of a flood or of replicas that do not serve yet */
+    LogFeed(
+            List<Replica> replicas,
+            boolean isIsolated,
+            ClusterView view,
+            ForkJoinPool bulkPool,
+            Runnable progressListener) {
+        this.startedIsolated = isIsolated;
+        this.bulkPool = bulkPool;
         this.replicas = new CopyOnWriteArrayList<>(replicas);
         this.subscribedPartitionCount = replicas.size();
         this.view = view;
@@ -78,13 +103,41 @@ final class LogFeed implements LogClient.LogConsumer {
                     .filter(entry -> 2L * entry.getValue().size() * mutationsByPartition.size() >= mutations.size())
                     .map(Map.Entry::getKey)
                     .toList();
-            replicas.parallelStream().forEach(applyToReplica);
+            recordLargeBatch(mutationsByPartition, mutations.size());
+            Runnable applyInParallel = () -> replicas.parallelStream().forEach(applyToReplica);
+            if (startedIsolated || replicas.stream().noneMatch(Replica::isServing)) {
+                // Unlike ForkJoinTask.join, this wait never runs the task on the calling thread.
+                CompletableFuture.runAsync(applyInParallel, bulkPool).join();
+            } else {
+                applyInParallel.run();
+            }
         } else {
             heavyPartitions = List.of();
             replicas.forEach(applyToReplica);
         }
         appliedTs = throughTs;
         progressListener.run();
+    }
+
+    private void recordLargeBatch(Map<Integer, List<Mutation>> mutationsByPartition, int mutationCount) {
+        int partition = mutationsByPartition.entrySet().stream()
+                .filter(entry -> entry.getValue().size() >= MIN_DOMINANT_SHARE * mutationCount)
+                .map(Map.Entry::getKey)
+                .findAny()
+                .orElse(NO_PARTITION);
+        int previousCount = partition == dominantPartition ? dominatedBatchCount : 0;
+        dominatedBatchCount = Math.min(MIN_DOMINATED_BATCH_COUNT, previousCount + 1);
+        dominantPartition = partition;
+        lastLargeBatchNanos = System.nanoTime();
+    }
+
+    /** Returns the partition that receives nearly all of this feed's writes, or {@link #NO_PARTITION}. */
+    int findDominantPartition() {
+        return dominatedBatchCount == MIN_DOMINATED_BATCH_COUNT ? dominantPartition : NO_PARTITION;
+    }
+
+    boolean isIsolated() {
+        return startedIsolated && System.nanoTime() - lastLargeBatchNanos < ISOLATION_NANOS;
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.BackgroundThreads;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.Role;
 import io.tidemark.index.partition.PartitionOptions;
@@ -20,7 +21,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
@@ -42,9 +46,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final Path segmentDirectory;
     private final Path runDirectory;
     private final PartitionOptions options;
-    private final ExecutorService installExecutor = createPool("reader-install-", INSTALL_THREAD_COUNT);
-    private final ExecutorService sealExecutor = createPool("reader-seal-", divideProcessors(2));
-    private final ExecutorService mergeExecutor = createPool("reader-merge-", divideProcessors(4));
+    private final ExecutorService installExecutor = createBackgroundPool("reader-install-", INSTALL_THREAD_COUNT);
+    private final ThreadPoolExecutor sealExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
+            divideProcessors(2),
+            Thread.ofPlatform().daemon().name("reader-seal-", 0).factory());
+    private final ForkJoinPool bulkPool = BackgroundThreads.createForkJoinPool(divideProcessors(1));
+    private final ExecutorService mergeExecutor = createBackgroundPool("reader-merge-", divideProcessors(4));
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("reader-supervisor").unstarted(this::runLoop);
@@ -68,7 +75,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.replicas = replicas;
         this.view = view;
         this.store = store;
-        this.feeds = new LogFeeds(log, view, progressListener);
+        this.feeds = new LogFeeds(log, view, bulkPool, progressListener);
         Path directory = config.dataDirectory().resolve(role.getWireName());
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
         this.runDirectory = directory.resolve("runs");
@@ -76,7 +83,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.options = new PartitionOptions(
                 components,
                 () -> new Retention(view.getGcHorizonTs(), view::isCollectionDropped),
-                sealExecutor,
+                this::submitSeal,
                 mergeExecutor,
                 PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
     }
@@ -85,12 +92,18 @@ public final class ReplicaSupervisor implements AutoCloseable {
         return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), divisor);
     }
 
-    private static ExecutorService createPool(String namePrefix, int threadCount) {
-        return Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
+    private static ExecutorService createBackgroundPool(String namePrefix, int threadCount) {
+        return Executors.newFixedThreadPool(threadCount, BackgroundThreads.createFactory(namePrefix));
+    }
+
+    /** A seal has the priority of the mutations that made it necessary. */
+    private void submitSeal(Runnable task) {
+        (bulkPool.equals(ForkJoinTask.getPool()) ? bulkPool : sealExecutor).execute(task);
     }
 
     public void start() {
+        // A thread that is started on demand would inherit the priority of a background thread.
+        sealExecutor.prestartAllCoreThreads();
         thread.start();
     }
 
@@ -166,7 +179,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         isClosed = true;
         wakeups.release();
         Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
-        for (ExecutorService executor : List.of(installExecutor, sealExecutor, mergeExecutor)) {
+        for (ExecutorService executor : List.of(installExecutor, sealExecutor, bulkPool, mergeExecutor)) {
             executor.shutdownNow();
             var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
         }

@@ -1,0 +1,63 @@
+package io.tidemark.api.node;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Threads for merges and log replay, which yield the CPU to queries. A thread that one of them starts inherits its
+ * priority. See {@code journal/three-failures.md}.
+ */
+public final class BackgroundThreads {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundThreads.class);
+    private static final int PRIO_PROCESS = 0;
+    private static final int CALLING_THREAD = 0;
+    /** A tenth of a normal thread's weight, so background work still advances on a saturated machine. */
+    private static final int NICE_VALUE = 10;
+
+    private BackgroundThreads() {}
+
+    public static ThreadFactory createFactory(String namePrefix) {
+        ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
+        return task -> factory.newThread(() -> {
+            lowerPriority();
+            task.run();
+        });
+    }
+
+    /** A parallel stream that starts in this pool stays in it. */
+    public static ForkJoinPool createForkJoinPool(int parallelism) {
+        return new ForkJoinPool(
+                parallelism,
+                pool -> new ForkJoinWorkerThread(pool) {
+                    @Override
+                    protected void onStart() {
+                        lowerPriority();
+                    }
+                },
+                null,
+                false);
+    }
+
+    /** The JVM ignores {@link Thread#setPriority} on Linux. On other systems, setpriority affects the whole process. */
+    private static void lowerPriority() {
+        if (!System.getProperty("os.name").equals("Linux")) {
+            return;
+        }
+        try {
+            Linker linker = Linker.nativeLinker();
+            ValueLayout.OfInt integer = ValueLayout.JAVA_INT;
+            int _ = (int) linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow("setpriority"),
+                            FunctionDescriptor.of(integer, integer, integer, integer))
+                    .invokeExact(PRIO_PROCESS, CALLING_THREAD, NICE_VALUE);
+        } catch (Throwable e) {
+            LOGGER.warn("Cannot lower the priority of a background thread: {}", e.toString());
+        }
+    }
+}

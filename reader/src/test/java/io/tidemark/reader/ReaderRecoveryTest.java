@@ -12,7 +12,10 @@ import io.tidemark.indexer.fake.FakeController;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReaderRecoveryTest extends ReaderFixture {
     @Test
@@ -40,6 +43,32 @@ class ReaderRecoveryTest extends ReaderFixture {
         verifyKeywordLane(startReader(Role.KEYWORD_READER), snapshotTs);
         assertThat(cluster.store.downloadCount).hasValue(3);
         waitUntil(() -> FakeCluster.listFileNames(segments).equals(expectedNames));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "checkpoint", ".rows"})
+    void restartAfterCrashRestoresIntactRuns(String corruptSuffix) throws Exception {
+        long snapshotTs = cluster.writeRecords(2500);
+        startReader(Role.KEYWORD_READER);
+        Path runs = directory.resolve("keyword-reader/keyword-reader/runs");
+        waitUntil(() -> FakeCluster.listFileNames(runs).stream()
+                        .filter(name -> name.endsWith("checkpoint"))
+                        .count()
+                == 3);
+        // A clean shutdown deletes the runs, so they are moved aside first.
+        Path savedRuns = Files.move(runs, directory.resolve("saved-runs"));
+        stopNodes();
+        IOUtils.rm(runs);
+        Files.move(savedRuns, runs);
+        for (Path file : FakeCluster.listFiles(runs)) {
+            if (file.toString().endsWith(corruptSuffix)) {
+                FakeCluster.corruptFile(file);
+            }
+        }
+
+        verifyKeywordLane(startReader(Role.KEYWORD_READER), snapshotTs);
+        assertThat(countDeltaRows()).isEqualTo(5000);
+        waitUntil(() -> Files.notExists(runs.resolveSibling("previous-runs")));
     }
 
     @Test

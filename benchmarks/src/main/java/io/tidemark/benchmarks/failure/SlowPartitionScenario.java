@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 final class SlowPartitionScenario extends Scenario {
     private static final int PARTITION_COUNT = 200;
     private static final int DOCUMENT_COUNT = 300_000;
-    private static final int TENANT_COUNT = 1000;
+    private static final int TENANT_COUNT = 400;
     /** The largest tenant then spans all partitions, and most tenants span one. */
     private static final int DOCUMENTS_PER_PARTITION = 200;
     /** With four keyword readers, two can hold every replica of a partition while the others keep serving. */

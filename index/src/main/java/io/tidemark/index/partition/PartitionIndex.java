@@ -6,6 +6,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.RowSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,13 +34,29 @@ public final class PartitionIndex implements AutoCloseable {
      * @param runDirectory private to this partition; emptied now and on close, and created on first use
      */
     public PartitionIndex(Path segmentDirectory, Path runDirectory, PartitionOptions options) throws IOException {
+        this(segmentDirectory, runDirectory, options, (_, _) -> {});
+    }
+
+    /** @param runListener can store the list of runs for {@link #restoreRuns} */
+    public PartitionIndex(Path segmentDirectory, Path runDirectory, PartitionOptions options, RunListener runListener)
+            throws IOException {
         if (Files.exists(runDirectory)) {
             MoreFiles.deleteDirectoryContents(runDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
         this.options = options;
         state = new PartitionState(options);
-        installer = new SourceInstaller(segmentDirectory, runDirectory, options, state);
+        installer = new SourceInstaller(segmentDirectory, runDirectory, options, state, runListener);
         compactor = new DeltaCompactor(runDirectory, options, state, installer);
+    }
+
+    /**
+     * Takes over the runs that an earlier process left in {@code directory}, and advances {@link #getAppliedTs()} to
+     * their end. Call it first, and then install a manifest before any other call, even if this one fails.
+     *
+     * @param flushedTs that of the manifest; not below the value that the listener got with {@code runs}
+     */
+    public void restoreRuns(Path directory, List<SegmentInfo> runs, long flushedTs) throws IOException {
+        installer.restoreRuns(directory, runs, flushedTs);
     }
 
     /**

@@ -1,12 +1,14 @@
 package io.tidemark.index.partition;
 
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,8 +28,15 @@ final class SourceInstaller {
     private final Path runDirectory;
     private final PartitionOptions options;
     private final PartitionState state;
+    private final RunListener runListener;
 
-    SourceInstaller(Path segmentDirectory, Path runDirectory, PartitionOptions options, PartitionState state) {
+    SourceInstaller(
+            Path segmentDirectory,
+            Path runDirectory,
+            PartitionOptions options,
+            PartitionState state,
+            RunListener runListener) {
+        this.runListener = runListener;
         this.segmentDirectory = segmentDirectory;
         this.runDirectory = runDirectory;
         this.options = options;
@@ -49,6 +58,30 @@ final class SourceInstaller {
         try (SourceList current = state.acquireSources()) {
             replaceSources(
                     current, manifest.getFlushedTs(), manifest.getSegmentsList(), listInfos(current.runs), Set.of());
+        }
+    }
+
+    /** Moves {@code runs} here from {@code directory} under new names, and opens them as the only sources. */
+    synchronized void restoreRuns(Path directory, List<SegmentInfo> runs, long flushedTs) throws IOException {
+        Files.createDirectories(runDirectory);
+        List<SegmentInfo> movedRuns = new ArrayList<>();
+        try (SourceList current = state.acquireSources()) {
+            for (SegmentInfo run : runs) {
+                SegmentFiles.verifyFiles(directory, run, options.components());
+                movedRuns.add(run.toBuilder()
+                        .setName(PartitionState.createSourceName())
+                        .build());
+                for (SegmentFile file : run.getFilesList()) {
+                    Files.move(
+                            directory.resolve(SegmentFiles.getFileName(run, file)),
+                            runDirectory.resolve(SegmentFiles.getFileName(movedRuns.getLast(), file)));
+                }
+            }
+            replaceSources(current, flushedTs, List.of(), movedRuns, Set.of());
+        } finally {
+            // Also after a failure of the listener: the log must never be applied on top of published runs.
+            state.peekSources().runs.forEach(run -> state.applyMutations(List.of(), 0, run.getThroughTs()));
+            deleteUnusedRuns(movedRuns);
         }
     }
 
@@ -113,7 +146,15 @@ final class SourceInstaller {
         } finally {
             opened.forEach(Segment::close);
         }
-        deleteUnusedRuns(listInfos(current.runs));
+        List<SegmentInfo> previousRuns = listInfos(current.runs);
+        try {
+            List<SegmentInfo> publishedRuns = listInfos(SourceList.sortByTimestamp(runs));
+            if (!publishedRuns.equals(previousRuns)) {
+                runListener.recordRuns(flushedTs, publishedRuns);
+            }
+        } finally {
+            deleteUnusedRuns(previousRuns);
+        }
     }
 
     private void deleteUnusedRuns(List<SegmentInfo> candidates) throws IOException {

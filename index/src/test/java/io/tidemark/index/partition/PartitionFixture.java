@@ -27,6 +27,7 @@ final class PartitionFixture {
     final Path segmentDirectory;
     final Path runDirectory;
     volatile long gcHorizonTs;
+    volatile List<SegmentInfo> recordedRuns = List.of();
 
     private final SegmentWriter writer;
     private final List<SegmentInfo> segments = new ArrayList<>();
@@ -40,10 +41,12 @@ final class PartitionFixture {
     }
 
     PartitionIndex openIndex(Executor sealExecutor, Executor mergeExecutor, int headOperationLimit) throws IOException {
+        recordedRuns = List.of();
         return new PartitionIndex(
                 segmentDirectory,
                 runDirectory,
-                new PartitionOptions(COMPONENTS, this::getRetention, sealExecutor, mergeExecutor, headOperationLimit));
+                new PartitionOptions(COMPONENTS, this::getRetention, sealExecutor, mergeExecutor, headOperationLimit),
+                (_, runs) -> recordedRuns = runs);
     }
 
     List<Mutation> listMutations(long afterTs, long throughTs) {

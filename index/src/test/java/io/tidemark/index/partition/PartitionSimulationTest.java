@@ -3,8 +3,10 @@ package io.tidemark.index.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.SegmentFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,8 +145,26 @@ class PartitionSimulationTest {
             }
             case 1 -> fixture.droppedCollections.add((long) COLLECTION_COUNT - random.nextInt(2));
             case 2, 3, 4, 5, 6 -> fixture.gcHorizonTs = random.nextLong(fixture.gcHorizonTs, latestTs + 1);
+            case 7, 8, 9 -> restartFromRuns();
             default -> {}
         }
+    }
+
+    /** Hard links keep the files as a crash would leave them. */
+    private void restartFromRuns() throws IOException {
+        List<SegmentInfo> runs = fixture.recordedRuns;
+        Path previousDirectory = Files.createTempDirectory(fixture.runDirectory.getParent(), "previous");
+        for (SegmentInfo run : runs) {
+            for (SegmentFile file : run.getFilesList()) {
+                String name = SegmentFiles.getFileName(run, file);
+                Files.createLink(previousDirectory.resolve(name), fixture.runDirectory.resolve(name));
+            }
+        }
+        index.close();
+        openIndex();
+        index.restoreRuns(previousDirectory, runs, fixture.getManifest().getFlushedTs());
+        index.installManifest(fixture.getManifest());
+        runs.forEach(run -> assertThat(index.getAppliedTs()).isGreaterThanOrEqualTo(run.getThroughTs()));
     }
 
     private void acquireAndVerify() {

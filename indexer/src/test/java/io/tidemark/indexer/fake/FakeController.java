@@ -230,7 +230,7 @@ public final class FakeController implements ControllerClient, ClusterView {
 
     @Override
     public ByteString getCursorKey() {
-        throw new UnsupportedOperationException();
+        return ByteString.copyFromUtf8("the cursor key of the test cluster");
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,11 @@ final class Replica {
     private final PartitionOptions options;
     private final ObjectCache cache;
     private final PartitionIndex index;
+    private final DeltaCheckpoint checkpoint;
     private final long catchUpTs;
+    /** Holds the runs of the previous process, until they are restored. */
+    private volatile @Nullable Path previousRunDirectory;
+
     private volatile long installedVersion = NOT_LOADED;
     private volatile boolean isInstalling;
     private volatile boolean isRetired;
@@ -47,13 +52,21 @@ final class Replica {
             ObjectStore store,
             PartitionOptions options,
             Path segmentDirectory,
-            Path runDirectory)
+            Path runDirectory,
+            @Nullable Path previousRunDirectory)
             throws IOException {
         this.partition = partition;
         this.view = view;
         this.options = options;
         this.cache = new ObjectCache(store, segmentDirectory);
-        this.index = new PartitionIndex(segmentDirectory, runDirectory, options);
+        this.previousRunDirectory = previousRunDirectory;
+        DeltaCheckpoint checkpoint = new DeltaCheckpoint(partition, view);
+        this.checkpoint = checkpoint;
+        this.index = new PartitionIndex(
+                segmentDirectory,
+                runDirectory,
+                options,
+                (flushedTs, runs) -> checkpoint.writeRuns(runDirectory, flushedTs, runs));
         this.catchUpTs = view.getLatestCut().getTs();
     }
 
@@ -118,7 +131,9 @@ final class Replica {
     private void runInstallation(Runnable loadListener) {
         boolean wasLoaded = isLoaded();
         try {
-            installManifest(view.getManifest(partition));
+            PartitionManifest manifest = view.getManifest(partition);
+            restoreRuns(manifest.getFlushedTs());
+            installManifest(manifest);
         } catch (IOException | RuntimeException | Error e) {
             nextInstallNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             if (e instanceof IOException) {
@@ -132,6 +147,24 @@ final class Replica {
         if (!wasLoaded) {
             loadListener.run();
         }
+    }
+
+    private void restoreRuns(long flushedTs) {
+        Path directory = previousRunDirectory;
+        if (directory == null) {
+            return;
+        }
+        try {
+            index.restoreRuns(directory, checkpoint.readRuns(directory, flushedTs), flushedTs);
+        } catch (IOException e) {
+            LOG.info("Replaying the whole delta of partition {}: {}", partition, e.toString());
+        } finally {
+            previousRunDirectory = null;
+        }
+    }
+
+    boolean isRestoring() {
+        return previousRunDirectory != null;
     }
 
     private void installManifest(PartitionManifest manifest) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.reader.replica;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.Assignments;
@@ -27,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final LogFeeds feeds;
     private final Path segmentDirectory;
     private final Path runDirectory;
+    private final Path previousRunDirectory;
     private final PartitionOptions options;
     private final ExecutorService installExecutor = createBackgroundPool("reader-install-", INSTALL_THREAD_COUNT);
     private final ThreadPoolExecutor sealExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
@@ -57,6 +60,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             Thread.ofPlatform().daemon().name("reader-supervisor").unstarted(this::runLoop);
     private volatile boolean isClosed;
     private boolean hasStaleDirectories = true;
+    private boolean hasPreviousRuns;
     private long replicaSequence;
 
     /** @param progressListener called on a subscription's thread after each applied batch */
@@ -79,7 +83,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
         Path directory = config.dataDirectory().resolve(role.getWireName());
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
         this.runDirectory = directory.resolve("runs");
-        IOUtils.rm(runDirectory);
+        this.previousRunDirectory = directory.resolve("previous-runs");
+        IOUtils.rm(previousRunDirectory);
+        if (Files.exists(runDirectory)) {
+            Files.move(runDirectory, previousRunDirectory);
+            hasPreviousRuns = true;
+        }
         this.options = new PartitionOptions(
                 components,
                 () -> new Retention(view.getGcHorizonTs(), view::isCollectionDropped),
@@ -147,6 +156,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
         if (hasStaleDirectories && (!assigned.isEmpty() || replicaSequence > 0)) {
             deleteStaleDirectories();
         }
+        if (hasPreviousRuns
+                && replicaSequence > 0
+                && replicas.getReplicas().stream().noneMatch(Replica::isRestoring)) {
+            hasPreviousRuns = false;
+            IOUtils.rm(previousRunDirectory);
+        }
     }
 
     private void addReplica(int partition) throws IOException {
@@ -157,9 +172,19 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 store,
                 options,
                 segmentDirectory.resolve(Integer.toString(partition)),
-                runDirectory.resolve(partition + "-" + replicaSequence++));
+                runDirectory.resolve(partition + "-" + replicaSequence++),
+                findPreviousRuns(partition));
         replicas.addReplica(replica);
         replica.refreshManifest(installExecutor, wakeups::release);
+    }
+
+    private @Nullable Path findPreviousRuns(int partition) throws IOException {
+        if (!hasPreviousRuns) {
+            return null;
+        }
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(previousRunDirectory, partition + "-*")) {
+            return Iterables.getFirst(directories, null);
+        }
     }
 
     private void deleteStaleDirectories() throws IOException {

@@ -45,6 +45,7 @@ public final class BackgroundThreads {
     }
 
     /** The JVM ignores {@link Thread#setPriority} on Linux. On other systems, setpriority affects the whole process. */
+    @SuppressWarnings("restricted") // The launcher enables native access.
     private static void lowerPriority() {
         if (!System.getProperty("os.name").equals("Linux")) {
             return;

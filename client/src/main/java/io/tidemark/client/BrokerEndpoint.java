@@ -88,7 +88,8 @@ final class BrokerEndpoint implements AutoCloseable {
 
     /** Returns true with a probability that falls to zero after a failure. */
     synchronized boolean isWarmingUp() {
-        return System.nanoTime() - excludedUntilNanos < ThreadLocalRandom.current().nextLong(SLOW_START_NANOS);
+        return System.nanoTime() - excludedUntilNanos
+                < ThreadLocalRandom.current().nextLong(SLOW_START_NANOS);
     }
 
     @Override

@@ -79,7 +79,7 @@ abstract class Scenario implements Callable<Integer> {
         try {
             Workload workload = new Workload(scratch.resolve("workload"));
             setup.generator().writeWorkload(workload);
-            Path directory = Files.createDirectory(scratch.resolve("cluster"));
+            Path directory = Files.createDirectories(scratch.resolve("cluster"));
             Files.createSymbolicLink(
                     directory.resolve("logs"),
                     Files.createDirectories(output.resolve("logs")).toAbsolutePath());

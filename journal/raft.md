@@ -17,8 +17,8 @@ under an idle leader), and that its linearizable read came from a deposed leader
 | Our own Raft | Not tried: elections, the segmented log and snapshot transfer are what a library is for. |
 
 Each group is its own Ratis server. A peer id is the member's index, so a dead member is replaced by starting an empty
-node at its address. The guard makes that safe, and no membership change is needed. Leadership transfer is refused,
-because nothing uses it.
+node at its address. The guard makes that safe, and no membership change is needed. A leadership transfer needs no rule of
+its own: the election that it starts sends ordinary vote requests through the guard.
 
 ## What reading the source of Ratis showed
 
@@ -35,6 +35,18 @@ The first plan was to use its default appender. These findings led to `FollowerA
    50 MB/s such a request outlasts the election timeout, so our requests stop at 2 MB.
 
 None of these was reproduced as a failure; they come from the source.
+
+## Telling followers the commit index
+
+A follower learns the commit index only with the next request. The first appender sent an extra one after every commit, so
+that followers could serve consumers at once. That doubled the Raft messages, and consumers read from the leader anyway, so
+it is gone. A consumer that can reach only a follower is up to one heartbeat (150 ms) behind.
+
+## A mistake of ours
+
+The appender first called the inherited `onFollowerTerm`, which takes the server's lock. A deposed leader holds that lock while
+it waits for its appenders to stop, so a leader that resumed from SIGSTOP froze for 5 s, and a second fault in that time gave
+gaps of 3.6 to 3.9 s. With the call moved to `LeaderState`, the worst gap in 12 faults was 1.3 s.
 
 ## Compaction
 

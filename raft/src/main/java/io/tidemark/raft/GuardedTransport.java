@@ -101,7 +101,8 @@ final class GuardedTransport implements RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("Leadership transfer is disabled in " + groupName);
+        return StartLeaderElectionReplyProto.parseFrom(sendMessage(
+                request.getServerRequest(), request, CONTROL_TIMEOUT, RaftServiceBlockingStub::startElection));
     }
 
     private byte[] sendMessage(

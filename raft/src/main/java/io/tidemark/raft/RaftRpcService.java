@@ -10,6 +10,7 @@ import io.tidemark.raft.proto.RaftServiceGrpc;
 import io.tidemark.raft.proto.RatisMessage;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Routes inbound Raft messages to this process's members. */
@@ -28,6 +30,10 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     synchronized void addMember(String groupName, RatisMember member) {
         excludedAddresses.forEach(member.getGuard()::excludeMember);
         members.put(groupName, member);
+    }
+
+    List<RatisMember> listMembers() {
+        return List.copyOf(members.values());
     }
 
     @Override
@@ -56,6 +62,16 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                 observer,
                 member -> CompletableFuture.completedFuture(
                         wrapReply(member.handleSnapshot(InstallSnapshotRequestProto.parseFrom(
+                                request.getPayload().toByteArray())))));
+    }
+
+    @Override
+    public void startElection(RatisMessage request, StreamObserver<RatisMessage> observer) {
+        dispatchCall(
+                request.getGroupName(),
+                observer,
+                member -> CompletableFuture.completedFuture(
+                        wrapReply(member.handleTransfer(StartLeaderElectionRequestProto.parseFrom(
                                 request.getPayload().toByteArray())))));
     }
 

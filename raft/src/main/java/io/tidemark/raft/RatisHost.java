@@ -19,6 +19,11 @@ public final class RatisHost implements RaftHost {
         context.addService(service);
     }
 
+    /** Hands every group that this node leads to another member, so that a planned stop costs no election timeout. */
+    public void transferLeaderships() {
+        service.listMembers().forEach(RatisMember::transferLeadership);
+    }
+
     @Override
     public RaftMember startMember(String groupName, List<String> addresses, ReplicatedStateMachine stateMachine)
             throws IOException {

@@ -27,12 +27,15 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -44,6 +47,7 @@ import org.slf4j.LoggerFactory;
 /** A Ratis server with one group. Every inbound message passes the {@link RecoveryGuard}. */
 final class RatisMember implements RaftMember {
     private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
     private static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientId clientId = ClientId.randomId();
@@ -185,6 +189,30 @@ final class RatisMember implements RaftMember {
                     TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
         }
         return reply;
+    }
+
+    /** The election that this starts sends ordinary vote requests, which pass the guard like any others. */
+    StartLeaderElectionReplyProto handleTransfer(StartLeaderElectionRequestProto request) throws IOException {
+        return server.startLeaderElection(request);
+    }
+
+    /** Blocks briefly. A failed transfer is harmless: the other members then elect a leader after their timeout. */
+    void transferLeadership() {
+        for (RaftPeer peer : division.getGroup().getPeers()) {
+            if (division.getInfo().isLeader() && !peer.getId().equals(division.getId())) {
+                try {
+                    server.transferLeadership(new TransferLeadershipRequest(
+                            clientId,
+                            division.getId(),
+                            groupId,
+                            nextCallId.getAndIncrement(),
+                            peer.getId(),
+                            TRANSFER_TIMEOUT.toMillis()));
+                } catch (IOException failure) {
+                    LOG.warn("{} could not transfer its leadership: {}", division.getMemberId(), failure.toString());
+                }
+            }
+        }
     }
 
     private void checkLeader(long leaderTerm) throws IOException {

@@ -24,7 +24,7 @@ final class RaftGroupFixture implements AutoCloseable {
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final Path root;
 
-    record Node(NodeContext context, RaftMember member, ListState state) {}
+    record Node(NodeContext context, RatisHost host, RaftMember member, ListState state) {}
 
     static final class ListState implements ReplicatedStateMachine {
         final List<String> values = new CopyOnWriteArrayList<>();
@@ -97,8 +97,8 @@ final class RaftGroupFixture implements AutoCloseable {
                 1,
                 Settings.parseOverrides(Map.of())));
         ListState state = new ListState();
-        nodes[index] =
-                new Node(context, new RatisHost(context, failures::add).startMember("test", addresses, state), state);
+        RatisHost host = new RatisHost(context, failures::add);
+        nodes[index] = new Node(context, host, host.startMember("test", addresses, state), state);
     }
 
     void stopNode(int index) throws IOException {

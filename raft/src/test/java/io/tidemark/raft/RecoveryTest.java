@@ -222,6 +222,24 @@ class RecoveryTest {
     }
 
     @Test
+    void leadershipTransferDuringARecoveryKeepsEveryEntry() throws Exception {
+        int leader = group.waitForLeader();
+        int wiped = (leader + 1) % 3;
+        group.stopNode(wiped);
+        deleteDisk(wiped);
+        group.appendValue("second");
+        group.startNode(wiped);
+        RaftGroupFixture.waitUntil("another leader", () -> {
+            group.nodes[leader].host().transferLeaderships();
+            return group.findLeader() >= 0 && group.findLeader() != leader;
+        });
+        group.appendValue("third");
+        for (int index = 0; index < 3; index++) {
+            group.waitForValues(index, "first", "second", "third");
+        }
+    }
+
+    @Test
     void operatorEndsTheWaitForALostMember() throws Exception {
         group.stopNode(2);
         group.stopNode(1);

@@ -12,7 +12,6 @@ import io.tidemark.controller.RemoteControllerClient;
 import io.tidemark.indexer.Indexer;
 import io.tidemark.log.LogServer;
 import io.tidemark.log.RemoteLogClient;
-import io.tidemark.raft.RaftHost;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.reader.ReaderServer;
 import io.tidemark.storage.ObjectStore;
@@ -134,7 +133,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     private static void startRoles(NodeContext context) throws Exception {
         Set<Role> roles = context.getConfig().roles();
-        RaftHost raftHost = new RatisHost(context, NodeCommand::haltProcess);
+        RatisHost raftHost = new RatisHost(context, NodeCommand::haltProcess);
+        Runtime.getRuntime().addShutdownHook(new Thread(raftHost::transferLeaderships));
         if (roles.contains(Role.CONTROLLER)) {
             ControllerServer.start(context, raftHost);
         }

@@ -3,6 +3,7 @@ package io.tidemark.index.partition;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentWriter;
 import java.io.IOException;
@@ -10,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -60,7 +60,7 @@ final class DeltaCompactor {
     void compactDelta() throws IOException {
         List<SegmentInfo> largeMerge;
         synchronized (this) {
-            sealFrozenHeads();
+            sealIntoNewestRuns();
             largeMerge = mergeSmallRuns();
         }
         if (!largeMerge.isEmpty() && !submitTask(options.mergeExecutor(), () -> runLargeMerge(largeMerge))) {
@@ -70,24 +70,31 @@ final class DeltaCompactor {
 
     /** Writes the heads that are frozen now as one run. */
     synchronized void sealFrozenHeads() throws IOException {
+        writeRun(List.of(), state.listFrozenHeads());
+    }
+
+    /** Seals the frozen heads together with the runs of the small merge that would follow, which saves one write. */
+    private void sealIntoNewestRuns() throws IOException {
         List<HeadSource> heads = state.listFrozenHeads();
-        if (!heads.isEmpty()) {
-            installer.replaceRuns(
-                    heads,
-                    writer.writeRun(
-                            PartitionState.createSourceName(),
-                            heads,
-                            0,
-                            options.retention().get()));
+        if (heads.isEmpty()) {
+            return;
         }
+        SegmentInfo sealed = SegmentInfo.newBuilder()
+                .setThroughTs(heads.getLast().getThroughTs())
+                .setKeyCount(Math.toIntExact(
+                        heads.stream().mapToLong(HeadSource::getOperationCount).sum()))
+                .build();
+        List<SegmentInfo> runs = new ArrayList<>(listMergeableRuns(reservedRuns));
+        runs.add(sealed);
+        List<SegmentInfo> inputs = selectMerge(runs);
+        writeRun(inputs.contains(sealed) && !isLarge(inputs) ? inputs.subList(0, inputs.size() - 1) : List.of(), heads);
     }
 
     /** Returns the inputs of a large merge that it has reserved, or an empty list. */
     private List<SegmentInfo> mergeSmallRuns() throws IOException {
         while (true) {
             List<SegmentInfo> reserved = reservedRuns;
-            List<SegmentInfo> runs = SourceInstaller.listInfos(state.peekSources().runs);
-            List<SegmentInfo> inputs = selectMerge(reserved.isEmpty() ? runs : listSmallNewerRuns(runs, reserved));
+            List<SegmentInfo> inputs = selectMerge(listMergeableRuns(reserved));
             if (inputs.isEmpty()) {
                 return inputs;
             }
@@ -95,8 +102,13 @@ final class DeltaCompactor {
                 reservedRuns = inputs;
                 return inputs;
             }
-            mergeRuns(inputs);
+            writeRun(inputs, List.of());
         }
+    }
+
+    private List<SegmentInfo> listMergeableRuns(List<SegmentInfo> reserved) {
+        List<SegmentInfo> runs = SourceInstaller.listInfos(state.peekSources().runs);
+        return reserved.isEmpty() ? runs : listSmallNewerRuns(runs, reserved);
     }
 
     /** Returns the small history runs and the newest adjacent small runs, none of them reserved. */
@@ -127,21 +139,27 @@ final class DeltaCompactor {
 
     private void runLargeMerge(List<SegmentInfo> inputs) throws IOException {
         try {
-            mergeRuns(inputs);
+            writeRun(inputs, List.of());
         } finally {
             reservedRuns = List.of();
         }
         scheduleCompaction();
     }
 
-    private void mergeRuns(List<SegmentInfo> infos) throws IOException {
+    /** Replaces the runs of {@code infos} and the frozen {@code heads}, which follow them, with one run. */
+    private void writeRun(List<SegmentInfo> infos, List<HeadSource> heads) throws IOException {
         try (SourceList sources = state.acquireSources()) {
             Map<String, Segment> runs = SourceInstaller.indexByName(sources.runs);
             // An input is gone if it has expired or a manifest has covered it since it was selected.
-            List<Segment> inputs = infos.stream()
-                    .flatMap(info -> Optional.ofNullable(runs.get(info.getName())).stream())
-                    .toList();
-            if (inputs.size() > 1) {
+            List<RowSource> inputs = new ArrayList<>();
+            infos.stream()
+                    .map(SegmentInfo::getName)
+                    .filter(runs::containsKey)
+                    .map(runs::get)
+                    .forEach(inputs::add);
+            boolean hasHeads =
+                    inputs.addAll(sources.heads.stream().filter(heads::contains).toList());
+            if (hasHeads || inputs.size() > 1) {
                 installer.replaceRuns(
                         inputs,
                         writer.writeRun(

@@ -38,6 +38,9 @@ final class WarmUp implements ResponseSink {
     private static final int MUTATIONS_PER_ROUND = 32;
     private static final int CALLS_PER_ROUND = 8;
     private static final int ATTRIBUTE_VALUE_COUNT = 8;
+    /** A partition of a collection this large is searched approximately, which runs the code scan. */
+    private static final int LARGE_PARTITION_COUNT = 1000;
+
     private static final String ATTRIBUTE_NAME = "group";
 
     private final ReaderLane lane;
@@ -106,7 +109,7 @@ final class WarmUp implements ResponseSink {
             VectorRequest.Builder vector = VectorRequest.newBuilder()
                     .setVector(ByteString.copyFrom(Embedding.embedText(text)))
                     .setHitCount(hitCount)
-                    .setCollectionPartitionCount(1);
+                    .setCollectionPartitionCount(random.nextBoolean() ? 1 : LARGE_PARTITION_COUNT);
             request.setVector(isFiltered ? vector.setFilter(filter) : vector);
         } else if (random.nextBoolean()) {
             KeywordRequest.Builder keyword = KeywordRequest.newBuilder()

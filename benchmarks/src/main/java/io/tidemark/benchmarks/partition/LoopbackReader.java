@@ -31,9 +31,7 @@ import java.util.concurrent.TimeUnit;
 /** Serves one lane of one partition on a loopback port, and calls it over one stream as a broker does. */
 final class LoopbackReader implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
-    /** The reader refuses a call that would wait a sixteenth of its timeout, and exact searches queue for minutes. */
-    private static final Duration CALL_TIMEOUT = Duration.ofHours(2);
-
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
     private static final int CALLS_PER_MESSAGE = 64;
 
     private final Map<Long, CompletableFuture<ReaderResponse>> pendingCalls = new ConcurrentHashMap<>();
@@ -47,7 +45,8 @@ final class LoopbackReader implements AutoCloseable {
 
     LoopbackReader(ReaderLane lane, PartitionIndex index, int threadCount) throws IOException {
         snapshotTs = index.getAppliedTs();
-        maxPendingCallCount = 2 * threadCount * CALLS_PER_MESSAGE;
+        // With a standing queue of slow calls, the reader would refuse some as overloaded.
+        maxPendingCallCount = threadCount * CALLS_PER_MESSAGE;
         workers = new WorkerPool(
                 threadCount,
                 lane.maxBatchSize(),
@@ -62,7 +61,7 @@ final class LoopbackReader implements AutoCloseable {
         stream = ReaderServiceGrpc.newStub(channel).exchange(new ResponseObserver());
     }
 
-    /** Returns the responses in order. It keeps enough calls pending that every batch is full; a failed call throws. */
+    /** Returns the responses in order. Each message fills one batch; a failed call throws. */
     List<ReaderResponse> executeCalls(List<ReaderRequest.Builder> requests) {
         List<CompletableFuture<ReaderResponse>> responses = new ArrayList<>();
         for (int start = 0; start < requests.size(); start += CALLS_PER_MESSAGE) {

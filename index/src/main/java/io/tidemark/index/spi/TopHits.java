@@ -52,9 +52,14 @@ public final class TopHits {
     public Hits toHits() {
         Hit[] ranking = Arrays.copyOf(heap, size);
         Arrays.sort(ranking, TopHits::compareRanks);
+        // A row's id shares a cache line with its timestamp, and the misses of this short loop overlap.
+        long[] commitTimestamps = new long[size];
+        for (int i = 0; i < size; i++) {
+            commitTimestamps[i] = ranking[i].rows.getCommitTs(ranking[i].row);
+        }
         Hits.Builder hits = Hits.newBuilder();
-        for (Hit hit : ranking) {
-            hits.addIds(hit.getId()).addScores(hit.score).addCommitTimestamps(hit.rows.getCommitTs(hit.row));
+        for (int i = 0; i < size; i++) {
+            hits.addIds(ranking[i].getId()).addScores(ranking[i].score).addCommitTimestamps(commitTimestamps[i]);
         }
         return hits.build();
     }

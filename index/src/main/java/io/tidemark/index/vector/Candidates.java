@@ -6,90 +6,77 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
 
-/** Turns row masks into exactly scored rows, in passes that avoid unpredictable branches. One thread reuses it. */
+/** Turns block masks into rows and their products, in passes that avoid unpredictable branches. One thread reuses it. */
 final class Candidates {
     private static final int PASS_ROW_COUNT = 256;
 
-    private final int[] maskIndexes = new int[Stripe.MAX_BLOCK_COUNT];
+    final BlockMasks selection = new BlockMasks();
+
     private final int[] rows = new int[PASS_ROW_COUNT + BLOCK_ROW_COUNT];
     private final long[] products = new long[rows.length];
+    private int rowCount;
+    private int nextMask;
 
     /** Written only so that the compiler keeps the loads in {@link #prefetchVectors}. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchChecksum;
 
-    interface ScoreConsumer {
-        void acceptScore(int row, float score);
+    /** Starts reading {@link #selection}. */
+    void startPasses() {
+        selection.removeEmptyBlocks();
+        nextMask = 0;
     }
 
-    /** Passes each row of {@code masks} that scores at least {@code minimumScore} to {@code consumer}. */
-    void scoreRows(
-            MemorySegment vectors,
-            QueryScorer scorer,
-            long[] masks,
-            int firstBlock,
-            int blockCount,
-            float minimumScore,
-            ScoreConsumer consumer) {
-        int maskCount = 0;
-        for (int i = 0; i < blockCount; i++) {
-            maskIndexes[maskCount] = i;
-            maskCount += (int) ((masks[i] | -masks[i]) >>> 63);
+    /** Loads the next rows of {@link #selection}, which {@code layout} filled. Returns false if none was left. */
+    boolean advancePass(BlockLayout layout, MemorySegment vectors, QueryScorer scorer) {
+        if (nextMask == selection.count) {
+            return false;
         }
-        for (int next = 0; next < maskCount; ) {
-            int rowCount = 0;
-            while (next < maskCount && rowCount <= PASS_ROW_COUNT) {
-                int maskIndex = maskIndexes[next++];
-                rowCount = appendRows(masks[maskIndex], (firstBlock + maskIndex) * BLOCK_ROW_COUNT, rowCount);
-            }
-            prefetchVectors(vectors, rowCount);
-            computeProducts(vectors, scorer, rowCount);
-            emitScores(scorer, rowCount, minimumScore, consumer);
+        int slotCount = 0;
+        for (; nextMask < selection.count && slotCount <= PASS_ROW_COUNT; nextMask++) {
+            slotCount = appendSlots(selection.masks[nextMask], selection.blocks[nextMask] * BLOCK_ROW_COUNT, slotCount);
         }
+        rowCount = layout.resolveRows(rows, slotCount);
+        prefetchVectors(vectors);
+        scorer.computeProducts(vectors, rows, rowCount, products);
+        return true;
     }
 
-    /** Most masks have one or two bits, so the first two rows are written without a branch. */
-    private int appendRows(long mask, int firstRow, int rowCount) {
+    int getRowCount() {
+        return rowCount;
+    }
+
+    int getRow(int index) {
+        return rows[index];
+    }
+
+    long getProducts(int index) {
+        return products[index];
+    }
+
+    /** Most masks have one or two bits, so the first two slots are written without a branch. */
+    private int appendSlots(long mask, int firstSlot, int slotCount) {
         if (mask == -1L) {
             for (int i = 0; i < BLOCK_ROW_COUNT; i++) {
-                rows[rowCount + i] = firstRow + i;
+                rows[slotCount + i] = firstSlot + i;
             }
-            return rowCount + BLOCK_ROW_COUNT;
+            return slotCount + BLOCK_ROW_COUNT;
         }
-        rows[rowCount] = firstRow + Long.numberOfTrailingZeros(mask);
+        rows[slotCount] = firstSlot + Long.numberOfTrailingZeros(mask);
         long remaining = mask & (mask - 1);
-        rows[rowCount + 1] = firstRow + Long.numberOfTrailingZeros(remaining);
-        for (int i = rowCount + 2; (remaining &= remaining - 1) != 0; i++) {
-            rows[i] = firstRow + Long.numberOfTrailingZeros(remaining);
+        rows[slotCount + 1] = firstSlot + Long.numberOfTrailingZeros(remaining);
+        for (int i = slotCount + 2; (remaining &= remaining - 1) != 0; i++) {
+            rows[i] = firstSlot + Long.numberOfTrailingZeros(remaining);
         }
-        return rowCount + Long.bitCount(mask);
+        return slotCount + Long.bitCount(mask);
     }
 
     /** Java has no prefetch instruction; a short loop of independent loads overlaps the cache misses. */
-    private void prefetchVectors(MemorySegment vectors, int rowCount) {
+    private void prefetchVectors(MemorySegment vectors) {
         int checksum = 0;
         for (int i = 0; i < rowCount; i++) {
             checksum += vectors.get(JAVA_BYTE, (long) rows[i] * DIMENSION_COUNT);
         }
         prefetchChecksum = checksum;
-    }
-
-    private void computeProducts(MemorySegment vectors, QueryScorer scorer, int rowCount) {
-        for (int i = 0; i < rowCount; i++) {
-            products[i] = scorer.computeProducts(vectors, rows[i]);
-        }
-    }
-
-    private void emitScores(QueryScorer scorer, int rowCount, float minimumScore, ScoreConsumer consumer) {
-        long squaredBound = scorer.computeSquaredBound(minimumScore);
-        for (int i = 0; i < rowCount; i++) {
-            if (QueryScorer.canReachScore(products[i], squaredBound)) {
-                float score = scorer.computeScore(products[i]);
-                // False for NaN, the score of a zero vector.
-                if (score >= minimumScore) {
-                    consumer.acceptScore(rows[i], score);
-                }
-            }
-        }
     }
 }

@@ -20,33 +20,23 @@ final class CodeScanKernel {
 
     private CodeScanKernel() {}
 
-    /** Writes one row mask for each of {@code blockCount} blocks, from {@code masks[maskOffset]} on. */
-    static void scanBlocks(
-            MemorySegment codes,
-            int firstBlock,
-            int blockCount,
-            byte[] tables,
-            byte minimumSum,
-            long[] masks,
-            int maskOffset) {
+    /** Clears the bits of the rows in {@code selection} whose sum is below {@code minimumSum}. */
+    static void scanBlocks(MemorySegment codes, byte[] tables, byte minimumSum, BlockMasks selection) {
         if (LANE_COUNT == ENTRY_COUNT) {
-            scanWithWholeTables(codes, firstBlock, blockCount, tables, minimumSum, masks, maskOffset);
+            scanWithWholeTables(codes, tables, minimumSum, selection.blocks, selection.masks, selection.count);
         } else {
-            for (int i = 0; i < blockCount; i++) {
-                masks[maskOffset + i] = scanWithSplitTables(codes, firstBlock + i, tables, minimumSum);
+            for (int i = 0; i < selection.count; i++) {
+                selection.masks[i] &= scanWithSplitTables(codes, selection.blocks[i], tables, minimumSum);
             }
         }
     }
 
-    /** Unrolled so that the 16 tables stay in registers; each lookup is one permute for 64 rows. Do not extract a method that returns a vector: the compiler stops inlining at this size, and would allocate each result. */
+    /**
+     * Unrolled so that the 16 tables stay in registers; each lookup is one permute for 64 rows. Do not extract a method that
+     * returns a vector: the compiler stops inlining at this size, and would allocate each result.
+     */
     private static void scanWithWholeTables(
-            MemorySegment codes,
-            int firstBlock,
-            int blockCount,
-            byte[] tables,
-            byte minimumSum,
-            long[] masks,
-            int maskOffset) {
+            MemorySegment codes, byte[] tables, byte minimumSum, int[] blocks, long[] masks, int blockCount) {
         ByteVector table0 = ByteVector.fromArray(BYTES, tables, 0 * ENTRY_COUNT);
         ByteVector table1 = ByteVector.fromArray(BYTES, tables, 1 * ENTRY_COUNT);
         ByteVector table2 = ByteVector.fromArray(BYTES, tables, 2 * ENTRY_COUNT);
@@ -64,25 +54,44 @@ final class CodeScanKernel {
         ByteVector table14 = ByteVector.fromArray(BYTES, tables, 14 * ENTRY_COUNT);
         ByteVector table15 = ByteVector.fromArray(BYTES, tables, 15 * ENTRY_COUNT);
         for (int i = 0; i < blockCount; i++) {
-            MemorySegment block = codes.asSlice((long) (firstBlock + i) * BLOCK_BYTES, BLOCK_BYTES);
-            ByteVector sum = ByteVector.fromMemorySegment(BYTES, block, 0, ORDER)
+            // A slice for the block would save bounds checks, but the compiler allocates it.
+            long offset = (long) blocks[i] * BLOCK_BYTES;
+            ByteVector sum0 = ByteVector.fromMemorySegment(BYTES, codes, offset, ORDER)
                     .selectFrom(table0)
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 64, ORDER).selectFrom(table1))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 128, ORDER).selectFrom(table2))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 192, ORDER).selectFrom(table3))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 256, ORDER).selectFrom(table4))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 320, ORDER).selectFrom(table5))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 384, ORDER).selectFrom(table6))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 448, ORDER).selectFrom(table7))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 512, ORDER).selectFrom(table8))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 576, ORDER).selectFrom(table9))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 640, ORDER).selectFrom(table10))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 704, ORDER).selectFrom(table11))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 768, ORDER).selectFrom(table12))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 832, ORDER).selectFrom(table13))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 896, ORDER).selectFrom(table14))
-                    .add(ByteVector.fromMemorySegment(BYTES, block, 960, ORDER).selectFrom(table15));
-            masks[maskOffset + i] = sum.compare(VectorOperators.GE, minimumSum).toLong();
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 64, ORDER)
+                            .selectFrom(table1))
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 128, ORDER)
+                            .selectFrom(table2))
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 192, ORDER)
+                            .selectFrom(table3));
+            ByteVector sum1 = ByteVector.fromMemorySegment(BYTES, codes, offset + 256, ORDER)
+                    .selectFrom(table4)
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 320, ORDER)
+                            .selectFrom(table5))
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 384, ORDER)
+                            .selectFrom(table6))
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 448, ORDER)
+                            .selectFrom(table7));
+            ByteVector sum2 = ByteVector.fromMemorySegment(BYTES, codes, offset + 512, ORDER)
+                    .selectFrom(table8)
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 576, ORDER)
+                            .selectFrom(table9))
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 640, ORDER)
+                            .selectFrom(table10))
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 704, ORDER)
+                            .selectFrom(table11));
+            ByteVector sum3 = ByteVector.fromMemorySegment(BYTES, codes, offset + 768, ORDER)
+                    .selectFrom(table12)
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 832, ORDER)
+                            .selectFrom(table13))
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 896, ORDER)
+                            .selectFrom(table14))
+                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 960, ORDER)
+                            .selectFrom(table15));
+            masks[i] &= sum0.add(sum1)
+                    .add(sum2.add(sum3))
+                    .compare(VectorOperators.GE, minimumSum)
+                    .toLong();
         }
     }
 

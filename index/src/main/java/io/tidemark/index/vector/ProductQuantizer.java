@@ -18,7 +18,7 @@ final class ProductQuantizer {
     private static final int SUBSPACE_DIMENSION_COUNT = DIMENSION_COUNT / SUBSPACE_COUNT;
     private static final int ENTRY_BITS = 6;
     /** The fixed-point length of a unit vector. */
-    private static final int UNIT_LENGTH = 1024;
+    static final int UNIT_LENGTH = 1024;
     /** Table units for a cosine of 1. */
     private static final int TABLE_SCALE = 150;
     /** Subtracted from each table entry, so that a signed byte sum covers estimates from -0.53 to 1.16. */
@@ -87,7 +87,7 @@ final class ProductQuantizer {
     }
 
     /** Returns the rotated vector with length {@link #UNIT_LENGTH}, or zeros for a zero vector. */
-    private static int[] computeDirection(byte[] vector) {
+    static int[] computeDirection(byte[] vector) {
         int[] values = new int[DIMENSION_COUNT];
         int squaredNorm = 0;
         for (int i = 0; i < DIMENSION_COUNT; i++) {

@@ -10,29 +10,15 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The exact score and the eligibility of rows for one query vector.
- *
- * <p>A row is eligible unless its table sum underestimates its exact score by more than a margin. The required sum rises
- * with the score, so a scan at the sum that one score requires finds every eligible row with at least that score. The
- * constants determine results: all replicas must use the same values. See journal/vector-lane.md for their tuning.
- */
+/** Computes the exact scores of rows for one query vector, and the estimates that {@link Eligibility} tests. */
 final class QueryScorer {
-    /** Rows that score at most this are always eligible. */
-    static final float ALWAYS_ELIGIBLE_SCORE = 0.25f;
-
-    /** Higher scores require no higher sum, so that near duplicates of the query are always found. */
-    private static final float SCORE_CAP = 0.7f;
-
-    private static final double ESTIMATE_SLOPE = 0.82;
-    private static final double ESTIMATE_MARGIN = 0.09;
-
     private static final int SQUARED_BOUND_SCALE = 256;
     private static final long LOW_BITS = 0xFFFF_FFFFL;
     private static final int PAIR_COUNT = DIMENSION_COUNT / 2;
@@ -45,6 +31,9 @@ final class QueryScorer {
     private final short[] oddComponents = new short[PAIR_COUNT];
     private final double squaredNorm;
     private byte @Nullable [] tables;
+    private short @Nullable [] listScores;
+    private byte @Nullable [] lastListVector;
+    private int lastList;
 
     QueryScorer(byte[] vector) {
         if (vector.length != DIMENSION_COUNT) {
@@ -61,11 +50,6 @@ final class QueryScorer {
         squaredNorm = sum;
     }
 
-    /** Returns the table sum that an eligible row needs at {@code score}, above {@link #ALWAYS_ELIGIBLE_SCORE}. */
-    static byte computeMinimumSum(float score) {
-        return (byte) ProductQuantizer.convertToTableSum(ESTIMATE_SLOPE * Math.min(score, SCORE_CAP) - ESTIMATE_MARGIN);
-    }
-
     /** Builds the tables on first use, because an exact search needs none. */
     byte[] getTables() {
         if (tables == null) {
@@ -74,16 +58,38 @@ final class QueryScorer {
         return tables;
     }
 
-    boolean isEligible(VectorStorage storage, int row, float score) {
-        if (score <= ALWAYS_ELIGIBLE_SCORE) {
-            return true;
+    short[] getListScores() {
+        if (listScores == null) {
+            listScores = ListQuantizer.computeScores(vector, ListQuantizer.allocateScores());
         }
+        return listScores;
+    }
+
+    byte computeTableSum(VectorStorage storage, int row) {
         byte[] queryTables = getTables();
         int sum = 0;
         for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
             sum += queryTables[subspace * ENTRY_COUNT + storage.getCode(row, subspace)];
         }
-        return (byte) sum >= computeMinimumSum(score);
+        return (byte) sum;
+    }
+
+    /** Returns the query's score for the row's list. Few rows need it, so their lists are not stored. */
+    int computeListScore(VectorStorage storage, int row) {
+        byte[] rowVector = new byte[DIMENSION_COUNT];
+        storage.readVector(row, rowVector, 0);
+        // A hit can have thousands of duplicates, which come one after another.
+        if (!Arrays.equals(rowVector, lastListVector)) {
+            lastListVector = rowVector;
+            lastList = ListQuantizer.findList(rowVector, ListQuantizer.allocateScores());
+        }
+        return ListQuantizer.getListScore(getListScores(), lastList);
+    }
+
+    void computeProducts(MemorySegment vectors, int[] rows, int rowCount, long[] products) {
+        for (int i = 0; i < rowCount; i++) {
+            products[i] = computeProducts(vectors, rows[i]);
+        }
     }
 
     /**

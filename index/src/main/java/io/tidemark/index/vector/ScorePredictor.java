@@ -26,7 +26,8 @@ final class ScorePredictor {
     }
 
     /** Returns negative infinity if there are too few hits for a prediction. */
-    float predictMinimumScore(double scannedFraction) {
+    float predictMinimumScore(double estimatedFraction) {
+        double scannedFraction = Math.min(1, estimatedFraction);
         double expectedCount = hitCount * scannedFraction;
         double requiredCount = expectedCount + SAFETY_FACTOR * (Math.sqrt(expectedCount * (1 - scannedFraction)) + 1);
         int count = 0;

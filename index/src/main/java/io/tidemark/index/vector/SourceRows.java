@@ -1,7 +1,5 @@
 package io.tidemark.index.vector;
 
-import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
-
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.Rows.RowFilter;
@@ -11,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one source that one query can return: in its collection, matching its filter and visible. */
 final class SourceRows {
+    /** Below one filter match in this many rows, scoring every match costs less than scanning the codes. */
+    private static final int MAX_SCAN_ROWS_PER_MATCH = 200;
+
     private final Rows rows;
     private final VectorIndex index;
     private final long collectionId;
@@ -52,58 +53,27 @@ final class SourceRows {
         return range;
     }
 
+    /** Returns an upper bound. */
     int getEstimatedMatchCount() {
         return estimatedMatchCount;
     }
 
-    int getFirstBlock() {
-        return range.startRow() / BLOCK_ROW_COUNT;
+    boolean isScanCheaper() {
+        return estimatedMatchCount > range.getRowCount() / MAX_SCAN_ROWS_PER_MATCH;
     }
 
-    int getEndBlock() {
-        return Math.ceilDiv(range.endRow(), BLOCK_ROW_COUNT);
+    /** Returns the filter's matches, with bit 0 for the range's start row; null without a filter and in a head. */
+    @Nullable
+    FixedBitSet getFilterBits() {
+        return filterBits;
     }
 
-    /** Clears the bits of rows outside the range, the collection and the filter's bit set; masks[0] is firstBlock. */
-    void restrictMasks(long[] masks, int firstBlock, int blockCount) {
-        if (firstBlock == getFirstBlock()) {
-            masks[0] &= -1L << range.startRow();
-        }
-        if (firstBlock + blockCount == getEndBlock()) {
-            masks[blockCount - 1] &= -1L >>> -range.endRow();
-        }
-        if (filterBits != null) {
-            applyFilterBits(filterBits.getBits(), masks, firstBlock - getFirstBlock(), blockCount);
-        }
-        if (!index.isSortedByCollection()) {
-            clearOtherCollections(masks, firstBlock, blockCount);
-        }
+    boolean isInCollection(int row) {
+        return rows.getCollectionId(row) == collectionId;
     }
 
-    /** Applies the remaining, more expensive conditions to a row that {@link #restrictMasks} kept. */
+    /** Applies the remaining, more expensive conditions to a row that {@link BlockLayout#resolveRows} kept. */
     boolean isMatch(int row) {
         return rows.isVisible(row, snapshotTs) && (filter == null || filterBits != null || filter.test(row));
-    }
-
-    /** Bit 0 of {@code words} is the range's start row, which need not start a block. */
-    private void applyFilterBits(long[] words, long[] masks, int firstWord, int blockCount) {
-        int shift = range.startRow() % BLOCK_ROW_COUNT;
-        long previous = firstWord > 0 ? words[firstWord - 1] : 0;
-        for (int i = 0; i < blockCount; i++) {
-            long word = firstWord + i < words.length ? words[firstWord + i] : 0;
-            masks[i] &= (word << shift) | (previous >>> 1 >>> (Long.SIZE - 1 - shift));
-            previous = word;
-        }
-    }
-
-    private void clearOtherCollections(long[] masks, int firstBlock, int blockCount) {
-        for (int i = 0; i < blockCount; i++) {
-            for (long remaining = masks[i]; remaining != 0; remaining &= remaining - 1) {
-                int row = (firstBlock + i) * BLOCK_ROW_COUNT + Long.numberOfTrailingZeros(remaining);
-                if (rows.getCollectionId(row) != collectionId) {
-                    masks[i] &= ~Long.lowestOneBit(remaining);
-                }
-            }
-        }
     }
 }

@@ -1,11 +1,17 @@
 package io.tidemark.index.vector;
 
+import io.tidemark.index.spi.Rows.RowRange;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The searchable vectors of one head or segment. */
 public final class VectorIndex {
     private final boolean sortedByCollection;
+    private final Map<RowRange, InvertedLists> listsByRange;
     private volatile VectorStorage storage;
 
-    VectorIndex(VectorStorage storage, boolean sortedByCollection) {
+    VectorIndex(VectorStorage storage, boolean sortedByCollection, Map<RowRange, InvertedLists> listsByRange) {
+        this.listsByRange = listsByRange;
         this.storage = storage;
         this.sortedByCollection = sortedByCollection;
     }
@@ -17,6 +23,12 @@ public final class VectorIndex {
 
     void setStorage(VectorStorage storage) {
         this.storage = storage;
+    }
+
+    /** Returns null unless {@code range} is a large collection of a segment. */
+    @Nullable
+    InvertedLists findLists(RowRange range) {
+        return listsByRange.get(range);
     }
 
     /** Returns false for a head, where a collection's row range includes rows of other collections. */

@@ -16,8 +16,8 @@ import java.util.Map;
 public final class VectorSearch {
     public static final int MAX_BATCH_SIZE = 64;
 
-    /** The codes that all queries scan in turn; they must fit the level 1 cache. */
-    private static final int CHUNK_BLOCK_COUNT = 24;
+    /** From this many documents in a partition, lists save more than their misses cost. It determines results. */
+    private static final int MIN_LIST_DOCUMENT_COUNT = 4_000_000;
 
     private VectorSearch() {}
 
@@ -26,6 +26,10 @@ public final class VectorSearch {
      * and collection read its memory once.
      */
     public static List<Hits> searchBatch(List<VectorQuery> queries) {
+        return searchBatch(queries, MIN_LIST_DOCUMENT_COUNT);
+    }
+
+    static List<Hits> searchBatch(List<VectorQuery> queries, int minListDocumentCount) {
         if (queries.size() > MAX_BATCH_SIZE) {
             throw new IllegalArgumentException(
                     "queries has " + queries.size() + " elements; the limit is " + MAX_BATCH_SIZE);
@@ -34,43 +38,29 @@ public final class VectorSearch {
         List<QuerySearch> searches = new ArrayList<>();
         Map<SharedRange, List<SourceSearch>> groups = new LinkedHashMap<>();
         for (VectorQuery query : queries) {
-            QuerySearch search = new QuerySearch(query, candidates);
+            QuerySearch search = new QuerySearch(query, candidates, minListDocumentCount);
             searches.add(search);
             for (SourceSearch source : search.getSources()) {
-                groups.computeIfAbsent(
-                                new SharedRange(
-                                        source.rows().getIndex(), source.rows().getRange()),
-                                _ -> new ArrayList<>())
-                        .add(source);
+                SharedRange range = new SharedRange(
+                        source.rows().getIndex(), source.rows().getRange(), source.layout() instanceof ListLayout);
+                groups.computeIfAbsent(range, _ -> new ArrayList<>()).add(source);
             }
         }
         groups.values().forEach(VectorSearch::searchGroup);
         return searches.stream().map(QuerySearch::finishSearch).toList();
     }
 
+    /** The queries take turns on each window of blocks, whose codes stay in the level 2 cache. */
     private static void searchGroup(List<SourceSearch> group) {
-        SourceRows rows = group.getFirst().rows();
-        Stripe[] stripes = new Stripe[group.size()];
-        for (int block = rows.getFirstBlock(); block < rows.getEndBlock(); ) {
-            int blockCount = rows.getEndBlock() - block;
+        BlockLayout layout = group.getFirst().layout();
+        for (int block = layout.getFirstBlock(); block < layout.getEndBlock(); block += BlockMasks.CAPACITY) {
+            int endBlock = Math.min(layout.getEndBlock(), block + BlockMasks.CAPACITY);
             for (SourceSearch source : group) {
-                blockCount = Math.min(blockCount, source.query().getMaxStripeBlockCount());
+                source.query().searchBlocks(source, block, endBlock);
             }
-            for (int i = 0; i < stripes.length; i++) {
-                stripes[i] = group.get(i).query().startStripe(group.get(i), block, blockCount);
-            }
-            for (int offset = 0; offset < blockCount; offset += CHUNK_BLOCK_COUNT) {
-                for (Stripe stripe : stripes) {
-                    stripe.source().query().scanCodes(stripe, offset, Math.min(CHUNK_BLOCK_COUNT, blockCount - offset));
-                }
-            }
-            for (Stripe stripe : stripes) {
-                stripe.source().query().finishStripe(stripe);
-            }
-            block += blockCount;
         }
     }
 
     /** Indexes are compared by identity. */
-    private record SharedRange(VectorIndex index, RowRange range) {}
+    private record SharedRange(VectorIndex index, RowRange range, boolean isListLayout) {}
 }

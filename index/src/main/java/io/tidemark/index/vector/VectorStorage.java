@@ -16,25 +16,25 @@ import java.lang.foreign.MemorySegment;
 record VectorStorage(MemorySegment codes, MemorySegment vectors) {
     static final int BLOCK_ROW_COUNT = Long.SIZE;
     static final int BLOCK_BYTES = BLOCK_ROW_COUNT * SUBSPACE_COUNT;
-    private static final int CACHE_LINE_BYTES = 64;
+    static final int CACHE_LINE_BYTES = 64;
 
     /** Returns zeroed storage that the garbage collector frees, because searches hold no reference count on it. */
     static VectorStorage allocateRows(int rowCount) {
         return wrapBody(Arena.ofAuto().allocate(computeBodyBytes(rowCount), CACHE_LINE_BYTES), rowCount);
     }
 
-    /** Wraps a segment body: the codes, padded to a whole block, then the vectors. */
+    /** Wraps the start of a segment body: the codes, padded to a whole block, then the vectors. */
     static VectorStorage wrapBody(MemorySegment body, int rowCount) {
         long codeBytes = computeCodeBytes(rowCount);
         return new VectorStorage(
                 body.asSlice(0, codeBytes), body.asSlice(codeBytes, (long) rowCount * DIMENSION_COUNT));
     }
 
-    private static long computeBodyBytes(int rowCount) {
+    static long computeBodyBytes(int rowCount) {
         return computeCodeBytes(rowCount) + (long) rowCount * DIMENSION_COUNT;
     }
 
-    private static long computeCodeBytes(int rowCount) {
+    static long computeCodeBytes(int rowCount) {
         return (long) Math.ceilDiv(rowCount, BLOCK_ROW_COUNT) * BLOCK_BYTES;
     }
 

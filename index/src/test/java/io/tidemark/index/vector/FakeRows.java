@@ -2,17 +2,28 @@ package io.tidemark.index.vector;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.OutputStreamIndexOutput;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Rows over a list of documents. It supports only range filters, and is not thread-safe. */
 final class FakeRows implements Rows {
+    /** Low enough that one segment has lists for several collections, and others have none. */
+    private static final int MIN_LIST_ROW_COUNT = 1000;
+
     private final List<TestDocument> documents;
     private final boolean head;
     private final int[] numbers;
@@ -41,7 +52,23 @@ final class FakeRows implements Rows {
         for (int row = 0; row < ordered.size(); row++) {
             storage.writeRow(row, ordered.get(row).vector());
         }
-        return new Source<>(new FakeRows(ordered, head), new VectorIndex(storage, !head));
+        Rows rows = new FakeRows(ordered, head);
+        VectorIndex index = new VectorIndex(storage, false, Map.of());
+        int[] rowMap = IntStream.range(0, ordered.size()).toArray();
+        return new Source<>(rows, head ? index : writeSegment(rows, List.of(new Input<>(index, rowMap))));
+    }
+
+    static VectorIndex writeSegment(Rows rows, List<Input<VectorIndex>> inputs) {
+        VectorComponent component = new VectorComponent(MIN_LIST_ROW_COUNT);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (IndexOutput output = new OutputStreamIndexOutput("test", "test", bytes, 4096)) {
+            component.writeSegment(rows, inputs, output);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        MemorySegment body =
+                Arena.ofAuto().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toByteArray()));
+        return component.openSegment(rows, body);
     }
 
     static Filter createRangeFilter(int minimum, int maximum) {

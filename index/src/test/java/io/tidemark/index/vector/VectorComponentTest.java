@@ -7,23 +7,19 @@ import io.tidemark.index.spi.IndexComponent.Head;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Embedding;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
-import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.store.OutputStreamIndexOutput;
 import org.junit.jupiter.api.Test;
 
 class VectorComponentTest {
     @Test
-    void mergeOfHeadAndSegmentEqualsDirectEncoding() throws IOException {
+    void mergeOfHeadAndSegmentEqualsDirectEncoding() {
         VectorIndex segment = writeSegment(
                 100,
                 List.of(new Input<>(
@@ -50,7 +46,7 @@ class VectorComponentTest {
     }
 
     @Test
-    void writesAndOpensSegmentWithoutRows() throws IOException {
+    void writesAndOpensSegmentWithoutRows() {
         assertThat(writeSegment(0, List.of()).getStorage().getRowCapacity()).isZero();
     }
 
@@ -60,17 +56,25 @@ class VectorComponentTest {
         VectorStorage storage = createHead(0, 1024).getStorage();
         CRC32 checksum = new CRC32();
         checksum.update(storage.codes().asByteBuffer());
-        long[] masks = new long[16];
+        BlockMasks selection = new BlockMasks();
+        selection.addBlocks(0, 16);
         CodeScanKernel.scanBlocks(
                 storage.codes(),
-                0,
-                masks.length,
                 ProductQuantizer.buildTables(Embedding.embedText(createText(7))),
-                QueryScorer.computeMinimumSum(0.3f),
-                masks,
-                0);
-        checksum.update(MemorySegment.ofArray(masks).toArray(ValueLayout.JAVA_BYTE));
+                Eligibility.CODES.computeMinimumSum(0.3f),
+                selection);
+        checksum.update(
+                MemorySegment.ofArray(Arrays.copyOf(selection.masks, 16)).toArray(ValueLayout.JAVA_BYTE));
         assertThat(checksum.getValue()).isEqualTo(609760274L);
+    }
+
+    @Test
+    void listsMatchRecordedChecksum() {
+        int[] lists = IntStream.range(0, 1024)
+                .map(number ->
+                        ListQuantizer.findList(Embedding.embedText(createText(number)), ListQuantizer.allocateScores()))
+                .toArray();
+        assertThat(Arrays.hashCode(lists)).isEqualTo(-1606989562);
     }
 
     private static ByteString createText(int number) {
@@ -95,13 +99,7 @@ class VectorComponentTest {
                 Collections.nCopies(rowCount, new TestDocument(1, 0, new byte[0], 0, 1, Long.MAX_VALUE)), false);
     }
 
-    private static VectorIndex writeSegment(int rowCount, List<Input<VectorIndex>> inputs) throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (IndexOutput output = new OutputStreamIndexOutput("test", "test", bytes, 4096)) {
-            VectorComponent.INSTANCE.writeSegment(createRows(rowCount), inputs, output);
-        }
-        MemorySegment body =
-                Arena.ofAuto().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toByteArray()));
-        return VectorComponent.INSTANCE.openSegment(createRows(rowCount), body);
+    private static VectorIndex writeSegment(int rowCount, List<Input<VectorIndex>> inputs) {
+        return FakeRows.writeSegment(createRows(rowCount), inputs);
     }
 }

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -97,6 +98,42 @@ class VectorSearchTest {
         }
     }
 
+    /** A head has no lists, so it applies the rule to each row of a flat scan. */
+    @Test
+    void resultWithListsIsIndependentOfLayoutAndBatch() {
+        Random random = new Random(10);
+        List<VectorQuery> queries = Stream.generate(
+                        () -> createQuery(random, 1 + random.nextInt(3), 1 + random.nextInt(150)))
+                .map(query -> withRequest(query, query.request().toBuilder().setCollectionPartitionCount(100)))
+                .limit(3 * VectorSearch.MAX_BATCH_SIZE)
+                .toList();
+        List<Hits> expected = searchWithLists(queries, buildLayout(documents, 0.0001, 1), 1);
+        assertThat(searchWithLists(queries, mergedLayout, VectorSearch.MAX_BATCH_SIZE))
+                .isEqualTo(expected);
+        assertThat(searchWithLists(queries, tieredLayout, 7)).isEqualTo(expected);
+        assertThat(searchInBatches(queries, 7)).as("results without lists").isNotEqualTo(expected);
+    }
+
+    @Test
+    void recallWithListsMeetsTarget() {
+        Random random = new Random(11);
+        List<VectorQuery> queries = Stream.generate(() -> new VectorQuery(
+                        mergedLayout,
+                        LARGE_COLLECTION,
+                        LAST_TS,
+                        createRequest(createVector(random, 3), 10).build()))
+                .limit(600)
+                .toList();
+        List<Hits> expected = searchInBatches(
+                queries.stream()
+                        .map(query ->
+                                withRequest(query, query.request().toBuilder().setExact(true)))
+                        .toList(),
+                64);
+        assertThat(computeRecall(searchWithLists(queries, mergedLayout, 64), expected, 10))
+                .isBetween(0.95, 0.999);
+    }
+
     @Test
     void pagesJoinIntoOnePage() {
         Random random = new Random(5);
@@ -120,10 +157,10 @@ class VectorSearchTest {
         List<Hit> actual = readPages(query, 1000, DOCUMENT_COUNT);
         assertThat(actual).doesNotHaveDuplicates().hasSizeGreaterThan((int) (0.995 * expected.size()));
         assertThat(actual.stream()
-                        .filter(hit -> hit.score() <= QueryScorer.ALWAYS_ELIGIBLE_SCORE)
+                        .filter(hit -> hit.score() <= Eligibility.ALWAYS_ELIGIBLE_SCORE)
                         .toList())
                 .isEqualTo(expected.stream()
-                        .filter(hit -> hit.score() <= QueryScorer.ALWAYS_ELIGIBLE_SCORE)
+                        .filter(hit -> hit.score() <= Eligibility.ALWAYS_ELIGIBLE_SCORE)
                         .toList());
     }
 
@@ -165,7 +202,8 @@ class VectorSearchTest {
         do {
             duplicate = createVector(random, 30);
             storage.writeRow(0, duplicate);
-        } while (scorer.isEligible(storage, 0, scorer.computeScore(scorer.computeProducts(storage.vectors(), 0))));
+        } while (Eligibility.CODES.isEligible(
+                scorer, storage, 0, scorer.computeScore(scorer.computeProducts(storage.vectors(), 0))));
         List<TestDocument> rows = new ArrayList<>();
         for (int number = 0; number < 8000; number++) {
             int attribute = number / PARTITION_COUNT % 2;
@@ -283,6 +321,15 @@ class VectorSearchTest {
 
     private static VectorQuery withPartitions(VectorQuery query, List<PartitionSources<VectorIndex>> partitions) {
         return new VectorQuery(partitions, query.collectionId(), query.snapshotTs(), query.request());
+    }
+
+    private static List<Hits> searchWithLists(
+            List<VectorQuery> queries, List<PartitionSources<VectorIndex>> layout, int batchSize) {
+        return queries.stream()
+                .map(query -> withPartitions(query, layout))
+                .gather(Gatherers.windowFixed(batchSize))
+                .flatMap(batch -> VectorSearch.searchBatch(batch, /* minListDocumentCount= */ 0).stream())
+                .toList();
     }
 
     private static Hits search(VectorQuery query) {

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Threads for merges and log replay, which yield the CPU to queries. A thread that one of them starts inherits its
+ * Threads that yield the CPU: searches to log application, and merges and log replay to both. A thread that one of them starts inherits its
  * priority. See {@code journal/three-failures.md}.
  */
 public final class BackgroundThreads {
@@ -23,9 +23,18 @@ public final class BackgroundThreads {
     private BackgroundThreads() {}
 
     public static ThreadFactory createFactory(String namePrefix) {
+        return createFactory(namePrefix, NICE_VALUE);
+    }
+
+    /** For searches, which yield to log application and RPC but not to merges. */
+    public static ThreadFactory createSearchFactory(String namePrefix) {
+        return createFactory(namePrefix, NICE_VALUE / 2);
+    }
+
+    private static ThreadFactory createFactory(String namePrefix, int niceValue) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
         return task -> factory.newThread(() -> {
-            lowerPriority();
+            lowerPriority(niceValue);
             task.run();
         });
     }
@@ -37,7 +46,7 @@ public final class BackgroundThreads {
                 pool -> new ForkJoinWorkerThread(pool) {
                     @Override
                     protected void onStart() {
-                        lowerPriority();
+                        lowerPriority(NICE_VALUE);
                     }
                 },
                 null,
@@ -46,7 +55,7 @@ public final class BackgroundThreads {
 
     /** The JVM ignores {@link Thread#setPriority} on Linux. On other systems, setpriority affects the whole process. */
     @SuppressWarnings("restricted") // The launcher enables native access.
-    private static void lowerPriority() {
+    private static void lowerPriority(int niceValue) {
         if (!System.getProperty("os.name").equals("Linux")) {
             return;
         }
@@ -56,7 +65,7 @@ public final class BackgroundThreads {
             int _ = (int) linker.downcallHandle(
                             linker.defaultLookup().findOrThrow("setpriority"),
                             FunctionDescriptor.of(integer, integer, integer, integer))
-                    .invokeExact(PRIO_PROCESS, CALLING_THREAD, NICE_VALUE);
+                    .invokeExact(PRIO_PROCESS, CALLING_THREAD, niceValue);
         } catch (Throwable e) {
             LOGGER.warn("Cannot lower the priority of a background thread: {}", e.toString());
         }

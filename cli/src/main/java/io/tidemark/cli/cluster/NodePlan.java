@@ -61,9 +61,6 @@ record NodePlan(
         int processorCount = computeProcessorCount(mainRole);
         command.add("-XX:ActiveProcessorCount=" + processorCount);
         command.add("-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + processorCount / 2);
-        // Search threads have Java priority 4. At nice 5 they cannot delay the log, which shares their cores.
-        command.addAll(List.of(
-                "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority4_To_OSPriority=5", "-XX:CompilerThreadPriority=0"));
         if (mainRole == Role.LOG) {
             // A log node runs much code rarely, so profiling and optimizing it costs more CPU than it saves.
             command.add("-XX:TieredStopAtLevel=1");

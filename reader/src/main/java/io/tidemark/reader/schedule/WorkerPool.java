@@ -1,11 +1,13 @@
 package io.tidemark.reader.schedule;
 
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.node.BackgroundThreads;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -34,7 +36,6 @@ public final class WorkerPool implements AutoCloseable {
      * @param isLogLagging while true, searches get a quarter of the threads, which leaves CPU for log application
      * @param batchExecutor completes every call of a batch
      */
-    @SuppressWarnings("ThreadPriorityCheck") // A hint that favours log application; correctness does not need it.
     public WorkerPool(
             int searchThreadCount, int maxBatchSize, BooleanSupplier isLogLagging, Consumer<List<Call>> batchExecutor) {
         this.batchExecutor = batchExecutor;
@@ -42,12 +43,9 @@ public final class WorkerPool implements AutoCloseable {
                 maxBatchSize,
                 () -> isLogLagging.getAsBoolean() ? Math.ceilDiv(searchThreadCount, 4) : searchThreadCount,
                 System.nanoTime());
+        ThreadFactory threads = BackgroundThreads.createSearchFactory("reader-worker-");
         for (int i = 0; i <= searchThreadCount; i++) {
-            Thread.ofPlatform()
-                    .daemon()
-                    .priority(Thread.NORM_PRIORITY - 1)
-                    .name("reader-worker-" + i)
-                    .start(this::runWorker);
+            threads.newThread(this::runWorker).start();
         }
     }
 

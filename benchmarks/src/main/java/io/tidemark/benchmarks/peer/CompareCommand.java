@@ -143,6 +143,11 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Tidemark's sizing rule for collections.")
     private int documentsPerPartition;
 
+    @Option(
+            names = "--skip-steady-state",
+            description = "Excuses Tidemark from that gate, for trials too short to hold three merges.")
+    private boolean skipsSteadyState;
+
     @Override
     public Integer call() throws IOException {
         validateOptions();
@@ -224,7 +229,12 @@ public final class CompareCommand implements Callable<Integer> {
         ManagedCluster cluster = ManagedCluster.start(launcher, directory, List.of(), getPinningPrefix());
         try (TidemarkSystem system = new TidemarkSystem(cluster, workload, documentsPerPartition, getOutput())) {
             GoodputSeries tidemark = new GoodputSeries(
-                    "tidemark", system, () -> {}, Set.of(), startRates.getOrDefault("tidemark", 1000.0), options);
+                    "tidemark",
+                    system,
+                    () -> {},
+                    skipsSteadyState ? Set.of(Gate.STEADY_STATE) : Set.of(),
+                    startRates.getOrDefault("tidemark", 1000.0),
+                    options);
             tidemark.warmUpSystem();
             List<GoodputSeries> allSeries = new ArrayList<>(List.of(tidemark));
             allSeries.addAll(peerSeries);

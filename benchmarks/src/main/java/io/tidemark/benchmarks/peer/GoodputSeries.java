@@ -106,13 +106,14 @@ final class GoodputSeries {
         options.output()
                 .println(String.format(
                         Locale.ROOT,
-                        "%s: %.0f/s p50 %.0f p99 %.0f write p99 %.0f stale %.0f ms, %.1f cores, %.1f GiB: %s",
+                        "%s: %.0f/s p50 %.0f p99 %.0f write p99 %.0f stale %.0f ms, %d merges, %.1f cores, %.1f GiB: %s",
                         name,
                         rate,
                         report.queries().p50Ms(),
                         report.queries().p99Ms(),
                         report.writes().p99Ms(),
                         report.staleness().maxMs(),
+                        report.backlog().mergeCount(),
                         serverSeconds / report.durationSeconds(),
                         memoryGibibytes,
                         failures.isEmpty() ? "passes" : "FAILS " + failures));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins concurrent writes into one request. The first writer of a batch waits for others, then sends it. */
 final class WriteBatcher {
-    private static final int MAX_IN_FLIGHT_COUNT = 3;
+    private static final int MAX_IN_FLIGHT_COUNT = 8;
 
     private record Batch(List<PeerDatabase.Change> changes, CompletableFuture<Long> commitTs) {}
 

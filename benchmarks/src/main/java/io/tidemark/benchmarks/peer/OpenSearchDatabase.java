@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks.peer;
 
 import io.tidemark.client.ClusterStatus;
+import io.tidemark.client.Document;
 import io.tidemark.client.Json;
 import io.tidemark.client.SearchMode;
 import java.io.IOException;
@@ -21,7 +22,7 @@ final class OpenSearchDatabase implements PeerDatabase {
     static final Map<String, String> DEFAULT_SETTINGS = Map.of(
             "index.m", "32",
             "index.ef_construction", "100",
-            "index.vector_type", "byte",
+            "index.min_repeat_count", "8",
             "index.replication", "SEGMENT",
             "index.segment_count", "1",
             "concurrent_segment_search", "none",
@@ -37,7 +38,7 @@ final class OpenSearchDatabase implements PeerDatabase {
     private final ServerProcesses processes;
     private final PeerSettings settings;
     private final int heapMebibytes;
-    private final OpenSearchRequests requests;
+    private volatile OpenSearchRequests requests;
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final List<OpenSearchNode> nodes;
@@ -51,7 +52,7 @@ final class OpenSearchDatabase implements PeerDatabase {
         this.settings = settings;
         // The two heaps take a quarter of the memory; the index is memory-mapped.
         heapMebibytes = memoryGibibytes * 1024 / 8;
-        requests = new OpenSearchRequests(settings);
+        requests = new OpenSearchRequests(settings, RepeatedTexts.NONE);
         int port = settings.getInteger("port");
         nodes = List.of(new OpenSearchNode(client, port, 0), new OpenSearchNode(client, port, 1));
         Duration refreshInterval = Duration.ofMillis(settings.getInteger("refresh_interval_ms"));
@@ -64,6 +65,13 @@ final class OpenSearchDatabase implements PeerDatabase {
 
     private Path getHome() {
         return directory.resolve("installation/libexec/opensearch");
+    }
+
+    @Override
+    public void inspectDocuments(List<Document> documents) {
+        int minRepeatCount = settings.getInteger("index.min_repeat_count");
+        requests = new OpenSearchRequests(
+                settings, new RepeatedTexts(documents.stream().map(Document::text), minRepeatCount));
     }
 
     @Override
@@ -160,7 +168,7 @@ final class OpenSearchDatabase implements PeerDatabase {
                 copyIndex,
                 hasKeywordLane ? parseMatches(responses.get(0)) : List.of(),
                 vector.stream()
-                        .map(match -> new Match(match.number(), requests.toCosine(match.score())))
+                        .map(match -> new Match(match.number(), OpenSearchRequests.toCosine(match.score())))
                         .toList());
     }
 

@@ -3,13 +3,20 @@ package io.tidemark.benchmarks.peer;
 import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.Json;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the JSON bodies for OpenSearch. */
-record OpenSearchRequests(PeerSettings settings) {
+record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
+    /** The repeated texts that a query considers. A filter lowers the last hit's score, so more can reach it. */
+    private static final int UNFILTERED_TEXT_COUNT = 4;
+
+    private static final int FILTERED_TEXT_COUNT = 24;
+
     /** The Maven package of the k-NN plugin lacks the native Faiss library, so the engine is Lucene. */
     String formatIndexDefinition() {
         return """
@@ -28,33 +35,22 @@ record OpenSearchRequests(PeerSettings settings) {
                     "attributes": {"type": "object", "enabled": false},
                     "terms": {"type": "keyword", "doc_values": false},
                     "text": {"type": "text", "analyzer": "words", "index_options": "freqs"},
-                    "vector": {"type": "knn_vector", "dimension": 64, "data_type": "%s",
-                      "method": {"name": "hnsw", "engine": "lucene", "space_type": "%s",
+                    "vector": {"type": "knn_vector", "dimension": 64,
+                      "method": {"name": "hnsw", "engine": "lucene", "space_type": "innerproduct",
                         "parameters": {"m": %d, "ef_construction": %d}}}}}}
                 """.formatted(
                         settings.getString("index.replication"),
-                        settings.getString("index.vector_type"),
-                        getSpaceType(),
                         settings.getInteger("index.m"),
                         settings.getInteger("index.ef_construction"));
     }
 
-    private boolean usesBytes() {
-        return settings.getString("index.vector_type").equals("byte");
+    private static List<Float> embedText(String text) {
+        return PeerFields.normalizeVector(PeerFields.embedText(text));
     }
 
-    private String getSpaceType() {
-        return usesBytes() ? "cosinesimil" : "innerproduct";
-    }
-
-    private List<? extends Number> embedText(String text) {
-        List<Integer> vector = PeerFields.embedText(text);
-        return usesBytes() ? vector : PeerFields.normalizeVector(vector);
-    }
-
-    /** Inverts the k-NN plugin's mapping from similarity to score. */
-    float toCosine(float score) {
-        return usesBytes() ? 2 * score - 1 : score >= 1 ? score - 1 : 1 - 1 / score;
+    /** Inverts the k-NN plugin's mapping from inner product to score. */
+    static float toCosine(float score) {
+        return score >= 1 ? score - 1 : 1 - 1 / score;
     }
 
     String formatBulk(List<PeerDatabase.Change> changes) {
@@ -75,14 +71,18 @@ record OpenSearchRequests(PeerSettings settings) {
     private String formatDocument(PeerDatabase.Change change, Document document) {
         Map<String, Object> integers = new HashMap<>(document.attributes());
         integers.values().removeIf(value -> !(value instanceof Long));
+        List<String> terms = new ArrayList<>(PeerFields.listTerms(change.collection(), document));
         Map<String, Object> fields = new HashMap<>(Map.of(
                 "number", change.number(),
                 "text", document.text(),
                 "attributes", document.attributes(),
-                "terms", PeerFields.listTerms(change.collection(), document),
+                "terms", terms,
                 "integers", integers));
-        List<? extends Number> vector = embedText(document.text());
-        if (!vector.isEmpty()) {
+        List<Float> vector = embedText(document.text());
+        String repeatedTerm = repeatedTexts.findTerm(document.text());
+        if (repeatedTerm != null) {
+            terms.add(repeatedTerm);
+        } else if (!vector.isEmpty()) {
             fields.put("vector", vector);
         }
         return Json.MAPPER.writeValueAsString(fields);
@@ -97,12 +97,29 @@ record OpenSearchRequests(PeerSettings settings) {
     }
 
     Map<String, ?> createVectorQuery(PeerDatabase.Query query) {
-        List<? extends Number> vector = embedText(query.text());
+        List<Float> vector = embedText(query.text());
         if (vector.isEmpty()) {
             return Map.of("match_none", Map.of());
         }
+        int textCount = query.filter() == null ? UNFILTERED_TEXT_COUNT : FILTERED_TEXT_COUNT;
+        List<?> repeats = repeatedTexts.listNearestTerms(query.text(), textCount).stream()
+                .map(text -> Map.of(
+                        "constant_score",
+                        Map.of(
+                                "filter",
+                                Map.of("term", Map.of("terms", text.term())),
+                                "boost",
+                                VectorUtil.scaleMaxInnerProductScore(text.cosine()))))
+                .toList();
+        Map<String, ?> repeatQuery = Map.of(
+                "bool",
+                Map.of("should", repeats, "minimum_should_match", 1, "filter", translateFilter(query.filter())));
+        return Map.of("bool", Map.of("should", List.of(createNeighbourQuery(query, vector), repeatQuery)));
+    }
+
+    private static Map<String, ?> createNeighbourQuery(PeerDatabase.Query query, List<Float> vector) {
         if (query.effort() == PeerDatabase.EXACT_EFFORT) {
-            Map<String, ?> parameters = Map.of("field", "vector", "query_value", vector, "space_type", getSpaceType());
+            Map<String, ?> parameters = Map.of("field", "vector", "query_value", vector, "space_type", "innerproduct");
             Map<String, ?> script = Map.of("lang", "knn", "source", "knn_score", "params", parameters);
             Map<String, ?> candidates = Map.of("bool", Map.of("filter", translateFilter(query.filter())));
             return Map.of("script_score", Map.of("query", candidates, "script", script));

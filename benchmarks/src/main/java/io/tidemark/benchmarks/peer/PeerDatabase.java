@@ -34,6 +34,9 @@ interface PeerDatabase extends AutoCloseable {
     /** @param visibleTs every batch up to this one was searchable when the query started */
     record Lanes(long visibleTs, int copyIndex, List<Match> keyword, List<Match> vector) {}
 
+    /** Derives the schema from the documents to load. Called first, also when the image already exists. */
+    void inspectDocuments(List<Document> documents);
+
     /** Starts one server, on all cores, that writes a new index to {@code imageDirectory}. */
     void startLoad(Path imageDirectory) throws IOException;
 

@@ -87,6 +87,9 @@ final class PeerSystem implements MeasuredSystem {
                 Workload.LoadLine.class,
                 line -> changes.add(new Change(
                         numbers.assignNumber(line.collection(), line.id()), line.collection(), line.toDocument())));
+        database.inspectDocuments(changes.stream()
+                .map(change -> Objects.requireNonNull(change.document()))
+                .toList());
         Path completionFile = cacheDirectory.resolve("complete");
         if (!Files.exists(completionFile)) {
             IOUtils.rm(cacheDirectory);

@@ -3,6 +3,7 @@ package io.tidemark.benchmarks.peer;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.tidemark.client.ClusterStatus;
+import io.tidemark.client.Document;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ final class PostgresqlDatabase implements PeerDatabase {
     private final List<HikariDataSource> pools = new CopyOnWriteArrayList<>();
     private final AtomicLong acknowledgedTs = new AtomicLong();
     private final AtomicLong queryCount = new AtomicLong();
+    private List<String> integerFields = List.of();
 
     PostgresqlDatabase(Path directory, ServerProcesses processes, PeerSettings settings, int memoryGibibytes) {
         this.directory = directory;
@@ -59,6 +61,16 @@ final class PostgresqlDatabase implements PeerDatabase {
 
     private String getProgram(String name) {
         return directory.resolve("installation/bin").resolve(name).toString();
+    }
+
+    @Override
+    public void inspectDocuments(List<Document> documents) {
+        integerFields = documents.stream()
+                .flatMap(document -> document.attributes().entrySet().stream())
+                .filter(attribute -> attribute.getValue() instanceof Long)
+                .map(Map.Entry::getKey)
+                .distinct()
+                .toList();
     }
 
     @Override
@@ -90,16 +102,6 @@ final class PostgresqlDatabase implements PeerDatabase {
 
     @Override
     public void finishLoad() {
-        List<String> integerFields = runOperation(0, connection -> {
-            List<String> fields = new ArrayList<>();
-            try (Statement statement = connection.createStatement();
-                    ResultSet rows = statement.executeQuery(PostgresqlStatements.LIST_INTEGER_FIELDS)) {
-                while (rows.next()) {
-                    fields.add(rows.getString(1));
-                }
-            }
-            return fields;
-        });
         executeStatement(PostgresqlStatements.formatIndexDefinitions(settings, integerFields));
         executeStatement("VACUUM (FREEZE, ANALYZE) documents");
         close();

@@ -31,11 +31,6 @@ final class PostgresqlStatements {
               terms = excluded.terms, embedding = excluded.embedding
             """;
 
-    static final String LIST_INTEGER_FIELDS = """
-            SELECT DISTINCT key FROM (SELECT attributes FROM documents LIMIT 10000) sample, jsonb_each(attributes)
-            WHERE jsonb_typeof(value) = 'number'
-            """;
-
     private PostgresqlStatements() {}
 
     static String formatIndexDefinitions(PeerSettings settings, List<String> integerFields) {

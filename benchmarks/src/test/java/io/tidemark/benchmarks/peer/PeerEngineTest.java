@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.benchmarks.goodput.TrialReport.Recall;
 import io.tidemark.benchmarks.replay.BoundedExecutor;
 import io.tidemark.client.ClusterStatus;
+import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.Hit;
 import io.tidemark.client.Json;
@@ -61,6 +62,9 @@ class PeerEngineTest {
 
         @Override
         public void finishLoad() {}
+
+        @Override
+        public void inspectDocuments(List<Document> documents) {}
 
         @Override
         public void startCopies(Path imageDirectory) {}

@@ -148,6 +148,13 @@ public final class CompareCommand implements Callable<Integer> {
             description = "Excuses Tidemark from that gate, for trials too short to hold three merges.")
     private boolean skipsSteadyState;
 
+    @Option(
+            names = "--samples-per-class",
+            paramLabel = "N",
+            defaultValue = "100",
+            description = "Tidemark's answers to check in each query class at each rate.")
+    private int samplesPerClass;
+
     @Override
     public Integer call() throws IOException {
         validateOptions();
@@ -186,10 +193,10 @@ public final class CompareCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "--peer-recall takes gate or default; --start-rate also takes tidemark");
         }
-        if (runCount < 1 || duration.isZero() || firstStep <= 1 || resolution <= 1) {
+        if (runCount < 1 || samplesPerClass < 1 || duration.isZero() || firstStep <= 1 || resolution <= 1) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "--runs and --duration must be positive; --first-step and --resolution above 1");
+                    "--runs, --samples-per-class and --duration must be positive; --first-step and --resolution above 1");
         }
     }
 
@@ -227,7 +234,8 @@ public final class CompareCommand implements Callable<Integer> {
         Path directory = workDirectory.resolve("tidemark");
         IOUtils.rm(directory);
         ManagedCluster cluster = ManagedCluster.start(launcher, directory, List.of(), getPinningPrefix());
-        try (TidemarkSystem system = new TidemarkSystem(cluster, workload, documentsPerPartition, getOutput())) {
+        try (TidemarkSystem system =
+                new TidemarkSystem(cluster, workload, documentsPerPartition, samplesPerClass, getOutput())) {
             GoodputSeries tidemark = new GoodputSeries(
                     "tidemark",
                     system,

@@ -20,16 +20,26 @@ import tools.jackson.databind.JsonNode;
 final class OpenSearchDatabase implements PeerDatabase {
     static final String INDEX_PATH = "/documents";
     static final Map<String, String> DEFAULT_SETTINGS = Map.of(
-            "index.m", "32",
-            "index.ef_construction", "100",
-            "index.min_repeat_count", "8",
-            "index.replication", "SEGMENT",
-            "index.segment_count", "1",
-            "concurrent_segment_search", "none",
-            "segments_per_tier", "10",
-            "refresh_interval_ms", "1000",
-            "batch_delay_ms", "30",
-            "port", "12200");
+            "index.m",
+            "32",
+            "index.ef_construction",
+            "100",
+            "index.min_repeat_count",
+            "8",
+            "index.vector_type",
+            "float",
+            "index.replication",
+            "SEGMENT",
+            "index.segment_count",
+            "1",
+            "concurrent_segment_search",
+            "none",
+            "refresh_interval_ms",
+            "1000",
+            "batch_delay_ms",
+            "30",
+            "port",
+            "12200");
 
     private static final int MAX_EFFORT = 12_800;
     private static final Duration MERGE_TIMEOUT = Duration.ofHours(6);
@@ -111,9 +121,10 @@ final class OpenSearchDatabase implements PeerDatabase {
         }
         getPrimary().waitForHealth(processes, "wait_for_nodes=2&wait_for_status=green&wait_for_active_shards=1");
         Map<String, ?> indexSettings = Map.of(
-                "number_of_replicas", 1,
-                "search.concurrent_segment_search.mode", settings.getString("concurrent_segment_search"),
-                "merge.policy.segments_per_tier", settings.getInteger("segments_per_tier"));
+                "number_of_replicas",
+                1,
+                "search.concurrent_segment_search.mode",
+                settings.getString("concurrent_segment_search"));
         getPrimary().sendRequest("PUT", INDEX_PATH + "/_settings", Json.MAPPER.writeValueAsString(indexSettings));
         getPrimary().waitForHealth(processes, "wait_for_status=green&wait_for_active_shards=2");
         // The plugin initializes its query parser lazily, and concurrent first queries can fail.
@@ -168,7 +179,7 @@ final class OpenSearchDatabase implements PeerDatabase {
                 copyIndex,
                 hasKeywordLane ? parseMatches(responses.get(0)) : List.of(),
                 vector.stream()
-                        .map(match -> new Match(match.number(), OpenSearchRequests.toCosine(match.score())))
+                        .map(match -> new Match(match.number(), requests.toCosine(match.score())))
                         .toList());
     }
 

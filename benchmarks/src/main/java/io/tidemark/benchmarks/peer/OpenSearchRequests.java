@@ -35,22 +35,37 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
                     "attributes": {"type": "object", "enabled": false},
                     "terms": {"type": "keyword", "doc_values": false},
                     "text": {"type": "text", "analyzer": "words", "index_options": "freqs"},
-                    "vector": {"type": "knn_vector", "dimension": 64,
-                      "method": {"name": "hnsw", "engine": "lucene", "space_type": "innerproduct",
+                    "vector": {"type": "knn_vector", "dimension": 64, "data_type": "%s",
+                      "method": {"name": "hnsw", "engine": "lucene", "space_type": "%s",
                         "parameters": {"m": %d, "ef_construction": %d}}}}}}
                 """.formatted(
                         settings.getString("index.replication"),
+                        settings.getString("index.vector_type"),
+                        getSpaceType(),
                         settings.getInteger("index.m"),
                         settings.getInteger("index.ef_construction"));
     }
 
-    private static List<Float> embedText(String text) {
-        return PeerFields.normalizeVector(PeerFields.embedText(text));
+    private boolean usesBytes() {
+        return settings.getString("index.vector_type").equals("byte");
     }
 
-    /** Inverts the k-NN plugin's mapping from inner product to score. */
-    static float toCosine(float score) {
-        return score >= 1 ? score - 1 : 1 - 1 / score;
+    private String getSpaceType() {
+        return usesBytes() ? "cosinesimil" : "innerproduct";
+    }
+
+    private List<? extends Number> embedText(String text) {
+        List<Integer> vector = PeerFields.embedText(text);
+        return usesBytes() ? vector : PeerFields.normalizeVector(vector);
+    }
+
+    /** The k-NN plugin's mapping from similarity to score. */
+    private float toScore(float cosine) {
+        return usesBytes() ? Math.max(0, (1 + cosine) / 2) : VectorUtil.scaleMaxInnerProductScore(cosine);
+    }
+
+    float toCosine(float score) {
+        return usesBytes() ? 2 * score - 1 : score >= 1 ? score - 1 : 1 - 1 / score;
     }
 
     String formatBulk(List<PeerDatabase.Change> changes) {
@@ -78,7 +93,7 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
                 "attributes", document.attributes(),
                 "terms", terms,
                 "integers", integers));
-        List<Float> vector = embedText(document.text());
+        List<? extends Number> vector = embedText(document.text());
         String repeatedTerm = repeatedTexts.findTerm(document.text());
         if (repeatedTerm != null) {
             terms.add(repeatedTerm);
@@ -97,7 +112,7 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
     }
 
     Map<String, ?> createVectorQuery(PeerDatabase.Query query) {
-        List<Float> vector = embedText(query.text());
+        List<? extends Number> vector = embedText(query.text());
         if (vector.isEmpty()) {
             return Map.of("match_none", Map.of());
         }
@@ -109,7 +124,7 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
                                 "filter",
                                 Map.of("term", Map.of("terms", text.term())),
                                 "boost",
-                                VectorUtil.scaleMaxInnerProductScore(text.cosine()))))
+                                toScore(text.cosine()))))
                 .toList();
         Map<String, ?> repeatQuery = Map.of(
                 "bool",
@@ -117,9 +132,9 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
         return Map.of("bool", Map.of("should", List.of(createNeighbourQuery(query, vector), repeatQuery)));
     }
 
-    private static Map<String, ?> createNeighbourQuery(PeerDatabase.Query query, List<Float> vector) {
+    private Map<String, ?> createNeighbourQuery(PeerDatabase.Query query, List<? extends Number> vector) {
         if (query.effort() == PeerDatabase.EXACT_EFFORT) {
-            Map<String, ?> parameters = Map.of("field", "vector", "query_value", vector, "space_type", "innerproduct");
+            Map<String, ?> parameters = Map.of("field", "vector", "query_value", vector, "space_type", getSpaceType());
             Map<String, ?> script = Map.of("lang", "knn", "source", "knn_score", "params", parameters);
             Map<String, ?> candidates = Map.of("bool", Map.of("filter", translateFilter(query.filter())));
             return Map.of("script_score", Map.of("query", candidates, "script", script));

@@ -33,7 +33,7 @@ final class PeerSystem implements MeasuredSystem {
 
     private static final int LOAD_BATCH_SIZE = 2000;
     private static final int MAX_LOAD_PARALLELISM = 16;
-    private static final int SAMPLES_PER_CLASS = 50;
+    private static final int SAMPLES_PER_CLASS = 20;
 
     private final PeerDatabase database;
     private final ServerProcesses processes;

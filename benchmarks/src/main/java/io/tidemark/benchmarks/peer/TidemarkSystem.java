@@ -23,7 +23,6 @@ import java.util.List;
 /** A local Tidemark cluster that holds the workload's documents. */
 final class TidemarkSystem implements MeasuredSystem {
     private static final int LOAD_PARALLELISM = 8;
-    private static final int SAMPLES_PER_CLASS = 100;
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     private final ManagedCluster cluster;
@@ -32,7 +31,12 @@ final class TidemarkSystem implements MeasuredSystem {
     private final TrialRunner runner;
 
     /** Takes ownership of {@code cluster}, and loads it. */
-    TidemarkSystem(ManagedCluster cluster, Workload workload, int documentsPerPartition, PrintWriter output)
+    TidemarkSystem(
+            ManagedCluster cluster,
+            Workload workload,
+            int documentsPerPartition,
+            int samplesPerClass,
+            PrintWriter output)
             throws IOException {
         this.cluster = cluster;
         retryingClient = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT);
@@ -49,7 +53,7 @@ final class TidemarkSystem implements MeasuredSystem {
                 mirror,
                 new CpuMonitor(cluster.getDescriptorFile()),
                 new TimeSeries(Writer.nullWriter()),
-                SAMPLES_PER_CLASS);
+                samplesPerClass);
     }
 
     @Override

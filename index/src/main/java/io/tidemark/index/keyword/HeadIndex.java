@@ -11,8 +11,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The keyword index of a head: each collection appends to the last of its own blocks. */
 final class HeadIndex extends KeywordIndex implements IndexComponent.Head<KeywordIndex> {
+    /** A term's dictionary slots, bytes, counters and postings array, with the slack of arrays that double. */
+    private static final int HEAP_BYTES_PER_TERM = 96;
+
     private final Map<Long, List<HeadBlock>> blocksByCollection = new ConcurrentHashMap<>();
     private final List<HeadBlock> blocksByRow = new ArrayList<>();
+    private long termCount;
 
     HeadIndex(Rows rows) {
         super(rows);
@@ -28,7 +32,15 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
                     .build();
             blocksByCollection.put(collectionId, blocks);
         }
-        blocks.getLast().appendRow(assignRow(blocks.getLast()), text);
+        HeadBlock block = blocks.getLast();
+        termCount -= block.getTermCount();
+        block.appendRow(assignRow(block), text);
+        termCount += block.getTermCount();
+    }
+
+    @Override
+    public long estimateHeapBytes() {
+        return termCount * HEAP_BYTES_PER_TERM;
     }
 
     private synchronized int assignRow(HeadBlock block) {

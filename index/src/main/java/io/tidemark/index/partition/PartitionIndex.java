@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.RowSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,13 +68,21 @@ public final class PartitionIndex implements AutoCloseable {
     public void applyMutations(List<Mutation> mutations, long throughTs) throws IOException {
         int index = state.applyMutations(mutations, 0, throughTs);
         while (index < mutations.size()) {
-            if (state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT) {
+            if (state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT || exceedsHeapLimit()) {
                 compactor.compactDelta();
             } else {
                 compactor.scheduleCompaction();
             }
             index = state.applyMutations(mutations, index, throughTs);
         }
+        if (!mutations.isEmpty() && exceedsHeapLimit()) {
+            state.freezeHead();
+            compactor.compactDelta();
+        }
+    }
+
+    private boolean exceedsHeapLimit() {
+        return HeadSource.estimateHeapBytes(state.peekSources().heads) >= HeadSource.MAX_HEAP_BYTES;
     }
 
     /**

@@ -111,6 +111,11 @@ final class PartitionState {
         return head;
     }
 
+    /** Call it only between write requests. */
+    synchronized void freezeHead() {
+        activeHead = null;
+    }
+
     /** Returns the heads that will never be appended to, oldest first. */
     synchronized List<HeadSource> listFrozenHeads() {
         return sources.heads.subList(0, sources.heads.size() - (activeHead == null ? 0 : 1));

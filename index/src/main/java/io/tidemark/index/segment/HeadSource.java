@@ -9,6 +9,9 @@ import java.util.List;
 
 /** An append-only source on the Java heap. One thread at a time appends; any thread reads. */
 public final class HeadSource extends RowSource {
+    /** Ordinary text stays far below this, but text whose tokens are all new takes over ten times its size. */
+    public static final long MAX_HEAP_BYTES = 24 << 20;
+
     private static final int MAX_SIZE_BYTES = 4 << 20;
 
     private final String name;
@@ -18,6 +21,7 @@ public final class HeadSource extends RowSource {
     private volatile long throughTs;
     private volatile long operationCount;
     private long sizeBytes;
+    private long attributeTermBytes;
 
     public HeadSource(String name, long afterTs, List<IndexComponent<?>> components) {
         this.name = name;
@@ -43,6 +47,7 @@ public final class HeadSource extends RowSource {
             return rows.appendDelete(key, mutation.commitTs());
         }
         byte[] terms = AttributeTerms.encodeTerms(operation.getAttributes());
+        attributeTermBytes += terms.length;
         for (IndexComponent.Head<?> head : componentHeads) {
             head.appendRow(mutation.collectionId(), operation.getText());
         }
@@ -51,7 +56,27 @@ public final class HeadSource extends RowSource {
 
     /** Returns true if an operation at {@code commitTs} belongs in a new head. A write request is never split. */
     public boolean isFull(long commitTs, int operationLimit) {
-        return commitTs > throughTs && (operationCount >= operationLimit || sizeBytes >= MAX_SIZE_BYTES);
+        return commitTs > throughTs
+                && (operationCount >= operationLimit
+                        || sizeBytes >= MAX_SIZE_BYTES
+                        || estimateHeapBytes() >= MAX_HEAP_BYTES);
+    }
+
+    /** Called by the thread that appends to {@code heads}. */
+    public static long estimateHeapBytes(List<HeadSource> heads) {
+        long heapBytes = 0;
+        for (HeadSource head : heads) {
+            heapBytes += head.estimateHeapBytes();
+        }
+        return heapBytes;
+    }
+
+    private long estimateHeapBytes() {
+        long heapBytes = sizeBytes + attributeTermBytes;
+        for (IndexComponent.Head<?> head : componentHeads) {
+            heapBytes += head.estimateHeapBytes();
+        }
+        return heapBytes;
     }
 
     @Override

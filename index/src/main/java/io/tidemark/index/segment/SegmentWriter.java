@@ -22,11 +22,13 @@ public final class SegmentWriter {
     /** Ended rows move to a history segment if they are at least one in this many of the retained rows. */
     private static final int HISTORY_FRACTION_DIVISOR = 8;
 
-    private static final int FLUSH_HEAD_OPERATION_LIMIT = 16_384;
+    /** A spill writes its rows twice, so a flush may take a good part of the heap first. */
+    private static final int FLUSH_HEAP_DIVISOR = 12;
 
     private final Path directory;
     private final List<IndexComponent<?>> components;
     private final int minHistoryRowCount;
+    private final long maxFlushHeapBytes;
 
     public SegmentWriter(Path directory, List<IndexComponent<?>> components) {
         this(directory, components, DEFAULT_MIN_HISTORY_ROW_COUNT);
@@ -34,6 +36,11 @@ public final class SegmentWriter {
 
     /** @param minHistoryRowCount fewer ended rows than this stay in the ordinary segment */
     public SegmentWriter(Path directory, List<IndexComponent<?>> components, int minHistoryRowCount) {
+        this(directory, components, minHistoryRowCount, Runtime.getRuntime().maxMemory() / FLUSH_HEAP_DIVISOR);
+    }
+
+    SegmentWriter(Path directory, List<IndexComponent<?>> components, int minHistoryRowCount, long maxFlushHeapBytes) {
+        this.maxFlushHeapBytes = maxFlushHeapBytes;
         this.directory = directory;
         this.components = List.copyOf(components);
         this.minHistoryRowCount = minHistoryRowCount;
@@ -43,26 +50,22 @@ public final class SegmentWriter {
     public List<SegmentInfo> flushMutations(
             String name, List<Mutation> mutations, long afterTs, long throughTs, Retention retention)
             throws IOException {
-        List<HeadSource> heads = new ArrayList<>();
-        long previousTs = afterTs + 1;
-        for (Mutation mutation : mutations) {
-            long commitTs = mutation.commitTs();
-            if (commitTs < previousTs || commitTs > throughTs) {
-                throw new IllegalArgumentException(
-                        "commitTs " + commitTs + " is outside [" + previousTs + ", " + throughTs + "]");
+        try (FlushInputs inputs = new FlushInputs(directory, name, components, retention, maxFlushHeapBytes)) {
+            long previousTs = afterTs + 1;
+            for (Mutation mutation : mutations) {
+                long commitTs = mutation.commitTs();
+                if (commitTs < previousTs || commitTs > throughTs) {
+                    throw new IllegalArgumentException(
+                            "commitTs " + commitTs + " is outside [" + previousTs + ", " + throughTs + "]");
+                }
+                previousTs = commitTs;
+                inputs.appendMutation(mutation);
             }
-            previousTs = commitTs;
-            if (heads.isEmpty() || heads.getLast().isFull(commitTs, FLUSH_HEAD_OPERATION_LIMIT)) {
-                heads.add(new HeadSource(name, commitTs - 1, components));
-            }
-            heads.getLast()
-                    .appendMutation(
-                            new DocumentKey(
-                                    mutation.collectionId(),
-                                    mutation.operation().getId()),
-                            mutation);
+            List<RowSource> sources = inputs.finishSources();
+            return sources.isEmpty()
+                    ? List.of()
+                    : writeSegments(new Job(name, sources, afterTs, throughTs, 1, retention));
         }
-        return heads.isEmpty() ? List.of() : writeSegments(new Job(name, heads, afterTs, throughTs, 1, retention));
     }
 
     /** Merges segments whose files are in the directory; throws {@link CorruptSegmentException} for a damaged input. */

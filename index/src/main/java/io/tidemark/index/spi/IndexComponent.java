@@ -39,6 +39,11 @@ public interface IndexComponent<I> {
 
         /** Returns a live view: a reader must ignore rows at or above the row count that it read first. */
         I getIndex();
+
+        /** Estimates the heap that the head takes beyond the size of its rows' text. Called by the appending thread. */
+        default long estimateHeapBytes() {
+            return 0;
+        }
     }
 
     /** @param rowMap for each input row, its row in the new segment, or -1; ascending if the input is a segment */

@@ -98,6 +98,9 @@ public final class SearchCommand implements Callable<Integer> {
         } catch (JacksonException exception) {
             throw new ParameterException(
                     spec.commandLine(), "--filter is not a valid JSON filter: " + exception.getOriginalMessage());
+        } catch (IllegalArgumentException exception) {
+            throw new ParameterException(
+                    spec.commandLine(), "--filter is not a valid filter: " + exception.getMessage());
         }
     }
 

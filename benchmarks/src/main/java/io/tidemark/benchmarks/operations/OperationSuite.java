@@ -90,7 +90,7 @@ public final class OperationSuite {
 
     public void timeLookups() {
         for (int idCount : List.of(1, 100, 10_000)) {
-            timer.timeOperation("get, " + idCount + " ids", _ -> {
+            timer.timeOperation("get, id count " + idCount, _ -> {
                 LongStream tickets = random.longs(idCount, 0, documentCount);
                 GetRequest request =
                         GetRequest.of(tickets.mapToObj(ticket -> "t-" + ticket).toList());
@@ -107,6 +107,11 @@ public final class OperationSuite {
         timer.timeOperation(
                 "hybrid with min_ts, after the acknowledgment",
                 index -> prepareSearch(SearchRequest.of(getQuery(index).query()).withMinTs(commitNextWrite())));
+        // A get does almost no work, so this bounds the wait for min_ts.
+        timer.timeOperation("get with min_ts, after the acknowledgment", _ -> {
+            GetRequest request = GetRequest.of(List.of("t-0")).withMinTs(commitNextWrite());
+            return () -> client.getDocuments(collection, request);
+        });
         timer.timeOperation("changes, 100 requests", _ -> () -> client.getChanges(collection, firstTs, 100));
         timer.timeOperation("changes, newest request", _ -> {
             long commitTs = commitNextWrite();

@@ -14,6 +14,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
       <version>${aws.version}</version>

@@ -3,7 +3,10 @@ package io.tidemark.storage;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import io.tidemark.api.HugePageOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -53,7 +56,10 @@ final class LocalObjectStore implements ObjectStore {
 
     @Override
     public void getObject(String key, Path target) throws IOException {
-        Files.copy(resolveKey(key), target, REPLACE_EXISTING);
+        try (InputStream content = Files.newInputStream(resolveKey(key));
+                OutputStream output = new HugePageOutputStream(target)) {
+            content.transferTo(output);
+        }
     }
 
     @Override

@@ -1,14 +1,15 @@
 package io.tidemark.storage;
 
+import io.tidemark.api.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -140,8 +141,9 @@ final class S3ObjectStore implements ObjectStore {
     public void getObject(String key, Path target) throws IOException {
         runRequests("download " + key, () -> {
             try (InputStream content =
-                    client.getObject(request -> request.bucket(bucket).key(keyPrefix + key))) {
-                Files.copy(content, target, StandardCopyOption.REPLACE_EXISTING);
+                            client.getObject(request -> request.bucket(bucket).key(keyPrefix + key));
+                    OutputStream output = new HugePageOutputStream(target)) {
+                content.transferTo(output);
             } catch (NoSuchKeyException absent) {
                 throw new NoSuchFileException("s3://" + bucket + "/" + keyPrefix + key);
             }

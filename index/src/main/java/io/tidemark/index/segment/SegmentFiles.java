@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.api.HugePageOutputStream;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.spi.IndexComponent;
@@ -73,7 +74,7 @@ public final class SegmentFiles {
             throws IOException {
         Path path = directory.resolve(getFileName(segmentName, extension));
         IndexOutput output = new OutputStreamIndexOutput(
-                path.toString(), getFileName(segmentName, extension), Files.newOutputStream(path), BUFFER_BYTES);
+                path.toString(), getFileName(segmentName, extension), new HugePageOutputStream(path), BUFFER_BYTES);
         CodecUtil.writeHeader(output, getCodecName(extension), formatVersion);
         output.alignFilePointer(HEADER_BYTES);
         return output;

@@ -1,0 +1,66 @@
+package io.tidemark.api;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * Replaces a file that will be memory-mapped. Linux sizes cached pages by the writes that created them, so after aligned
+ * writes of 2 MiB a file system with large folios maps the file with huge pages, which saves TLB misses in every query
+ * (journal/keyword-lane.md). The last bytes reach the file on {@link #close()}, not on {@link #flush()}. Not thread-safe.
+ */
+public final class HugePageOutputStream extends OutputStream {
+    private static final int HUGE_PAGE_BYTES = 2 << 20;
+    private static final int INITIAL_BUFFER_BYTES = 1 << 15;
+    private static final int GROWTH_FACTOR = 4;
+
+    private final FileChannel file;
+    private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
+    private int size;
+
+    public HugePageOutputStream(Path path) throws IOException {
+        file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (int position = offset, end = offset + length; position < end; ) {
+            if (size == HUGE_PAGE_BYTES) {
+                writeBuffer();
+            } else if (size == buffer.length) {
+                buffer = Arrays.copyOf(buffer, Math.min(HUGE_PAGE_BYTES, GROWTH_FACTOR * size));
+            }
+            int count = Math.min(end - position, buffer.length - size);
+            System.arraycopy(bytes, position, buffer, size, count);
+            size += count;
+            position += count;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (file) {
+            writeBuffer();
+        }
+    }
+
+    private void writeBuffer() throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, size);
+        size = 0;
+        while (bytes.hasRemaining()) {
+            file.write(bytes);
+        }
+    }
+}

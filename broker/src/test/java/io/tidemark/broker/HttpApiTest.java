@@ -18,6 +18,19 @@ import tools.jackson.databind.JsonNode;
 
 class HttpApiTest extends BrokerFixture {
     @Test
+    void answersHeadLikeGet() {
+        assertThat(sendRequest("HEAD", "/readyz", null).status()).isEqualTo(200);
+        assertThat(sendRequest("HEAD", "/v1/collections/missing", null).status())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void explainsATruncatedBody() {
+        assertThat(sendRequest("POST", TICKETS + "/write", "{\"upserts\": [{").requireError(400, "invalid_request"))
+                .contains("ends after 14 bytes");
+    }
+
+    @Test
     void returnsDocumentsAsWritten() {
         String document = """
                 {"id": "é😀", "text": "\\"a\\"\\n\\\\ \\u0001 日本 😀",

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -96,7 +97,10 @@ public final class HttpServer implements AutoCloseable {
         } else if (type == EventType.INTERNAL_ERROR) {
             failure = new TidemarkException(ErrorCode.INTERNAL, "The broker failed unexpectedly; see its log");
         } else {
-            failure = new TidemarkException(ErrorCode.INVALID_REQUEST, "Malformed HTTP request: " + message);
+            failure = new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Malformed HTTP request: "
+                            + Objects.requireNonNullElse(message, "check the URL's percent escapes"));
         }
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         Responses.describeError(failure).writeObject(body);

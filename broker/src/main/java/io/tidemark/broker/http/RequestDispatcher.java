@@ -72,7 +72,7 @@ final class RequestDispatcher implements Handler {
             }
             ParsedPath parsedPath = parsePath(path);
             Map<Method, TimedRoute> routes = routesByPath.getOrDefault(parsedPath.pattern(), Map.of());
-            TimedRoute timedRoute = routes.get(method);
+            TimedRoute timedRoute = routes.get(method.equals(Method.HEAD) ? Method.GET : method);
             if (timedRoute == null) {
                 refuseRoute(request, response, routes);
                 return;
@@ -81,6 +81,7 @@ final class RequestDispatcher implements Handler {
             operation = route.operation();
             checkParameters(request, route);
             sendJson(
+                    request,
                     response,
                     route.handler().apply(new Exchange(request, parsedPath.parameter(), arrivalNanos, memory)));
             timedRoute.timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
@@ -136,14 +137,14 @@ final class RequestDispatcher implements Handler {
             response.header(HeaderValues.CONNECTION_CLOSE);
         }
         response.status(status);
-        if (request.prologue().method().equals(Method.HEAD)) {
-            response.send();
-        } else {
-            sendJson(response, Responses.describeError(error));
-        }
+        sendJson(request, response, Responses.describeError(error));
     }
 
-    private static void sendJson(ServerResponse response, JsonBody body) {
+    private static void sendJson(ServerRequest request, ServerResponse response, JsonBody body) {
+        if (request.prologue().method().equals(Method.HEAD)) {
+            response.send();
+            return;
+        }
         ResponseStream output = new ResponseStream(response.header(JSON_CONTENT_TYPE));
         body.writeObject(output);
         try {

@@ -19,6 +19,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
 /** Typed access to the current value of a streaming parser. Each refusal names the path of that value. */
@@ -60,6 +61,9 @@ final class JsonInput {
         } catch (StreamConstraintsException e) {
             throw createFailure("The request body has a field name over " + MAX_NAME_BYTES
                     + " bytes or an oversized number: " + e.getOriginalMessage());
+        } catch (UnexpectedEndOfInputException e) {
+            throw createFailure("The request body is not valid JSON: it ends after " + body.length
+                    + " bytes, inside a value; close every string, array and object");
         } catch (JacksonException e) {
             String location = e.getLocation() == null
                     ? ""

@@ -1,6 +1,7 @@
 package io.tidemark.controller;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.node.EventLoop;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.NodeContext;
 import io.tidemark.controller.leader.ControllerMember;

@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.node.EventLoop;
 import io.tidemark.api.node.NodeContext;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;

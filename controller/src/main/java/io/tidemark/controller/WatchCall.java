@@ -2,6 +2,7 @@ package io.tidemark.controller;
 
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import io.tidemark.api.node.EventLoop;
 import io.tidemark.api.node.NodeContext;
 import io.tidemark.controller.client.ClientProtocol;
 import io.tidemark.controller.client.MemberStream;

@@ -44,7 +44,7 @@ final class Coordinator {
     private final LogClient log;
     private final SegmentBuilder builder;
     private final long maxBufferBytes;
-    private final EventLoop loop = new EventLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
+    private final StepLoop loop = new StepLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
     private final ExecutorService taskExecutor =
             Executors.newCachedThreadPool(BackgroundThreads.createFactory("indexer-task-"));
     private final EditCommitter committer;

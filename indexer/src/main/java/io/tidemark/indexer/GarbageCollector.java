@@ -36,7 +36,7 @@ final class GarbageCollector {
     private final String nodeName;
     private final ControllerClient controller;
     private final ObjectStore store;
-    private final EventLoop loop;
+    private final StepLoop loop;
     private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
     private long nextOrphanScanNanos = System.nanoTime();
 
@@ -44,7 +44,7 @@ final class GarbageCollector {
         this.nodeName = config.name();
         this.controller = controller;
         this.store = store;
-        this.loop = new EventLoop(
+        this.loop = new StepLoop(
                 "indexer-gc", Comparators.min(config.settings().flushInterval(), MAX_INTERVAL), this::collectGarbage);
     }
 

@@ -1,4 +1,4 @@
-package io.tidemark.controller;
+package io.tidemark.api.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.RejectedExecutionException;
@@ -8,31 +8,31 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One daemon thread with timers. A failed task is logged, and a task submitted after {@link #close} is dropped. */
-final class EventLoop implements AutoCloseable {
+public final class EventLoop implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final String name;
     private final ScheduledThreadPoolExecutor executor;
 
-    EventLoop(String name) {
+    public EventLoop(String name) {
         this.name = name;
         executor = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name(name).daemon().factory());
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    static long readMonotonicMicros() {
+    public static long readMonotonicMicros() {
         return TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
     }
 
     /** Returns false if the loop is closed. */
-    boolean submitTask(Runnable task) {
+    public boolean submitTask(Runnable task) {
         return scheduleTask(task, 0);
     }
 
     /** Returns false if the loop is closed. */
-    boolean scheduleTask(Runnable task, long delayMicros) {
+    public boolean scheduleTask(Runnable task, long delayMicros) {
         try {
             var _ = executor.schedule(() -> runTask(task), delayMicros, TimeUnit.MICROSECONDS);
             return true;
@@ -41,7 +41,7 @@ final class EventLoop implements AutoCloseable {
         }
     }
 
-    void repeatTask(Runnable task, long intervalMicros) {
+    public void repeatTask(Runnable task, long intervalMicros) {
         var _ = executor.scheduleWithFixedDelay(() -> runTask(task), 0, intervalMicros, TimeUnit.MICROSECONDS);
     }
 
@@ -51,6 +51,12 @@ final class EventLoop implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             LOG.error("A task failed on thread {}", name, e);
         }
+    }
+
+    /** Interrupts the running task, drops the others, and waits for the thread. */
+    public void abortTasks() {
+        executor.shutdownNow();
+        close();
     }
 
     /** Runs the tasks that are already due, and waits for them. */

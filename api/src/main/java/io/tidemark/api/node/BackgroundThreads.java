@@ -1,8 +1,12 @@
 package io.tidemark.api.node;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.ThreadFactory;
@@ -34,7 +38,7 @@ public final class BackgroundThreads {
     private static ThreadFactory createFactory(String namePrefix, int niceValue) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
         return task -> factory.newThread(() -> {
-            lowerPriority(niceValue);
+            lowerPriority(CALLING_THREAD, niceValue);
             task.run();
         });
     }
@@ -46,16 +50,29 @@ public final class BackgroundThreads {
                 pool -> new ForkJoinWorkerThread(pool) {
                     @Override
                     protected void onStart() {
-                        lowerPriority(NICE_VALUE);
+                        lowerPriority(CALLING_THREAD, NICE_VALUE);
                     }
                 },
                 null,
                 false);
     }
 
+    /** Lowers the JIT's threads, and so those that they start later. It needs Linux's {@code /proc}. */
+    public static void lowerCompilerPriority() {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                if (Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
+                    lowerPriority(Integer.parseInt(thread.getFileName().toString()), NICE_VALUE);
+                }
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot list the compiler threads: {}", e.toString());
+        }
+    }
+
     /** The JVM ignores {@link Thread#setPriority} on Linux. On other systems, setpriority affects the whole process. */
     @SuppressWarnings("restricted") // The launcher enables native access.
-    private static void lowerPriority(int niceValue) {
+    private static void lowerPriority(int threadId, int niceValue) {
         if (!System.getProperty("os.name").equals("Linux")) {
             return;
         }
@@ -65,7 +82,7 @@ public final class BackgroundThreads {
             int _ = (int) linker.downcallHandle(
                             linker.defaultLookup().findOrThrow("setpriority"),
                             FunctionDescriptor.of(integer, integer, integer, integer))
-                    .invokeExact(PRIO_PROCESS, CALLING_THREAD, niceValue);
+                    .invokeExact(PRIO_PROCESS, threadId, niceValue);
         } catch (Throwable e) {
             LOGGER.warn("Cannot lower the priority of a background thread: {}", e.toString());
         }

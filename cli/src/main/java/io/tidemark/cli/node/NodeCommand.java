@@ -2,6 +2,7 @@ package io.tidemark.cli.node;
 
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.BackgroundThreads;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.NodeContext;
 import io.tidemark.api.node.Role;
@@ -17,6 +18,7 @@ import io.tidemark.reader.ReaderServer;
 import io.tidemark.storage.ObjectStore;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -93,6 +95,11 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         NodeConfig config = createConfig();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+        if (Files.exists(config.dataDirectory()) && !config.roles().contains(Role.LOG)) {
+            // A restarted node compiles for a minute beside nodes that carry its load. A new cluster has no such
+            // nodes, and a log node gets no slow start.
+            BackgroundThreads.lowerCompilerPriority();
+        }
         try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
             LOG.info(
                     "Starting {} with pid {}",

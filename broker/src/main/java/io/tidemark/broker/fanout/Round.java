@@ -72,8 +72,15 @@ public final class Round {
         }
     }
 
-    /** Describes the first partition that has no answer. */
+    /** Describes a partition without a serving replica, or else the first one that has no answer. */
     TidemarkException createTimeoutFailure(int timeoutMs) {
+        ReplicaSet suspect = describePartition(root);
+        if (suspect.getServableTs(System.nanoTime()) < fanOut.getSnapshotTs()) {
+            return new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "No replica of " + suspect + " serves snapshot " + fanOut.getSnapshotTs() + " after " + timeoutMs
+                            + " ms; retry, and check its readers in GET /v1/status");
+        }
         Call call = findUnansweredCall(root);
         if (call != null && call.reader != null && call.isPending()) {
             return new TidemarkException(

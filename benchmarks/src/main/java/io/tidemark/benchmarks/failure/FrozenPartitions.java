@@ -3,13 +3,13 @@ package io.tidemark.benchmarks.failure;
 import io.tidemark.benchmarks.replay.QueryLabels;
 import io.tidemark.benchmarks.replay.ReplayListener;
 import io.tidemark.benchmarks.replay.Timing;
-import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.TidemarkClientException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -30,16 +30,16 @@ final class FrozenPartitions implements ReplayListener {
     private final Map<String, String> unnamedRefusals = new ConcurrentHashMap<>();
     private List<String> frozenReaders = List.of();
 
-    /** The catalog assigns consecutive partitions to collections in the order of their creation. */
-    FrozenPartitions(Testbed testbed) {
+    /** @param collections in the order of their creation, in which the catalog assigns consecutive partitions */
+    FrozenPartitions(Testbed testbed, List<String> collections) {
         this.testbed = testbed;
         int partitionCount = testbed.listPartitionStatuses().size();
         int firstPartition = 0;
-        for (Workload.CollectionLine line : testbed.workload.readCollections()) {
-            int endPartition = firstPartition
-                    + testbed.client.getCollection(line.collection()).partitions();
+        for (String collection : collections) {
+            int endPartition =
+                    firstPartition + testbed.client.getCollection(collection).partitions();
             partitionsByCollection.put(
-                    line.collection(),
+                    collection,
                     IntStream.range(firstPartition, endPartition)
                             .mapToObj(partition -> partition % partitionCount)
                             .collect(Collectors.toSet()));
@@ -74,6 +74,12 @@ final class FrozenPartitions implements ReplayListener {
             }
         });
         return frozenReaders;
+    }
+
+    boolean sharePartition(String firstCollection, String secondCollection) {
+        return !Collections.disjoint(
+                Objects.requireNonNull(partitionsByCollection.get(firstCollection)),
+                Objects.requireNonNull(partitionsByCollection.get(secondCollection)));
     }
 
     boolean isAffected(QueryLabels labels) {

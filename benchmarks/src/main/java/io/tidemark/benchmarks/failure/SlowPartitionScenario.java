@@ -5,6 +5,7 @@ import io.tidemark.benchmarks.goodput.Gate;
 import io.tidemark.benchmarks.replay.BoundedExecutor;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.workload.ShortDocuments;
+import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.benchmarks.workload.WorkloadGenerator;
 import io.tidemark.client.TidemarkClientException;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** Slows a log shard, slows a replica, floods a partition and freezes all its replicas, in turn. */
@@ -50,22 +52,33 @@ final class SlowPartitionScenario extends Scenario {
         testbed.client.createCollection(FLOOD_COLLECTION, 1);
         Traffic traffic = new Traffic(
                 testbed, verdict, LOAD_SHARE * findGoodput(testbed, verdict, 400), PHASE_DURATION.multipliedBy(6));
-        FrozenPartitions frozen = new FrozenPartitions(testbed);
+        FrozenPartitions frozen = new FrozenPartitions(
+                testbed,
+                Stream.concat(
+                                testbed.workload.readCollections().stream().map(Workload.CollectionLine::collection),
+                                Stream.of(FLOOD_COLLECTION))
+                        .toList());
         traffic.startReplay(0, List.of(frozen));
         traffic.runPhase("healthy", Testbed.REQUEST_GATES, () -> Testbed.waitFor(PHASE_DURATION));
         traffic.runPhase("slow_log_shard", Testbed.REQUEST_GATES, () -> slowNodes(testbed.cluster, SECOND_SHARD_NODES));
         traffic.runPhase(
                 "slow_replica", Testbed.REQUEST_GATES, () -> slowNodes(testbed.cluster, List.of("vector-reader-0")));
-        traffic.runPhase("write_flood", Testbed.REQUEST_GATES, () -> floodPartition(testbed, verdict));
+        traffic.runPhase("write_flood", Testbed.REQUEST_GATES, () -> {
+            traffic.markDependentQueries(labels -> frozen.sharePartition(labels.collection(), FLOOD_COLLECTION));
+            floodPartition(testbed, verdict);
+            traffic.markDependentQueries(_ -> false);
+        });
         traffic.runPhase(
                 "frozen_partition", Testbed.REQUEST_GATES, () -> freezePartition(testbed, verdict, traffic, frozen));
         traffic.runPhase(
                 "recovered",
                 EnumSet.of(Gate.QUERY_LATENCY, Gate.WRITE_ACKNOWLEDGMENT, Gate.STALENESS, Gate.STEADY_STATE),
                 () -> Testbed.waitFor(PHASE_DURATION.multipliedBy(2)));
-        traffic.finishReplay()
-                .forEach((phase, report) -> verdict.checkGate(
-                        phase + ":staleness_p99", report.staleness().p99Ms() < MAX_STALENESS_P99_MS));
+        traffic.finishReplay();
+        traffic.summarizeIndependentStaleness().forEach((phase, staleness) -> {
+            verdict.putFigure(phase + "_independent_staleness_p99_ms", staleness.p99Ms());
+            verdict.checkGate(phase + ":staleness_p99", staleness.p99Ms() < MAX_STALENESS_P99_MS);
+        });
         frozen.checkRefusals(verdict);
     }
 

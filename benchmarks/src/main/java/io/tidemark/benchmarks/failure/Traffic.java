@@ -3,6 +3,7 @@ package io.tidemark.benchmarks.failure;
 import io.tidemark.benchmarks.goodput.AnswerSampler;
 import io.tidemark.benchmarks.goodput.CpuMonitor;
 import io.tidemark.benchmarks.goodput.Gate;
+import io.tidemark.benchmarks.goodput.LatencyDistribution;
 import io.tidemark.benchmarks.goodput.LatencyRecorder;
 import io.tidemark.benchmarks.goodput.LatencySummary;
 import io.tidemark.benchmarks.goodput.StalenessTracker;
@@ -46,6 +47,7 @@ final class Traffic implements ReplayListener {
             Set<Gate> gates,
             Duration duration,
             LatencyRecorder recorder,
+            LatencyDistribution independentStaleness,
             List<ClusterStatus> statuses,
             Map<String, Double> cpuSeconds) {}
 
@@ -69,6 +71,8 @@ final class Traffic implements ReplayListener {
     private final BoundedExecutor background = new BoundedExecutor(Integer.MAX_VALUE);
     private volatile LatencyRecorder recorder = new LatencyRecorder(stalenessTracker, startNanos);
     private volatile Predicate<QueryLabels> isExcluded = _ -> false;
+    private volatile Predicate<QueryLabels> isDependent = _ -> false;
+    private volatile LatencyDistribution independentStaleness = new LatencyDistribution();
     private volatile boolean isStopped;
 
     /** @param expectedDuration the time over which the checked answers are spread */
@@ -97,6 +101,19 @@ final class Traffic implements ReplayListener {
         isExcluded = condition;
     }
 
+    /** Marks the queries that cannot avoid the slow part. They still count in every gate of {@link #runPhase}. */
+    void markDependentQueries(Predicate<QueryLabels> condition) {
+        isDependent = condition;
+    }
+
+    /** Returns, by phase, the staleness of the queries that were neither excluded nor dependent. */
+    Map<String, LatencySummary> summarizeIndependentStaleness() {
+        Map<String, LatencySummary> summaries = new LinkedHashMap<>();
+        phases.forEach(phase ->
+                summaries.put(phase.name(), phase.independentStaleness().summarizeLatencies()));
+        return summaries;
+    }
+
     /** Runs {@code action} as a phase that must pass {@code gates}. */
     void runPhase(String name, Set<Gate> gates, Runnable action) {
         verdict.printProgress("phase " + name);
@@ -105,14 +122,18 @@ final class Traffic implements ReplayListener {
         int firstStatusIndex = statuses.size();
         long phaseStartNanos = System.nanoTime();
         LatencyRecorder phaseRecorder = new LatencyRecorder(stalenessTracker, startNanos);
+        LatencyDistribution phaseStaleness = new LatencyDistribution();
         recorder = phaseRecorder;
+        independentStaleness = phaseStaleness;
         action.run();
+        independentStaleness = new LatencyDistribution();
         recorder = new LatencyRecorder(stalenessTracker, startNanos);
         phases.add(new Phase(
                 name,
                 gates,
                 Duration.ofNanos(System.nanoTime() - phaseStartNanos),
                 phaseRecorder,
+                phaseStaleness,
                 statuses.stream().skip(firstStatusIndex).toList(),
                 cpuMonitor.computeSecondsByRole(cpuTimes)));
         phaseRows.add(String.format(
@@ -195,6 +216,10 @@ final class Traffic implements ReplayListener {
         if (!isExcluded.test(labels)) {
             recorder.onPageAnswered(labels, request, response, timing);
             series.onPageAnswered(labels, request, response, timing);
+            if (request.cursor() == null && !isDependent.test(labels)) {
+                independentStaleness.recordNanos(
+                        stalenessTracker.computeStalenessNanos(response.snapshotTs(), timing.sentNanos()));
+            }
         }
     }
 

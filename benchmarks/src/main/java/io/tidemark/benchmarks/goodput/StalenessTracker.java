@@ -23,7 +23,7 @@ public final class StalenessTracker {
         }
     }
 
-    synchronized long computeStalenessNanos(long snapshotTs, long sentNanos) {
+    public synchronized long computeStalenessNanos(long snapshotTs, long sentNanos) {
         Map.Entry<Long, Long> firstMissing = acknowledgedNanosByCommitTs.higherEntry(snapshotTs);
         return firstMissing == null ? 0 : Math.max(0, sentNanos - firstMissing.getValue());
     }

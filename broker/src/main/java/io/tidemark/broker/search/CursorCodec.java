@@ -4,9 +4,11 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.Statistics;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -15,7 +17,7 @@ import java.util.Base64;
 /** Signs cursors with the cluster's key, so that any broker can continue one and no client can alter one. */
 final class CursorCodec {
     private static final byte FORMAT_VERSION = 1;
-    private static final int FIXED_BYTES = 1 + 7 * Long.BYTES + Float.BYTES;
+    private static final int FIXED_BYTES = 1 + 7 * Long.BYTES + Integer.BYTES + Float.BYTES;
     private static final int SIGNATURE_BYTES = 16;
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
@@ -45,7 +47,8 @@ final class CursorCodec {
 
     String encodeCursor(Cursor cursor) {
         ByteString lastId = cursor.lastHit().getId();
-        ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES + lastId.size() + SIGNATURE_BYTES)
+        byte[] statistics = cursor.statistics().toByteArray();
+        ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES + statistics.length + lastId.size() + SIGNATURE_BYTES)
                 .put(FORMAT_VERSION)
                 .putLong(cursor.collectionId())
                 .putLong(cursor.snapshotTs())
@@ -54,6 +57,8 @@ final class CursorCodec {
                 .putLong(cursor.queryDigest())
                 .putLong(cursor.offset())
                 .putLong(cursor.fusedDigest())
+                .putInt(statistics.length)
+                .put(statistics)
                 .putFloat(cursor.lastHit().getScore());
         lastId.copyTo(buffer);
         buffer.put(computeSignature(buffer.array(), buffer.position()));
@@ -85,10 +90,20 @@ final class CursorCodec {
                 buffer.getLong(),
                 buffer.getLong(),
                 buffer.getLong(),
+                readStatistics(buffer),
                 SearchAfter.newBuilder()
                         .setScore(buffer.getFloat())
                         .setId(ByteString.copyFrom(buffer))
                         .build());
+    }
+
+    private static Statistics readStatistics(ByteBuffer buffer) {
+        int length = buffer.getInt();
+        try {
+            return Statistics.parseFrom(ByteString.copyFrom(buffer, length));
+        } catch (InvalidProtocolBufferException e) {
+            throw createInvalidCursorFailure();
+        }
     }
 
     private byte[] computeSignature(byte[] bytes, int length) {

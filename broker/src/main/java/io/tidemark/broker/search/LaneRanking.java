@@ -32,11 +32,22 @@ public final class LaneRanking {
     private final int hitCount;
     private final @Nullable SearchAfter after;
     private final ByteString vector;
-    private @Nullable Statistics statistics;
+    private Statistics statistics;
     private @Nullable Round round;
 
-    /** Sends the first requests without waiting for them. */
-    LaneRanking(SnapshotRead read, SearchRequest request, Lane lane, int hitCount, @Nullable SearchAfter after) {
+    /**
+     * Sends the first requests without waiting for them.
+     *
+     * @param knownStatistics from an earlier page, or empty
+     */
+    LaneRanking(
+            SnapshotRead read,
+            SearchRequest request,
+            Lane lane,
+            int hitCount,
+            @Nullable SearchAfter after,
+            Statistics knownStatistics) {
+        this.statistics = knownStatistics;
         this.read = read;
         this.fanOut = read.getFanOut();
         this.request = request;
@@ -45,7 +56,9 @@ public final class LaneRanking {
         this.after = after;
         this.vector = lane == Lane.VECTOR ? ByteString.copyFrom(Embedding.embedText(request.query())) : ZERO_VECTOR;
         if (lane == Lane.KEYWORD && !request.terms().isEmpty()) {
-            round = fanOut.startSingleReaderRound(lane, read.getPartitions(), this::createShallowRequest);
+            round = hasStatistics()
+                    ? fanOut.startRound(lane, read.getPartitions(), this::createShallowRequest)
+                    : fanOut.startSingleReaderRound(lane, read.getPartitions(), this::createShallowRequest);
         } else if (!vector.equals(ZERO_VECTOR)) {
             round = fanOut.startRound(lane, read.getPartitions(), this::createShallowRequest);
         }
@@ -74,6 +87,9 @@ public final class LaneRanking {
             fanOut.awaitAllRounds();
         }
         List<Round.Result> results = current.getResults();
+        if (!hasStatistics()) {
+            statistics = results.getFirst().response().getHits().getStatistics();
+        }
         List<LaneHit> merged = mergeResults(results);
         List<Round.Result> certainResults = new ArrayList<>();
         BitSet uncertainPartitions = new BitSet();
@@ -91,6 +107,15 @@ public final class LaneRanking {
         fanOut.awaitRound(deepRound);
         certainResults.addAll(deepRound.getResults());
         return mergeResults(certainResults);
+    }
+
+    /** Returns what the keyword scores used, after {@link #awaitHits}; empty in the vector lane. */
+    Statistics getStatistics() {
+        return statistics;
+    }
+
+    private boolean hasStatistics() {
+        return statistics.getDocumentFrequenciesCount() > 0;
     }
 
     /** Returns true if no hit that the reader withheld can enter {@code merged}. */
@@ -139,8 +164,10 @@ public final class LaneRanking {
     private KeywordRequest.Builder createKeywordRequest(int depth) {
         KeywordRequest.Builder builder =
                 KeywordRequest.newBuilder().addAllTerms(request.terms()).setHitCount(depth);
-        if (statistics != null) {
+        if (hasStatistics()) {
             builder.setStatistics(statistics);
+        } else {
+            builder.setReturnsStatistics(true);
         }
         if (request.filter() != null) {
             builder.setFilter(request.filter());

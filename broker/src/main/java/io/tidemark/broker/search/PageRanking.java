@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.Statistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +24,8 @@ record PageRanking(List<RankedHit> hits, @Nullable Cursor next, boolean isWindow
     private static PageRanking rankLanePage(SnapshotRead read, SearchRequest request, Cursor position) {
         Lane lane = request.mode().getRankingLanes().getFirst();
         SearchAfter after = position.offset() == 0 ? null : position.lastHit();
-        List<LaneHit> laneHits = new LaneRanking(read, request, lane, request.limit() + 1, after).awaitHits();
+        LaneRanking ranking = new LaneRanking(read, request, lane, request.limit() + 1, after, position.statistics());
+        List<LaneHit> laneHits = ranking.awaitHits();
         List<RankedHit> hits = new ArrayList<>();
         for (LaneHit hit : laneHits.subList(0, Math.min(request.limit(), laneHits.size()))) {
             hits.add(RankedHit.fromLane(lane, hit, position.offset() + hits.size() + 1, hit.score()));
@@ -35,13 +37,15 @@ record PageRanking(List<RankedHit> hits, @Nullable Cursor next, boolean isWindow
                 .setScore(hits.getLast().score())
                 .setId(hits.getLast().id())
                 .build();
-        return new PageRanking(hits, position.advancePosition(hits.size(), 0, lastHit), false);
+        return new PageRanking(hits, position.advancePosition(hits.size(), 0, ranking.getStatistics(), lastHit), false);
     }
 
     private static PageRanking rankHybridPage(SnapshotRead read, SearchRequest request, Cursor position) {
-        LaneRanking vectorRanking = new LaneRanking(read, request, Lane.VECTOR, request.rankWindow(), null);
-        List<LaneHit> keywordHits =
-                new LaneRanking(read, request, Lane.KEYWORD, request.rankWindow(), null).awaitHits();
+        LaneRanking vectorRanking =
+                new LaneRanking(read, request, Lane.VECTOR, request.rankWindow(), null, position.statistics());
+        LaneRanking keywordRanking =
+                new LaneRanking(read, request, Lane.KEYWORD, request.rankWindow(), null, position.statistics());
+        List<LaneHit> keywordHits = keywordRanking.awaitHits();
         List<LaneHit> vectorHits = vectorRanking.awaitHits();
         List<RankedHit> fused = RankFusion.fuseRankings(keywordHits, vectorHits);
         long digest = RankFusion.computeDigest(fused);
@@ -56,7 +60,10 @@ record PageRanking(List<RankedHit> hits, @Nullable Cursor next, boolean isWindow
         List<RankedHit> hits = fused.subList(start, end);
         if (end < fused.size()) {
             return new PageRanking(
-                    hits, position.advancePosition(hits.size(), digest, SearchAfter.getDefaultInstance()), false);
+                    hits,
+                    position.advancePosition(
+                            hits.size(), digest, keywordRanking.getStatistics(), SearchAfter.getDefaultInstance()),
+                    false);
         }
         boolean isWindowExhausted = (keywordHits.size() == request.rankWindow()
                         && hasUnrankedMatch(read, request, Lane.KEYWORD, fused))
@@ -68,7 +75,7 @@ record PageRanking(List<RankedHit> hits, @Nullable Cursor next, boolean isWindow
     private static boolean hasUnrankedMatch(
             SnapshotRead read, SearchRequest request, Lane lane, List<RankedHit> fused) {
         Set<ByteString> fusedIds = fused.stream().map(RankedHit::id).collect(Collectors.toSet());
-        return new LaneRanking(read, request, lane, fused.size() + 1, null)
+        return new LaneRanking(read, request, lane, fused.size() + 1, null, Statistics.getDefaultInstance())
                 .awaitHits().stream().anyMatch(hit -> !fusedIds.contains(hit.id()));
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,7 +18,15 @@ public final class SamplePage {
         List<RankedHit> fused = RankFusion.fuseRankings(laneHits, laneHits.reversed());
         long queryDigest = CursorCodec.computeQueryDigest("sample", request);
         Cursor cursor = new Cursor(
-                1, 1, 1, 1, queryDigest, 1, RankFusion.computeDigest(fused), SearchAfter.getDefaultInstance());
+                1,
+                1,
+                1,
+                1,
+                queryDigest,
+                1,
+                RankFusion.computeDigest(fused),
+                Statistics.getDefaultInstance(),
+                SearchAfter.getDefaultInstance());
         List<RankedHit> hits = fused.subList(0, request.limit());
         return new SearchPage(
                 1,

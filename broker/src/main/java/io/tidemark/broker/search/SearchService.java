@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.fanout.Deadline;
@@ -50,6 +51,7 @@ public final class SearchService {
                     queryDigest,
                     0,
                     0,
+                    Statistics.getDefaultInstance(),
                     SearchAfter.getDefaultInstance());
             return readPage(read, request, start, memory);
         }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.Statistics;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,18 @@ class CursorCodecTest {
                 .setScore(random.nextFloat(-1, 50))
                 .setId(ByteString.copyFrom(id))
                 .build();
-        return new Cursor(values[0], values[1], values[2], values[3], values[4], values[5], values[6], lastHit);
+        return new Cursor(
+                values[0],
+                values[1],
+                values[2],
+                values[3],
+                values[4],
+                values[5],
+                values[6],
+                Statistics.newBuilder()
+                        .setDocumentCount(7)
+                        .addDocumentFrequencies(300)
+                        .build(),
+                lastHit);
     }
 }

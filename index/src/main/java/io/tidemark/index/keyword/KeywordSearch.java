@@ -50,8 +50,13 @@ public final class KeywordSearch {
         if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
             return Hits.getDefaultInstance();
         }
-        List<QueryBlock> blocks = listQueryBlocks(sources, collectionId, request);
-        Bm25 scorer = new Bm25(statistics);
+        Hits hits = collectHits(listQueryBlocks(sources, collectionId, request), new Bm25(statistics), request);
+        return request.getReturnsStatistics()
+                ? hits.toBuilder().setStatistics(statistics).build()
+                : hits;
+    }
+
+    private static Hits collectHits(List<QueryBlock> blocks, Bm25 scorer, KeywordRequest request) {
         HitCollector firstPass = new HitCollector(blocks, scorer, request);
         new BlockScanner(blocks, scorer, firstPass).scanBlocks();
         if (firstPass.isExact()) {

@@ -1,5 +1,7 @@
 package io.tidemark.broker.catalog;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
@@ -14,13 +16,14 @@ import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.fanout.ReplicaSet;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 
 /** Appends write requests to the log, and reads them back as a change feed. */
 public final class WriteService {
     private static final long FLOOD_RECHECK_NANOS = 50_000_000;
+    /** Smaller writes are a partition's ordinary traffic, which must not wait behind a flood. */
+    private static final int MIN_PACED_OPERATION_COUNT = 100;
 
     private final ClusterView view;
     private final LogClient log;
@@ -65,17 +68,17 @@ public final class WriteService {
     private WriteRecord createRecord(Collection collection, WriteRequest request, Deadline deadline) {
         WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
         int clusterPartitionCount = view.getPartitionCount();
-        BitSet partitions = new BitSet(clusterPartitionCount);
+        Multiset<Integer> partitions = HashMultiset.create();
         for (Operation.Builder operation : request.operations()) {
             int partition = Partitioning.getPartition(collection, operation.getId(), clusterPartitionCount);
-            partitions.set(partition);
+            partitions.add(partition);
             record.addOperations(operation.setPartition(partition));
         }
-        partitions.stream().forEach(partition -> checkBacklog(partition, deadline));
+        partitions.forEachEntry((partition, operationCount) -> checkBacklog(partition, operationCount, deadline));
         return record.build();
     }
 
-    private void checkBacklog(int partition, Deadline deadline) {
+    private void checkBacklog(int partition, int operationCount, Deadline deadline) {
         for (Lane lane : ReaderPool.LANES) {
             ReplicaSet replicas = readers.getReplicaSet(lane, partition);
             if (replicas.isOverloaded()) {
@@ -84,17 +87,33 @@ public final class WriteService {
                         "The delta of " + replicas
                                 + " is full; retry later, and check that indexing is running and not paused");
             }
+            if (operationCount >= MIN_PACED_OPERATION_COUNT) {
+                paceWrite(replicas, operationCount, deadline);
+            }
             awaitReaders(replicas, deadline);
         }
+    }
+
+    private static void paceWrite(ReplicaSet replicas, int operationCount, Deadline deadline) {
+        long maxWaitNanos = Math.max(0, deadline.getRemainingNanos() - deadline.getTimeoutNanos() / 2);
+        long waitNanos = replicas.reserveOperations(operationCount, maxWaitNanos);
+        if (waitNanos > maxWaitNanos) {
+            throw createFloodRefusal(replicas);
+        }
+        LockSupport.parkNanos(waitNanos);
+    }
+
+    private static TidemarkException createFloodRefusal(ReplicaSet replicas) {
+        return new TidemarkException(
+                ErrorCode.OVERLOADED,
+                "Writes arrive faster than the readers of " + replicas + " apply them; retry at a lower rate");
     }
 
     /** Holds a write to a flooded partition for up to half its timeout, so that queries stay fresh. */
     private void awaitReaders(ReplicaSet replicas, Deadline deadline) {
         while (replicas.isFlooded(System.nanoTime())) {
             if (deadline.getRemainingNanos() < deadline.getTimeoutNanos() / 2) {
-                throw new TidemarkException(
-                        ErrorCode.OVERLOADED,
-                        "Writes arrive faster than the readers of " + replicas + " apply them; retry at a lower rate");
+                throw createFloodRefusal(replicas);
             }
             LockSupport.parkNanos(FLOOD_RECHECK_NANOS);
         }

@@ -9,6 +9,7 @@ public final class ReplicaSet {
     private final Lane lane;
     private final int partition;
     private final TimestampWaiters waiters = new TimestampWaiters();
+    private final FloodPacer floodPacer = new FloodPacer(System.nanoTime());
     private volatile List<ReaderConnection> readers = List.of();
 
     ReplicaSet(Lane lane, int partition) {
@@ -75,6 +76,15 @@ public final class ReplicaSet {
             }
         }
         return isFlooded;
+    }
+
+    /** Returns the wait before a large write. A bulk load of many partitions is not paced. */
+    public long reserveOperations(int operationCount, long maxWaitNanos) {
+        long nowNanos = System.nanoTime();
+        boolean isFloodedAlone = isFlooded(nowNanos)
+                && readers.stream()
+                        .anyMatch(reader -> reader.getServedPartitions().isFloodedAlone(partition));
+        return floodPacer.reserveOperations(operationCount, isFloodedAlone, nowNanos, maxWaitNanos);
     }
 
     public boolean isOverloaded() {

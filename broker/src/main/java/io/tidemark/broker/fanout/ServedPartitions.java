@@ -47,6 +47,11 @@ final class ServedPartitions {
         return served.isEmpty();
     }
 
+    /** Returns true if {@code partition} is flooded, and the reader has others, none of which is. */
+    boolean isFloodedAlone(int partition) {
+        return flooded.get(partition) && flooded.cardinality() == 1 && served.cardinality() > 1;
+    }
+
     boolean isFlooded(int partition) {
         return flooded.get(partition);
     }

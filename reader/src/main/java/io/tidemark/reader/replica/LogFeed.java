@@ -27,6 +27,8 @@ final class LogFeed implements LogClient.LogConsumer {
 
     private static final Logger LOG = LoggerFactory.getLogger(LogFeed.class);
     private static final long MAX_LAG_MICROS = 250_000;
+    /** Lower, because every query of a collection that includes the partition is this stale. */
+    private static final long MAX_ISOLATED_LAG_MICROS = 100_000;
     /** Smaller batches take less time to apply than to hand to other threads, and are not the cause of lag. */
     private static final int MIN_LARGE_BATCH_SIZE = 512;
     /** A partition is dominant if it has this share of several consecutive large batches. */
@@ -170,7 +172,8 @@ final class LogFeed implements LogClient.LogConsumer {
 
     /** Returns the partitions whose write volume keeps this feed behind the sequencer. */
     List<Integer> listFloodedPartitions() {
-        return isCurrent() ? List.of() : heavyPartitions;
+        long maxLagMicros = startedIsolated ? MAX_ISOLATED_LAG_MICROS : MAX_LAG_MICROS;
+        return view.getLatestCut().getTs() - appliedTs <= maxLagMicros ? List.of() : heavyPartitions;
     }
 
     void close() {

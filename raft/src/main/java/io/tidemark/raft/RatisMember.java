@@ -168,6 +168,7 @@ final class RatisMember implements RaftMember {
             }
             long term = request.getLeaderTerm();
             boolean isCaughtUp = reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                    && request.getLeaderCommit() >= 0
                     && reply.getNextIndex() > request.getLeaderCommit();
             if (isCaughtUp && followedTerm.getAndSet(term) != term) {
                 LOG.info(

@@ -22,6 +22,7 @@ final class FaultRun implements ReplayListener {
     /** Above the default write timeout, so that every request that met a fault ends in its window. */
     private static final Duration SETTLE_TIME = Duration.ofSeconds(6);
 
+    private static final int MAX_SETTLE_COUNT = 15;
     private static final Duration BASELINE_TIME = Duration.ofSeconds(20);
     private static final String ROW_FORMAT = "%-8s %-33s %9s %9s %10s %10s %9s  %s%n";
 
@@ -47,11 +48,22 @@ final class FaultRun implements ReplayListener {
         try (FaultInjector injector = new FaultInjector(cluster, seed)) {
             for (Fault fault : faults) {
                 FaultInjector.Recovery recovery = injector.injectFault(fault);
-                Thread.sleep(SETTLE_TIME);
+                waitUntilSettled();
                 trials.add(closeTrial(fault.getName(), recovery));
             }
         }
         return trials;
+    }
+
+    /** Extends the trial while searches still fail, so that its after-effects do not count against the next fault. */
+    private void waitUntilSettled() throws InterruptedException {
+        for (int count = 0; count < MAX_SETTLE_COUNT; count++) {
+            long failureCount = searches.countFailures();
+            Thread.sleep(SETTLE_TIME);
+            if (searches.countFailures() == failureCount) {
+                return;
+            }
+        }
     }
 
     private Trial closeTrial(String faultName, FaultInjector.Recovery recovery) {

@@ -45,6 +45,10 @@ final class GapRecorder {
         failureCounts.merge(code, 1L, Long::sum);
     }
 
+    synchronized long countFailures() {
+        return failureCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     /** A gap that is still open counts in this window and again in the next. */
     synchronized Window closeWindow(long nowNanos) {
         Window window = new Window(

@@ -6,6 +6,7 @@ import io.tidemark.cli.node.ExcludeMemberCommand;
 import io.tidemark.cli.node.NodeCommand;
 import io.tidemark.verifier.VerifyCommand;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -16,8 +17,9 @@ import picocli.CommandLine.ScopeType;
         description = "Keyword, vector and hybrid search in which every answer reflects one exact moment.",
         version = "Tidemark 0.1.0",
         mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
@@ -26,17 +28,22 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             ExcludeMemberCommand.class,
             BenchCommand.class,
-            VerifyCommand.class
-        })
-public final class Main {
+            VerifyCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+    /** Registers only the subcommand {@code name} if there is one, because reflection on the others delays start-up. */
+    static CommandLine createCommandLine(String name) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+                .toList();
+        CommandLine commandLine = new CommandLine(new Main());
+        (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+        return commandLine
                 // A query may start with '@'.
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)

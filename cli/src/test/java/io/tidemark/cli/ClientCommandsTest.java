@@ -121,7 +121,7 @@ class ClientCommandsTest {
         command.addAll(List.of(arguments));
         StringWriter output = new StringWriter();
         StringWriter errors = new StringWriter();
-        int exitStatus = Main.createCommandLine()
+        int exitStatus = Main.createCommandLine(name)
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(errors, true))
                 .execute(command.toArray(String[]::new));

@@ -24,8 +24,9 @@ final class RatisProperties {
         RaftConfigKeys.Rpc.setType(properties, new GuardedRpcType());
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
-        Rpc.setTimeoutMin(properties, toTimeDuration(300));
-        Rpc.setTimeoutMax(properties, toTimeDuration(500));
+        // Ratis checks once a timeout, so it takes up to two to notice a failed leader; see journal/failover-gaps.md.
+        Rpc.setTimeoutMin(properties, toTimeDuration(200));
+        Rpc.setTimeoutMax(properties, toTimeDuration(300));
         // By default a leader that lost its majority stands again only after 10 s, and a 60 s pause stops the server.
         LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(500));
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));

@@ -5,7 +5,8 @@
 Hashed embeddings are nearly isotropic, so graph indexes fail on them: in early experiments HNSW needed 31 ms for recall
 0.97 at 1M rows. The lane must reach recall 0.95 at 10 and 0.90 at 100, and replicas with different segment layouts must
 return identical pages. The targets are 0.5 core-ms for k = 100 over 1M documents (1 ms unbatched), and 1.0 core-ms for
-k = 10 on a 15M-row partition. **All three are missed so far: 0.9, 3.2 and 4.3 core-ms**, on a busy machine.
+k = 10 on a 15M-row partition. The sections up to "Options" describe the first version, which missed all three.
+The later ones describe what changed. **The 15M target is still missed.**
 
 ## Design
 
@@ -74,7 +75,7 @@ At 15M the scan's bound is 258,000 blocks at 7.3 ns = 1.9 ms, so **a flat scan c
 
 | Option | Result | Decision |
 |---|---|---|
-| Seeded IVF with 4,096 lists + PQ | Early experiments: at 1M and k = 100, 0.98 ms in batches of 64; encoding 5.7 µs; 236 bytes a row at 100,000 rows. At 15M, 1.5-1.8 ms against 2.4-2.9 flat | Not built: it does not suit small segments. It is the next step for very large partitions |
+| Seeded IVF with 4,096 lists + PQ | Early experiments: at 1M and k = 100, 0.98 ms in batches of 64; encoding 5.7 µs; 236 bytes a row at 100,000 rows. At 15M, 1.5-1.8 ms against 2.4-2.9 flat | It does not suit small segments. Built later for large partitions |
 | Sign codes with popcount | Early experiments: 0.99 ms against 0.51 for flat PQ, at 1M and k = 10 | Not built |
 | 21 codes of 3 components | Scored rows 12,400 to 6,900, but 1.22-1.26 ms against 1.04-1.16, and 1.83 against 1.05 at batch 4. Recall 0.955, with one component left uncoded | Rejected: memory traffic dominates |
 | A helper method that returns a vector in the scan | Not inlined, so it allocated: 2.1 ms a query against 1.0 | Loads are written out |
@@ -89,3 +90,77 @@ At 15M the scan's bound is 258,000 blocks at 7.3 ns = 1.9 ms, so **a flat scan c
 
 Recall at 100 is 0.968 where 0.90 is required. A smaller margin below the expected tenth score would spend that surplus on fewer
 candidates. It was not tried: it needs the score distribution of the corpus, and a wrong assumption fails recall at 10.
+
+## Second pass: the headline workload
+
+In a running cluster the scan took 43% of the search time, re-ranking 26% and the page-fill check 16%. The first
+measurements had used one uniform filter and no real attributes, so I measured again with the generated workload: 1M
+documents in 4 partitions, 250,000 write requests applied (12% of the largest source's rows are ended), k = 100.
+
+Separate runs on an idle virtual machine differed by up to 60%, which hid every gain. So each table below comes from one
+JVM with one class loader for each variant, which take turns on the same queries. Cells are median thread CPU in ms.
+Compare only within a row of one table. After the restructuring, 8,000 queries returned byte-identical results.
+
+| Change, each on top of the previous one | Mixed, batch 16 | Unfiltered | Range filter |
+|---|---|---|---|
+| Run 1: first version; restructured; one segment class | 1.20; 1.00; 0.91 | 1.05; 1.07; 0.91 | 1.33; 0.70; 0.68 |
+| Run 2: first version; both of those changes; no slice | 1.34; 1.10; **0.94** | 1.04; 0.94; **0.80** | 1.20; 0.62; **0.60** |
+
+In run 2, batches of 8 went from 1.23 to 0.92 and single queries from 1.65 to 1.28. A second virtual machine of the same type was
+about twice as fast: mixed queries went from 0.68 to 0.49 at batch 16, from 0.67 to 0.50 at 8, and from 0.76 to 0.59 unbatched. So the 1M
+targets are met on that machine and missed on the first. In a whole cluster on the second, at 1,200 queries/s with writes, the vector readers' processes
+used 0.57 core-ms a query. Their search time was 36% candidates, 27% scan, 13% page-fill check and 7% filter bitmaps.
+
+- **Restructured.** A filter now selects blocks before the scan, stripes grow by selected blocks, and the prediction uses the
+  fraction of matches, not of blocks. A date range matches rows that are adjacent in id order, so the old code reached
+  them with a full-size stripe and no minimum score. The page-fill check also lost its square roots and stops early when
+  too few rows match: its share of unfiltered queries is now 7%. These were not timed separately.
+- **One segment class.** Heads were native segments and files were mapped segments. `reinterpret` gives both one class.
+  I expected that to remove the allocation of each block's slice. It saved time, but the allocation stayed.
+- **No slice.** The scan allocated 40 bytes a block: 719 KB a query, now 40 KB. A microbenchmark of the same loop and the
+  earlier profile had both hidden it; the thread's allocated bytes showed it at once.
+- The hits' timestamps are read in one short loop, so that the cache misses of their ids overlap. Not timed by itself.
+- The reader's warm-up never reached the scan, because its collection was small enough for exact search.
+
+| Tried | Result | Decision |
+|---|---|---|
+| A copy of the vectors and codes in huge pages | 0.92 against 0.91 at batch 16; 1.17 against 1.35 at 8; 1.71 against 1.92 at 1 | Rejected: it doubles the memory and needs native calls |
+| No prefetch loop for candidates | 1.25 against 0.94 | Loop kept |
+| Windows of 32 and 96 blocks | 1.07 against 0.91 at 128; 0.98 against 0.94 at 256 | 256 blocks, in the level 2 cache |
+| Loading the next window from inside the scan | 17.7 against 12.2 ns a block | Rejected |
+| Summing as a tree, not a chain | 7.0 against 8.3 ns a block, in a microbenchmark | Kept |
+| Codes in registers, tables streamed, again | 13.2 against 8.3 ns a block | Rejected |
+| A counted loop for contiguous blocks, to hoist bounds checks | 0.433 against 0.427 | No gain |
+| Prediction allowance of 1.3 standard deviations; passes of 48 rows | 0.426; 0.437 against 0.427 | No gain |
+
+Recall is unchanged: 0.962-0.983 at 10 and 0.968-0.977 at 100 in every approximate class, over 4,000 queries. I left the
+surplus at 100 unspent. The tenth and hundredth scores are only about 0.055 apart (calculated), so a margin that depends on
+the score alone would mostly trade away recall at 10.
+
+## Inverted lists for large partitions
+
+The first run of `benchmarks/partition` took **15.6 core-ms** a query at 15M documents (13.9 to 16.4), not the 4.3 above. I did not
+profile it; the likely cause is the range filter problem above.
+
+- A row's list is the nearest of 4,096 fixed directions: the signed axes of 32 randomly signed Hadamard bases. Finding it
+  takes 1.4 µs, against 5.7 µs for a dense seeded codebook in the early experiments.
+- In a partition with at least 4M live documents of the collection, an eligible row above 0.25 also needs a query-to-list
+  cosine of `0.58 * min(score, 0.7) - 0.29`, and the PQ margin widens to 0.10. About a third of the lists qualify at the sixth
+  score of 15M (calculated). The rule depends on the query, the row and the live count only.
+- A collection with 2^20 rows in a segment gets a second copy of its codes in list order, plus each slot's row: 20 more bytes a
+  row. Everything else stays in row order, so heads, merges, filters and small tenants are unchanged. Smaller sources are
+  scanned flat, and the list of a hit is computed when it is offered. Lists are not padded.
+- With a list margin of 0.275, recall at depth 6 was 0.959-0.971 by filter class. I chose 0.29, which gives 0.968-0.975.
+- Computing the list of every duplicate of a canned reply took 15% of the time. Remembering the last vector cut it to 8%.
+
+`benchmarks/partition` with its defaults, in core-ms a query (the range of three measurements), on 8-core virtual machines:
+
+| Machine | All queries | Unfiltered | Filtered | Recall: all; unfiltered; filtered |
+|---|---|---|---|---|
+| The slower one | 4.65 (4.19-4.77) | 3.28 (3.07-3.51) | 5.90 (5.62-6.15) | 0.974; 0.970; 0.965 |
+
+The 15.6 was measured on the faster machine, and includes none of the second pass, so the gain of the lists alone is not known.
+
+What remains, from a profile: the scan 30%, loading and scoring candidates 26%, building filter bitmaps 20%. At depth 6 the
+prediction has few hits to work with, so it admits about 2.6 times the candidates of the final score (calculated). A score floor
+from the broker would remove that and shorten the scan; it is not built.

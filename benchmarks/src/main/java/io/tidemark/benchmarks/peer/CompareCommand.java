@@ -3,6 +3,7 @@ package io.tidemark.benchmarks.peer;
 import io.tidemark.benchmarks.DurationConverter;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.benchmarks.goodput.Gate;
+import io.tidemark.benchmarks.replay.TidemarkEngine;
 import io.tidemark.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -139,7 +140,7 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(
             names = "--documents-per-partition",
             paramLabel = "N",
-            defaultValue = "250000",
+            defaultValue = "" + TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION,
             description = "Tidemark's sizing rule for collections.")
     private int documentsPerPartition;
 

@@ -1,0 +1,79 @@
+# Comparing with OpenSearch and PostgreSQL
+
+## Problem
+
+A speed-up over a badly tuned peer means nothing. Early experiments gave OpenSearch 100 queries/s at recall 0.95 on 8 cores,
+with one copy, no filters and no repeated texts. `benchmarks/compare` had to add a second copy and our real traffic, and still
+show each peer at its best. [Benchmarking](../docs/benchmarking.md#comparing-with-a-peer) has the method.
+
+All figures are for `whole-corpus`, 1M documents, seed 1, on virtual machines with 8 AMD EPYC vCPUs and 32 GiB. Tuning
+figures are single runs, each on its own machine. The same load took 1,110 CPU seconds on one machine and 1,680 on another,
+so compare recall freely, but times only roughly.
+
+## OpenSearch's graph
+
+Every index was loaded with refresh off, force-merged to one segment on all cores, and then copied to a replica. The table
+shows the hardest class, unfiltered queries of two to eight words: 200 queries, six at a time, on a server whose JIT
+compiler was still warming up.
+
+| Vectors | `m`, `ef_construction` | Repeated texts | Load CPU s; merge s | Recall at 10, 100 with `ef_search` 1,131 | Least `ef_search` for the gate | ms a query there |
+|---|---|---|---|---|---|---:|
+| byte, cosine | 16, 100 | in the graph | 1,180; 190 | 0.790, 0.697 | 7,496 | 51 |
+| byte, cosine | 32, 100 | in the graph | 1,399; 243 | 0.922, 0.874 | 2,488 | 44 |
+| float, inner product | 32, 100 | in the graph | 1,149; 122 | 0.817, 0.773 | none: 0.845 at 12,800 | |
+| float, inner product | 48, 200 | in the graph | not recorded | not recorded | none: 0.902 at 12,800 | |
+| **float, inner product** | **32, 100** | **as terms** | 1,110; 120 | 0.974, 0.924 | **966** | **18** |
+| float, exact script | | | | 1, 1 | | 78 to 130 |
+
+Float vectors were faster for each candidate (15 ms against 30 at `ef_search` 1,131), but their recall stopped at 0.845 however
+hard they searched, and a denser graph did not cure it. Recall at 10 and at 100 levelled off at the same value, so whole queries
+were failing, not ranks. 8% of the documents are copies of 300 canned replies. Our explanation is that Lucene's diversity rule
+leaves a copy with links only to other copies, so a search that descends onto one cannot leave. We did not inspect the graph,
+but removing the copies removed the ceiling.
+
+So the client now gives a document with a repeated text a term instead of a vector. It scores the 300 texts itself, and adds the
+nearest as constant-score clauses to the k-NN query. This is more than most users would do, and it cut the vector lane's time by
+about 60% against the best plain index. `--peer-set index.min_repeat_count=999999999` turns it off.
+
+| Under load, servers on 6 cores | Result |
+|---|---|
+| byte, `m` 16 | 50 queries/s fails: p99 556 ms |
+| byte, `m` 32 | 112 passes with p99 138 ms on 4.3 cores; the run was stopped there |
+| float, `m` 32, forced to exact search | fails at 50, 33, 22, 15 and 10: p99 151 to 284 ms |
+
+## Effort by query class, and exact search for filters
+
+One `ef_search` for all queries would charge the peer the hardest class's price everywhere, so it is calibrated for each class.
+
+| Class | Unfiltered | Filtered |
+|---|---:|---:|
+| One word | 893 | 253 |
+| Two to eight words | 966 | 274 |
+| Paragraph | 652 | 135 |
+
+| Filter | Graph, ms | Exact script, ms | Chosen |
+|---|---:|---:|---|
+| `assignee_id` | 20 | 28 | graph; Lucene scans so few documents exactly by itself |
+| `group` | 17 | 15 | exact |
+| `tags` | 38 | 29 | exact |
+| `created_at` | 45 | 48 | graph |
+| `status` | 25 | 131 | graph |
+| `public` and `status` | 60 | 123 | graph |
+
+Calibration stops at the gate itself, with no margin. Judging each trial's recall again would then fail half of the trials by
+sampling noise, so the recall under load is pooled and printed instead. A neighbour that ties with the last exact one counts as
+found, because a graph search cannot order ties by id. Tidemark gets neither allowance.
+
+## Other choices
+
+| Choice | Reason |
+|---|---|
+| The client refreshes: once a second, and before a `min_ts` query | Nearly 2% of the queries read their own write. Waiting for a periodic refresh would fail the p99 gate at any rate. |
+| A marker document carries the latest acknowledged batch | The replica's staleness becomes measurable, also with segment replication. |
+| Recall probes reuse the sampled query's vector lane | Sending them would have added up to 1,400 searches to a trial of about 6,000. |
+| Integer keys from doc values, no stored fields or hit counts in the lanes, one term for each attribute value, 30 ms write batches, no merge on flush, huge pages | Usual advice or early experiments. Not measured one by one. |
+| The idle system gets SIGSTOP | Otherwise OpenSearch merges for free during Tidemark's run, on Tidemark's cores. |
+
+Not tried: the Faiss engine, whose native library is not in the plugin's Maven package; the fusion plugin, which was not
+available; concurrent segment search; more shards; merge policy settings. A freshly force-merged index flatters the peer,
+because no run lasts long enough to rewrite its large segment.

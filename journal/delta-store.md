@@ -62,3 +62,25 @@ is flat: attribute inversion, the key merge and sorting timestamps lead it.
 
 The horizon stayed at zero, so every version was retained. The old ones went to history runs, and the hot document's query took
 31 µs. A merge still needs 4 bytes of heap for each input row. I have not run 30 million delta rows.
+
+## Second round: cache misses and the extra seal
+
+The harness is the one in `keyword-lane.md`: the generated workload's writes on 1M documents, in batches of 8 requests with
+a cold L2 cache. Figures are µs of thread CPU time a document change, with seals and merges. Processes with the same code
+differed by up to 8%.
+
+| Variant | Group | Keyword reader | Vector reader | Indexer |
+|---|---|---:|---:|---:|
+| Before | 1 | 66.4 | 23.6 | 44.8 |
+| Terms interned 64 at a time, and a head's postings in one array | 1 | 51.1 | 24.3 | 39.8 |
+| Before | 2 | 66.7 | 24.0 | 41.6 |
+| That, with the row headers and attribute slots that queries use | 2 | 57.1 | 27.4 | 41.1 |
+| Also sealing a head directly into the merge that would follow | 2 | 48.4 | 23.4 | 40.3 |
+| The same with a head of 2,048 (not kept) | 2 | 46.9 | 22.6 | 38.8 |
+
+Dictionary lookups were two dependent cache misses a token, and a posting three more. In a batch they overlap. The larger head
+saved 3% of a write and cost 3% of a query, both within the noise, so the default stays. The vector reader gained nothing
+overall: the direct seal only paid for the larger rows file.
+
+A lower merge ratio during a bulk load was simulated, not built. For 256 heads, a ratio of 1.25 writes a row 4.95 times and
+leaves at most 6 runs; 0.2 writes it 3.34 times and leaves up to 15, which queries would pay for after the load.

@@ -81,10 +81,53 @@ Sparse postings were 43% of a long query, at about 3 ns each. Long-query means i
 Only the variants that fetch memory earlier helped. Lowering the dense limit from 1/16 to 1/40 added 84 bytes a row and
 gained nothing measurable (6,786 against 6,830 µs, in concurrent JVMs).
 
+## Second round: the generated workload in steady state
+
+A profile of a running cluster was flat, and nearly every entry was a chain of cache misses. A second throwaway harness
+loaded `bench generate`'s 1M documents into 4 partitions and replayed its writes with flushes and merges (21 sources in
+all). It ran the workload's queries between them, with k = 100, after evicting the L2 cache. There was one query for every 16
+write requests, which overstates the cost of subtracting ended rows. All variants returned identical bytes for 24,000
+queries.
+
+Each row adds one change. The variants ran five at a time on an 8-core virtual machine, in two groups; **processes with the
+same code differed by up to 8%**. Mean µs of thread CPU time:
+
+| Variant | Group | All | One term | 2 to 8 terms | The same, filtered | Longer |
+|---|---|---:|---:|---:|---:|---:|
+| Before | 1 | 1,254 | 645 | 1,080 | 1,253 | 4,345 |
+| A row's id and `commit_ts` in one cache line, prefetched with its term vector | 1 | 1,132 | 516 | 941 | 1,146 | 4,192 |
+| Equal bounds in id order; duplicates of a rejected term vector skipped; batched scoring | 1 | 1,057 | 499 | 791 | 1,126 | 4,263 |
+| Each lookup step for all blocks before the next; a third line of each term vector prefetched | 1 | 1,080 | 493 | 813 | 1,133 | 4,417 |
+| Before | 2 | 1,195 | 605 | 1,022 | 1,216 | 4,080 |
+| All of the above, SIMD frequency search and the filter changes (two processes) | 2 | 994, 1,073 | 444, 496 | 740, 796 | 1,044, 1,137 | 4,206, 4,432 |
+
+Ties were the surprise: canned replies make them common. The deferred candidates were visited from the highest row down,
+so each tied row displaced the previous one. The lookup order, the SIMD search and the filter changes (a hash table of
+attribute terms, one compilation a query, no caching of sparse bitmaps) are each within the noise of this method.
+
+For smaller effects, one JVM held two copies of the index and ran each query on both, in alternating order:
+
+| Change | Without, µs | With, µs | Kept |
+|---|---:|---:|---|
+| Files written in aligned 2 MiB chunks (two runs) | 1,046, 1,071 | 934, 959 | Yes |
+| Prefetch the record whose slot matches the hash, not the first slot's | 917 | 895 | Yes |
+| Score all rows of a selective filter from their term vectors, without postings | 908 | 904 | No |
+| Touch each sparse list's first kilobyte before adding any | 931 | 929 | No |
+| Test the visibility of a block's candidates in a loop of its own first | 929 | 920 | No |
+| Revisit postings below 1 in 20 rows (baseline: 64) | 886 | 906 | No |
+| Revisit postings below 1 in 200 rows | 917 | 909 | No |
+
+The first is a property of the page cache. On ext4 under Linux 7.3, `FilePmdMapped` in `/proc/self/smaps_rollup` was 0 for
+a file from `copy_file_range` or from 32 KiB writes, and the whole file after 2 MiB writes. The vector lane fell from 2,887
+to 2,484 µs in one unpaired run; a second unpaired run, with a profiler attached, showed no gain in either lane. A kernel or
+file system without large folios gains nothing.
+
 ## Open
 
 - Statistics at an old snapshot cost time in proportion to the operations since then. A cursor that carried its
   statistics would avoid that.
-- Ties are linear in the number of duplicates, because each row's term vector key is read.
-- Dictionary cache misses are the largest part of a merge. Batching those lookups is untried.
+- Ties are still linear in the number of duplicates, because each row's term vector key is read. The case of 100,000
+  duplicates was not measured again.
+- Paragraphs gained only from huge pages. They add every sparse posting.
+- An uncached filter still builds a whole bitmap.
 - Nothing was measured at 15M rows or on real text.

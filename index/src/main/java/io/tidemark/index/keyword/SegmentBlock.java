@@ -148,12 +148,24 @@ final class SegmentBlock extends Block {
         int[] loaded = terms.ordinals;
         for (int term = 0; term < keys.length; term++) {
             switch (step) {
-                case 0 ->
-                    loaded[term] = (int) (readSlot(TermKey.getFirstSlot(keys[term].hash, slotCount)) >>> Integer.SIZE);
-                case 1 -> loaded[term] = data.get(INT, loaded[term]);
+                case 0 -> loaded[term] = (int) readSlot(TermKey.getFirstSlot(keys[term].hash, slotCount));
+                case 1 -> loaded[term] = prefetchRecord(keys[term].hash);
                 default -> findTerm(keys[term], terms, term);
             }
         }
+    }
+
+    /** Loads the start of the first record whose slot has the low bits of {@code hash}, and returns an arbitrary value. */
+    private int prefetchRecord(int hash) {
+        int slot = TermKey.getFirstSlot(hash, slotCount);
+        long value = readSlot(slot);
+        while (value != 0 && (byte) value != (byte) hash) {
+            slot = TermKey.getNextSlot(slot, slotCount);
+            value = readSlot(slot);
+        }
+        long record = value >>> Integer.SIZE;
+        return data.get(INT, record)
+                + data.get(INT, Math.min(record + CACHE_LINE_BYTES, data.byteSize() - Integer.BYTES));
     }
 
     private void findTerm(TermKey key, BlockTerms terms, int term) {

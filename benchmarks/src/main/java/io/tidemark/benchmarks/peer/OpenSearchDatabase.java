@@ -60,8 +60,8 @@ final class OpenSearchDatabase implements PeerDatabase {
         this.directory = directory;
         this.processes = processes;
         this.settings = settings;
-        // The two heaps take a quarter of the memory; the index is memory-mapped.
-        heapMebibytes = memoryGibibytes * 1024 / 8;
+        // The two heaps take a sixth of the memory; the index is memory-mapped.
+        heapMebibytes = memoryGibibytes * 1024 / 12;
         requests = new OpenSearchRequests(settings, RepeatedTexts.NONE);
         int port = settings.getInteger("port");
         nodes = List.of(new OpenSearchNode(client, port, 0), new OpenSearchNode(client, port, 1));

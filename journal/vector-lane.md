@@ -158,6 +158,7 @@ profile it; the likely cause is the range filter problem above.
 | Machine | All queries | Unfiltered | Filtered | Recall: all; unfiltered; filtered |
 |---|---|---|---|---|
 | The slower one | 4.65 (4.19-4.77) | 3.28 (3.07-3.51) | 5.90 (5.62-6.15) | 0.974; 0.970; 0.965 |
+| The faster one | **1.94** (1.92-1.98) | 1.62 (1.62-1.65) | 2.28 (2.28-2.32) | 0.974; 0.970; 0.965 |
 
 The 15.6 was measured on the faster machine, and includes none of the second pass, so the gain of the lists alone is not known.
 

@@ -45,24 +45,22 @@ final class PartitionBuilder {
 
     /** Ticket {@code n} commits at timestamp {@code n + 1}. */
     PartitionManifest writeSegments(int documentCount) {
-        List<SegmentInfo> flushes = IntStream.range(0, Math.ceilDiv(documentCount, FLUSH_DOCUMENT_COUNT))
-                .parallel()
-                .mapToObj(flush -> flushTickets(
-                        flush * FLUSH_DOCUMENT_COUNT, Math.min(documentCount, (flush + 1) * FLUSH_DOCUMENT_COUNT)))
-                .toList();
-        List<List<SegmentInfo>> groups = new ArrayList<>();
+        PartitionManifest.Builder manifest = PartitionManifest.newBuilder().setFlushedTs(documentCount);
         int start = 0;
+        // One segment at a time, because a merge needs disk space for both its inputs and its output.
         for (double fraction : SEGMENT_END_FRACTIONS) {
-            int end = (int) (fraction * flushes.size());
+            int end = (int) (fraction * Math.ceilDiv(documentCount, FLUSH_DOCUMENT_COUNT));
             if (end > start) {
-                groups.add(flushes.subList(start, end));
+                manifest.addSegments(mergeFlushes(IntStream.range(start, end)
+                        .parallel()
+                        .mapToObj(flush -> flushTickets(
+                                flush * FLUSH_DOCUMENT_COUNT,
+                                Math.min(documentCount, (flush + 1) * FLUSH_DOCUMENT_COUNT)))
+                        .toList()));
             }
             start = end;
         }
-        return PartitionManifest.newBuilder()
-                .setFlushedTs(documentCount)
-                .addAllSegments(groups.parallelStream().map(this::mergeFlushes).toList())
-                .build();
+        return manifest.build();
     }
 
     /** Installs {@code manifest} and applies the edits. The caller closes the result. */

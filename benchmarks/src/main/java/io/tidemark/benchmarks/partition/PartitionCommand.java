@@ -54,7 +54,7 @@ public final class PartitionCommand implements Callable<Integer> {
             names = "--scratch-directory",
             paramLabel = "DIR",
             defaultValue = "${sys:java.io.tmpdir}",
-            description = "Needs about 1 KB a document.")
+            description = "Needs about 2 KB a document.")
     private Path scratchDirectory;
 
     @Option(names = "--documents", paramLabel = "N", defaultValue = "15000000", description = "Documents to build.")
@@ -79,6 +79,14 @@ public final class PartitionCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "The workload's seed.")
     private long seed;
 
+    @Option(
+            names = "--role",
+            paramLabel = "ROLE",
+            split = ",",
+            defaultValue = "vector-reader,keyword-reader",
+            description = "The readers to measure.")
+    private List<String> roleNames;
+
     private final Map<String, Double> results = new LinkedHashMap<>();
 
     @Override
@@ -88,8 +96,16 @@ public final class PartitionCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "--documents, --partitions, --queries and --threads must be positive, and --edits at least 0");
         }
-        measureLane(Role.VECTOR_READER);
-        measureLane(Role.KEYWORD_READER);
+        List<Role> roles = Stream.of(Role.VECTOR_READER, Role.KEYWORD_READER)
+                .filter(role -> roleNames.contains(role.getWireName()))
+                .toList();
+        if (roles.size() != roleNames.size()) {
+            throw new ParameterException(
+                    spec.commandLine(), "--role must list vector-reader, keyword-reader or both, but is " + roleNames);
+        }
+        for (Role role : roles) {
+            measureLane(role);
+        }
         spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(results));
         return 0;
     }

@@ -67,7 +67,7 @@ The horizon stayed at zero, so every version was retained. The old ones went to 
 
 The harness is the one in `keyword-lane.md`: the generated workload's writes on 1M documents, in batches of 8 requests with
 a cold L2 cache. Figures are µs of thread CPU time a document change, with seals and merges. Processes with the same code
-differed by up to 8%.
+differed by about 10%.
 
 | Variant | Group | Keyword reader | Vector reader | Indexer |
 |---|---|---:|---:|---:|
@@ -79,8 +79,11 @@ differed by up to 8%.
 | The same with a head of 2,048 (not kept) | 2 | 46.9 | 22.6 | 38.8 |
 
 Dictionary lookups were two dependent cache misses a token, and a posting three more. In a batch they overlap. The larger head
-saved 3% of a write and cost 3% of a query, both within the noise, so the default stays. The vector reader gained nothing
-overall: the direct seal only paid for the larger rows file.
+saved 3% of a write and cost 3% of a query, both within the noise, so the default stays. The vector reader gained nothing.
+
+A third group did not confirm the direct seal's gain (48.0 and 22.8 without it, 49.4 and 23.5 with it), so it is within the
+noise. Bulk load did not get faster either. With the loader on the same 8 cores, one run each, 1M documents were acknowledged in
+45.2 s before and 47.7 s after, and searchable after 56.4 and 48.6 s. The later build also had changes in other modules.
 
 A lower merge ratio during a bulk load was simulated, not built. For 256 heads, a ratio of 1.25 writes a row 4.95 times and
 leaves at most 6 runs; 0.2 writes it 3.34 times and leaves up to 15, which queries would pay for after the load.

@@ -90,7 +90,7 @@ write requests, which overstates the cost of subtracting ended rows. All variant
 queries.
 
 Each row adds one change. The variants ran five at a time on an 8-core virtual machine, in two groups; **processes with the
-same code differed by up to 8%**. Mean µs of thread CPU time:
+same code differed by about 10%**. Mean µs of thread CPU time:
 
 | Variant | Group | All | One term | 2 to 8 terms | The same, filtered | Longer |
 |---|---|---:|---:|---:|---:|---:|
@@ -102,8 +102,9 @@ same code differed by up to 8%**. Mean µs of thread CPU time:
 | All of the above, SIMD frequency search and the filter changes (two processes) | 2 | 994, 1,073 | 444, 496 | 740, 796 | 1,044, 1,137 | 4,206, 4,432 |
 
 Ties were the surprise: canned replies make them common. The deferred candidates were visited from the highest row down,
-so each tied row displaced the previous one. The lookup order, the SIMD search and the filter changes (a hash table of
-attribute terms, one compilation a query, no caching of sparse bitmaps) are each within the noise of this method.
+so each tied row displaced the previous one. The lookup order and the filter changes (a hash table of
+attribute terms, one compilation a query, no caching of sparse bitmaps) are each within the noise of this method:
+in a third group, the lookup variant took 862 µs, and the ones that add the SIMD search and the filter changes 1,006 and 923.
 
 For smaller effects, one JVM held two copies of the index and ran each query on both, in alternating order:
 
@@ -111,6 +112,7 @@ For smaller effects, one JVM held two copies of the index and ran each query on 
 |---|---:|---:|---|
 | Files written in aligned 2 MiB chunks (two runs) | 1,046, 1,071 | 934, 959 | Yes |
 | Prefetch the record whose slot matches the hash, not the first slot's | 917 | 895 | Yes |
+| SIMD search of a term vector for up to 16 terms (two runs) | 946, 955 | 925, 937 | Yes |
 | Score all rows of a selective filter from their term vectors, without postings | 908 | 904 | No |
 | Touch each sparse list's first kilobyte before adding any | 931 | 929 | No |
 | Test the visibility of a block's candidates in a loop of its own first | 929 | 920 | No |
@@ -119,7 +121,7 @@ For smaller effects, one JVM held two copies of the index and ran each query on 
 
 The first is a property of the page cache. On ext4 under Linux 7.3, `FilePmdMapped` in `/proc/self/smaps_rollup` was 0 for
 a file from `copy_file_range` or from 32 KiB writes, and the whole file after 2 MiB writes. The vector lane fell from 2,887
-to 2,484 µs in one unpaired run; a second unpaired run, with a profiler attached, showed no gain in either lane. A kernel or
+to 2,484 µs in one unpaired run and from 2,949 to 2,797 in another; a third, with a profiler attached, showed no gain in either lane. A kernel or
 file system without large folios gains nothing.
 
 ## Open

@@ -10,6 +10,7 @@ public final class ReplicaSet {
     private final int partition;
     private final TimestampWaiters waiters = new TimestampWaiters();
     private final FloodPacer floodPacer = new FloodPacer(System.nanoTime());
+    private volatile long lastOutageNanos = System.nanoTime();
     private volatile List<ReaderConnection> readers = List.of();
 
     ReplicaSet(Lane lane, int partition) {
@@ -61,7 +62,16 @@ public final class ReplicaSet {
 
     /** Parks until a responsive replica has {@code targetTs} or the timeout passes; it may return spuriously. */
     public void awaitTimestamp(long targetTs, long timeoutNanos) {
+        boolean hasNoReplica = getServableTs(System.nanoTime()) == 0;
         waiters.awaitTimestamp(targetTs, timeoutNanos, () -> getServableTs(System.nanoTime()) >= targetTs);
+        if (hasNoReplica) {
+            lastOutageNanos = System.nanoTime();
+        }
+    }
+
+    /** Returns true if a read has waited for a responsive replica after {@code startNanos}. */
+    boolean hadOutageSince(long startNanos) {
+        return lastOutageNanos - startNanos > 0;
     }
 
     /** Returns true if some replica is responsive, and the partition's write volume makes each of those lag. */

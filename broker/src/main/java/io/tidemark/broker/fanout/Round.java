@@ -81,6 +81,14 @@ public final class Round {
                     "No replica of " + suspect + " serves snapshot " + fanOut.getSnapshotTs() + " after " + timeoutMs
                             + " ms; retry, and check its readers in GET /v1/status");
         }
+        for (int partition : root.partitions.stream().toArray()) {
+            ReplicaSet replicas = fanOut.getPool().getReplicaSet(lane, partition);
+            if (replicas.hadOutageSince(fanOut.getDeadline().arrivalNanos())) {
+                return new TidemarkException(
+                        ErrorCode.DEADLINE_EXCEEDED,
+                        "The wait for a replica of " + replicas + " used up timeout_ms " + timeoutMs + "; retry");
+            }
+        }
         Call call = findUnansweredCall(root);
         if (call != null && call.reader != null && call.isPending()) {
             return new TidemarkException(

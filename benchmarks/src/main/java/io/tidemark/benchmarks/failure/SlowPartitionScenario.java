@@ -41,7 +41,7 @@ final class SlowPartitionScenario extends Scenario {
     @Override
     Setup createSetup() {
         return new Setup(
-                List.of("--partitions=" + PARTITION_COUNT, "--log-nodes=6"),
+                List.of("--partitions=" + PARTITION_COUNT, "--log-nodes=6", "--set=snapshot_retention=60s"),
                 new WorkloadGenerator(seed, DOCUMENT_COUNT, TENANT_COUNT, 150_000, 2),
                 DOCUMENTS_PER_PARTITION);
     }

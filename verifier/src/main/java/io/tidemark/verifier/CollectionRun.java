@@ -48,6 +48,7 @@ final class CollectionRun {
     private final List<String> texts;
     private final History history = new History();
     private volatile boolean isStopped;
+    private long stopNanos;
     private long feedTs;
 
     CollectionRun(Recorder recorder, String name, SplittableRandom random, List<String> texts) {
@@ -90,6 +91,7 @@ final class CollectionRun {
             clients.add(startClient(executor, _ -> readAvailableChanges(), FEED_INTERVAL));
             Thread.sleep(duration);
             isStopped = true;
+            stopNanos = System.nanoTime();
             for (Future<?> client : clients) {
                 client.get();
             }
@@ -98,6 +100,11 @@ final class CollectionRun {
         }
         readFinalState();
         return history;
+    }
+
+    /** Returns the time at which the clients were told to stop. */
+    long getStopNanos() {
+        return stopNanos;
     }
 
     /**

@@ -40,7 +40,7 @@ public record Verification(
             histories.add(
                     run.recordHistory(0, new CollectionRun.Load(writerCount, searcherCount, THINK_TIME), duration));
             histories.addAll(shortLived.get());
-            VerificationReport report = VerificationReport.checkHistories(histories);
+            VerificationReport report = VerificationReport.checkHistories(histories, run.getStopNanos());
             // After a violation the collection stays for inspection.
             if (report.violations().isEmpty()) {
                 run.dropCollection();

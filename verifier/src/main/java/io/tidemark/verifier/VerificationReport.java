@@ -28,8 +28,8 @@ public record VerificationReport(
 
     public record Gap(long startEpochMs, long durationMs) {}
 
-    /** The first history is that of the long-lived collection. */
-    static VerificationReport checkHistories(List<History> histories) {
+    /** The first history is that of the long-lived collection, whose traffic ended at {@code stopNanos}. */
+    static VerificationReport checkHistories(List<History> histories, long stopNanos) {
         return new VerificationReport(
                 histories.stream()
                         .flatMap(history -> HistoryChecker.checkHistory(history).stream())
@@ -37,15 +37,15 @@ public record VerificationReport(
                 countOutcomes(histories.stream().flatMap(history -> history.writes().stream())),
                 countOutcomes(histories.stream().flatMap(History::streamReads)),
                 histories.size(),
-                findGaps(histories.getFirst().writes().stream()),
-                findGaps(histories.getFirst().streamReads()));
+                findGaps(histories.getFirst().writes().stream(), stopNanos),
+                findGaps(histories.getFirst().streamReads(), stopNanos));
     }
 
     private static Map<String, Long> countOutcomes(Stream<? extends Exchange<?, ?>> exchanges) {
         return exchanges.collect(Collectors.groupingBy(Exchange::getOutcome, TreeMap::new, Collectors.counting()));
     }
 
-    private static List<Gap> findGaps(Stream<? extends Exchange<?, ?>> exchanges) {
+    private static List<Gap> findGaps(Stream<? extends Exchange<?, ?>> exchanges, long stopNanos) {
         long[] successNanos = exchanges
                 .filter(exchange -> exchange.error() == null)
                 .mapToLong(Exchange::receivedNanos)
@@ -55,7 +55,7 @@ public record VerificationReport(
         List<Gap> gaps = new ArrayList<>();
         for (int index = 1; index < successNanos.length; index++) {
             long gapNanos = successNanos[index] - successNanos[index - 1];
-            if (gapNanos >= MIN_GAP_NANOS) {
+            if (gapNanos >= MIN_GAP_NANOS && stopNanos - successNanos[index - 1] >= MIN_GAP_NANOS) {
                 gaps.add(new Gap(originEpochMs + successNanos[index - 1] / 1_000_000, gapNanos / 1_000_000));
             }
         }

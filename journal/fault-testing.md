@@ -1,0 +1,100 @@
+# Random faults on real machines
+
+## Problem
+
+The simulations leave out Raft, the disks and the processes, and the tests on one machine can neither cut power nor
+partition a network. Someone who wrote none of the servers checked the promises on separate machines.
+
+## Method
+
+15 virtual machines with about 2 ms round trips: 3 controller and log nodes, 2 indexers and 3 keyword readers (2 cores
+each), 3 vector readers, 2 brokers and MinIO (4 cores each), and one client. A supervisor restarted a node that exited.
+`flush_interval=2s`, `snapshot_retention=60s` and `log_retention=3m` kept merges, GC, log truncation and Raft snapshots
+running throughout.
+
+```sh
+bin/tidemark verify --url ... --url ... --writers 128 --searchers 24 --seconds 1920 --text-file banking77.documents.ndjson.gz
+```
+
+A fault started about every 15 s. Two thirds of them were drawn at random; the rest were scripted, so that the rare
+kinds occurred. A power loss drops unsynced writes. An old disk is a copy from 2 s or from several minutes earlier. One
+Raft disk was lost at a time. `verify` checks P1 to P7. P8 was judged by matching its gaps and errors with the times of
+the faults.
+
+## Runs
+
+| Run | Commit | Traffic | Faults | Acknowledged writes | Checked answers | Result |
+|---|---|---|---|---|---|---|
+| Trial | `b43a12a` | 110 s | 9 | 65,799 | 7,268 | No violation |
+| 1 | `f93786b` with the verifier of `7ae3af2` | 17 min | about 65 | 1,264,547 | 203,405 | **Failed P8: no write for 108 s** (bugs 1 and 2) |
+| 2 | `a1fb01e` | 32 min | 127 | 2,713,446 | 444,850 | No violation |
+
+Run 1 was stopped to fix the bugs. Its saved history, without the last 10 s and the short-lived collections, was checked
+afterwards and had no violation of P1 to P7. Run 2 kept its load and seed, repeated its schedule and added to it. It aimed
+36 faults at a Raft leader, had one lull of 2 minutes, re-created a collection 113 times, and saw 7,378
+merges and 70,178 file deletions. Its three unprovoked exits were log nodes with a full disk, which is by design.
+
+### Gaps in run 2
+
+A gap is a time of 0.5 s or more in which no client had a success. The load was about 1,400 writes/s and 230 reads/s, far
+below saturation; [failover-gaps.md](failover-gaps.md) has the gaps under high load.
+
+| Fault | Count | Longest write gap | Longest read gap | Failed requests |
+|---|---|---|---|---|
+| Log node: kill | 5 | 0.92 s | none | 0 |
+| Log node: power loss | 6 | 0.81 s | none | 0 |
+| Log node: pause of 6 s or 65 s | 11 | **1.20 s** | none | 0 |
+| Log node: empty or old disk | 11 | 0.94 s | none | 0 |
+| Log node: corrupt or truncated file | 9 | **1.20 s** | none | 0 |
+| Log node: full disk | 3 | 0.73 s | none | 0 |
+| Log node: full or one-way partition, or one link cut | 8 | 0.88 s | none | 0 |
+| Log node: clock step of a day | 4 | none | none | 0 |
+| Reader: all of these kinds | 42 | none | none | 0, but see below |
+| Indexer: the same, and replaced while paused | 13 | none | none | 0 |
+| Object store: power loss, or cut off for 20 s | 2 | none | none | 0 |
+| Broker: kill, pause, power loss, partition, clock step | 6 | none | none | those sent to it |
+| A log node, two readers and a broker cut off together | 5 | 0.88 s | none | 920 |
+| Power loss of all three log nodes, for 3 s | 1 | 12.3 s | 2.4 s | 408 |
+| Power loss of everything, for about 5 s | 1 | 15.8 s | 15.9 s | all |
+
+Two faults missed the goal of 1 s for writes; P8's 2 s held. 34 errors fell into the time slots of two reader faults. Both
+slots directly followed a broker fault, and the errors are those of that broker (no recent cut, reset connections), except
+one reader timeout that cannot be attributed. A restarted log node or broker started its roles after 2.5 to 6.7 s.
+
+## Bugs
+
+1. **A member that applied nothing became the leader** (run 1). Ratis writes an MD5 file beside a snapshot that it
+   installs, and on a restart prefers a snapshot with such a file to any later one. Ours have a CRC instead. A member that
+   had installed snapshot 20,488, compacted at 24,585 and restarted therefore had a gap before its log. It still voted,
+   won an election a minute later and never became ready. Nothing committed for 43 s, until the next fault paused it; the
+   pause then kept a restarted log node from rejoining for another 65 s. The first guess, a lost `matchIndex` update, was
+   wrong: the leader had committed its first entry. Now the MD5 files are deleted before a snapshot is loaded, and a gap
+   between snapshot and log counts as corruption. Tests: `RecoveryTest.restartPrefersALaterOwnSnapshotToAnInstalledOne`
+   and `memberWhoseSnapshotIsMissingCopiesTheLeader`.
+2. **An installed snapshot was not fsynced** (run 1). Three power losses left it empty, and each cost the member its
+   whole directory. It is now fsynced before the reply. No unit test can drop the page cache; in run 2 it did not recur.
+3. **One power loss could erase the cluster** (review). Log segments are preallocated, so a partly written last entry
+   fails its checksum, and the member moved its whole directory aside. All members write the same entry at the same time.
+   These machines did not produce a torn entry; `tornLastEntryOnEveryMemberLosesNoEarlierEntry` does, and before the fix
+   the group came back empty. The open segment is now truncated after its last valid entry.
+4. **Some corrupt files kept a member from ever starting** (fuzzing each file of a Raft directory): `raft-meta`,
+   `raft-meta.conf` and a snapshot's version field. Test: `memberWithAnyUnreadableFileCopiesTheLeader`.
+5. **Partial results for a dropped collection** (review; not seen in a run). Merges discard its rows at every snapshot, but
+   a broker that had not yet seen the drop could still query them. Readers now refuse, and the broker resolves the name
+   again. Tests: `refusesADroppedCollectionEvenAtASnapshotBeforeTheDrop` and
+   `searchesTheNewCollectionWhenAReaderKnowsOfADropFirst`.
+6. **The change feed of a re-created collection** (review; not seen in a run) could return the old collection's changes,
+   or a `through_ts` past the new one's first writes. It now costs one fresh cut a request. Test:
+   `neverReturnsTheChangesOfADroppedCollectionFromALaggingView`.
+
+The verifier had holes too. It abandoned a cursor at its first error, so none was followed through a fault, and it checked
+neither `cursor_ttl_ms` nor `document_count`. Its clients rotated over the brokers, so a 3.6 s gap in the trial was only
+all of them waiting for a cut-off broker. It also reported the end of its own traffic as a gap, which is left out above.
+
+## Not covered
+
+- A file that is damaged while its process runs. Segment files are verified when they are opened, and a Raft leader that
+  cannot read an old log segment cannot catch a follower up until it restarts or loses the leadership.
+- `raft-meta.conf` has no checksum, so damage that still parses goes unnoticed.
+- Large indexes: the collection has 3,000 ids, so every download and merge is short.
+- That a `min_ts` refusal arrives within `timeout_ms`, and a lost object store.

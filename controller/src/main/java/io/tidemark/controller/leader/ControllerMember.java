@@ -6,6 +6,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ShardRange;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
@@ -231,6 +232,11 @@ public final class ControllerMember {
             sessions.forEach((session, knownTs) -> subscribeSession(current, committed, session, knownTs));
             return;
         }
+        pacer.refundUnusedInterval(proposal.commands().size()
+                + proposal.freshCutRequests().size()
+                + transition.changes().getCut().getRangesList().stream()
+                        .mapToLong(ShardRange::getRecordCount)
+                        .sum());
         Map<Session, List<Reply>> replies = new HashMap<>();
         for (int i = 0; i < proposal.commands().size(); i++) {
             replies.computeIfAbsent(proposal.commands().get(i).session(), _ -> new ArrayList<>())

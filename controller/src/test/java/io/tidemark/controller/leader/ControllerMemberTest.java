@@ -56,6 +56,20 @@ class ControllerMemberTest implements MemberEnvironment {
     }
 
     @Test
+    void sequentialClientIsNotPaced() {
+        sendHeartbeat(0);
+        runFor(2_000, () -> {});
+
+        for (int request = 0; request < 200; request++) {
+            int cutCount = log.size();
+            requestFreshCut(true);
+            runFor(1, () -> {});
+            assertThat(log).hasSize(cutCount + 1);
+            runFor(10, () -> {});
+        }
+    }
+
+    @Test
     void timestampsSkipLongDowntimeOfWholeCluster() {
         restartMember(DAY_MICROS);
         sendHeartbeat(0);

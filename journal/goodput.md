@@ -45,3 +45,10 @@ a run with no fault. The target is now 60 ms, the minimum 16, and the least hedg
 The broker's profile is flat: about 40% is the kernel (sockets and thread wake-ups), and no method of ours is above 6%. Raft
 still uses one unary call for each append; the early experiments put a stream at two thirds of that cost. JIT compilation in ten
 JVMs takes 2 cores or more for the first minutes on a slow machine, and an ahead-of-time cache is untried.
+
+## A cold start on two cores
+
+On two busy vCPUs the first search after `cluster up` missed its 1 s timeout, and so did 14 to 48% of those in the next 15 s.
+Lower compiler priority, no thread priorities, C1 everywhere and the serial collector did not change that. The readers' warm-up
+was 2 s of wall time, in which a starved thread compiles almost nothing. With 15 s, and C1 in the brokers and the indexer, the
+first search succeeded and 1 of 108 failed. The warm-up now runs for 2 s of its own CPU time, and 20 s at most.

@@ -21,6 +21,8 @@ import io.tidemark.reader.rpc.ResponseSink;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.Random;
  * Vector API code is slow enough to miss every deadline.
  */
 final class WarmUp implements ResponseSink {
+    private static final Duration MAX_DURATION = Duration.ofSeconds(20);
     private static final long COLLECTION_ID = 1;
     private static final int DOCUMENT_COUNT = 8192;
     private static final int VOCABULARY_SIZE = 20_000;
@@ -51,8 +54,11 @@ final class WarmUp implements ResponseSink {
         this.lane = lane;
     }
 
-    void run(Path directory, Duration duration) throws IOException {
-        long endNanos = System.nanoTime() + duration.toNanos();
+    /** Measures {@code cpuTime} on this thread, so that a busy machine gets as much warm-up as an idle one. */
+    void run(Path directory, Duration cpuTime) throws IOException {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long endCpuNanos = threads.getCurrentThreadCpuTime() + cpuTime.toNanos();
+        long endNanos = System.nanoTime() + MAX_DURATION.toNanos();
         PartitionOptions options = new PartitionOptions(
                 lane.components(),
                 () -> Retention.KEEP_ALL,
@@ -61,7 +67,7 @@ final class WarmUp implements ResponseSink {
                 PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
         try (PartitionIndex index = new PartitionIndex(directory, directory, options)) {
             CallExecutor executor = new CallExecutor(lane, _ -> index, _ -> false);
-            while (System.nanoTime() - endNanos < 0) {
+            while (threads.getCurrentThreadCpuTime() < endCpuNanos && System.nanoTime() - endNanos < 0) {
                 List<Mutation> mutations = new ArrayList<>();
                 for (int i = 0; i < MUTATIONS_PER_ROUND; i++) {
                     mutations.add(createMutation());

@@ -23,6 +23,8 @@ final class ClusterLayout {
     private final Path path;
     private final Content content;
     private final Set<Integer> usedPorts = new HashSet<>();
+    // Consecutive ports make it unlikely that two clusters that start together pick the same one.
+    private int nextPortOffset = ThreadLocalRandom.current().nextInt(END_PORT - FIRST_PORT);
 
     ClusterLayout(Path dataDirectory, int partitionCount) throws IOException {
         path = dataDirectory.resolve("layout.json");
@@ -46,7 +48,7 @@ final class ClusterLayout {
 
     int allocatePort() {
         for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
+            int port = FIRST_PORT + nextPortOffset++ % (END_PORT - FIRST_PORT);
             if (usedPorts.add(port) && isPortFree(port)) {
                 return port;
             }

@@ -61,8 +61,7 @@ record NodePlan(
         int processorCount = computeProcessorCount(mainRole);
         command.add("-XX:ActiveProcessorCount=" + processorCount);
         command.add("-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + processorCount / 2);
-        if (mainRole == Role.LOG) {
-            // A log node runs much code rarely, so profiling and optimizing it costs more CPU than it saves.
+        if (!needsOptimizingCompiler(mainRole)) {
             command.add("-XX:TieredStopAtLevel=1");
         }
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
@@ -86,6 +85,18 @@ record NodePlan(
 
     private static String formatName(Role role, int index) {
         return role.getWireName() + "-" + index;
+    }
+
+    /**
+     * Readers need C2 for the Vector API. A log node runs much code rarely, so C2 takes minutes to pay off; and on a
+     * small machine, compiling in every JVM leaves no CPU for requests.
+     */
+    private static boolean needsOptimizingCompiler(Role role) {
+        return switch (role) {
+            case KEYWORD_READER, VECTOR_READER -> true;
+            case BROKER, INDEXER -> Runtime.getRuntime().availableProcessors() >= 4;
+            case CONTROLLER, LOG -> false;
+        };
     }
 
     /**

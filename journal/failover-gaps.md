@@ -59,3 +59,12 @@ product has since gained a ramp, and runs replay and a restarted node's compiler
 
 Flipping a bit in, or truncating, half of a stopped node's files never produced a wrong answer or a node that stayed down.
 Damage to a segment file that is already mapped is not detected until the next start; nothing scrubs open files.
+
+## What is still missed
+
+- 16 of 47 single faults had refused searches, at most 843 in a trial. One of four machines also refused 81 with no fault, so
+  admission control reacts to a hiccup of under a second at 70% load. With the low-priority compiler, eight reader restarts had
+  no refusal; restarts of log nodes were not measured again.
+- One write took 1,089 ms while a vector reader with an empty disk rejoined. The cause was not found.
+- After a restart of everything under full load, writes resume after 8 s, but the first search succeeds after 17 s, probably because cold
+  readers miss the 1 s timeout of every query that is admitted.

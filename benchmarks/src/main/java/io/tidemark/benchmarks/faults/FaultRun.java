@@ -16,6 +16,8 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Runs faults in turn, and attributes each request's outcome to the fault during or after which it ended. */
 final class FaultRun implements ReplayListener {
@@ -30,6 +32,7 @@ final class FaultRun implements ReplayListener {
 
     private final GapRecorder writes = new GapRecorder(System.nanoTime());
     private final GapRecorder searches = new GapRecorder(System.nanoTime());
+    private final Set<String> reportedCodes = ConcurrentHashMap.newKeySet();
     private final PrintWriter output;
 
     FaultRun(PrintWriter output) {
@@ -42,6 +45,7 @@ final class FaultRun implements ReplayListener {
         output.printf(ROW_FORMAT, "end", "fault", "write gap", "slowest", "search gap", "slowest", "rejoin", "(ms)");
         writes.closeWindow(System.nanoTime());
         searches.closeWindow(System.nanoTime());
+        reportedCodes.clear();
         Thread.sleep(BASELINE_TIME);
         List<Trial> trials = new ArrayList<>();
         trials.add(closeTrial("none", new FaultInjector.Recovery("cluster", Duration.ZERO)));
@@ -115,5 +119,8 @@ final class FaultRun implements ReplayListener {
     @Override
     public void onPageRefused(QueryLabels labels, TidemarkClientException failure, Timing timing) {
         searches.recordFailure(failure.getCode(), timing);
+        if (reportedCodes.add(failure.getCode())) {
+            output.println("The first search that failed with this code: " + failure.getMessage());
+        }
     }
 }

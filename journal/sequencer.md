@@ -30,7 +30,7 @@ Throughput comes from batching: 100,000 collection creations took 3.8 s.
 
 I expected a few milliseconds of CPU a cut. It was ten times that on these cold JVMs. The controller's own threads used
 1.1 s of 20.8 s in the per-thread run; Ratis, gRPC and the JIT used nearly all the rest. The cut rate is the only large lever in this module.
-The intervals were later doubled, to 40 ms under load and 400 ms when idle; [goodput.md](goodput.md) says why.
+The pacing has changed since: see [goodput.md](goodput.md) and [operation-latency.md](operation-latency.md).
 
 ## Following the leader
 

@@ -77,3 +77,20 @@ found, because a graph search cannot order ties by id. Tidemark gets neither all
 Not tried: the Faiss engine, whose native library is not in the plugin's Maven package; the fusion plugin, which was not
 available; concurrent segment search; more shards; merge policy settings. A freshly force-merged index flatters the peer,
 because no run lasts long enough to rewrite its large segment.
+
+## PostgreSQL
+
+PostgreSQL 18.6 and pgvector 0.8.1, a primary and a synchronous standby, with both lanes in one statement. It ranks with
+`ts_rank`, not BM25, and drops English stop words; both make its job easier. With `m` 24, `ef_construction` 64 and
+`ef_search` 100, the table loaded in 30 s and its indexes took 251 s. Unfiltered recall at 10 was 0.54 to 0.60.
+
+| Queries/s | Query p50; p99 (ms) | Cores |
+|---:|---|---:|
+| 10 | 67; 2,124 | 1.3 |
+| 5 | 59; 1,206 | 0.6 |
+| 2 | 62; 603 | 0.3 |
+| 1 | 60; 452 | 0.1 |
+
+So its goodput is 0 even at its default recall, and we did not run it at the gate. Single queries are too slow, at about 125
+core-ms on average: a GIN index has no top-k pruning, so every matching row is read and ranked. We did not profile the lanes
+separately, and this is the only configuration that we ran at this size. At 30,000 documents it passed 100 queries/s.

@@ -162,6 +162,28 @@ class ReaderServingTest extends ReaderFixture {
     }
 
     @Test
+    void floodedPartitionGetsItsOwnSubscriptionAndLosesNoWrite() throws Exception {
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        FakeCluster.waitUntil(() -> cluster.log.openSubscriptionCount.get() == 1);
+        WriteRecord.Builder flood = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
+        for (int i = 0; i < 600; i++) {
+            flood.addOperationsBuilder()
+                    .setPartition(1)
+                    .setId(FakeCluster.getId(FakeCluster.DOCUMENT_COUNT + i))
+                    .setIsDelete(true);
+        }
+
+        FakeCluster.waitUntil(() -> {
+            cluster.log.commitRecord(flood.build());
+            reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(5));
+            return cluster.log.openSubscriptionCount.get() == 2;
+        });
+
+        cluster.log.commitRecord(flood.build());
+        verifyKeywordLane(reader, cluster.writeRecords(50));
+    }
+
+    @Test
     void warmUpCallsSucceedAndLeaveNoFiles() throws Exception {
         for (Role role : List.of(Role.KEYWORD_READER, Role.VECTOR_READER)) {
             new WarmUp(ReaderLane.fromRoles(Set.of(role))).run(directory.resolve("warm-up"), Duration.ofMillis(500));

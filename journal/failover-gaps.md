@@ -68,3 +68,5 @@ Damage to a segment file that is already mapped is not detected until the next s
 - One write took 1,089 ms while a vector reader with an empty disk rejoined. The cause was not found.
 - After a restart of everything under full load, writes resume after 8 s, but the first search succeeds after 17 s, probably because cold
   readers miss the 1 s timeout of every query that is admitted.
+- Two searches got `unavailable` in 65 s pauses, one of the indexer and one of a broker, and their messages were not recorded. The
+  benchmark now prints the first message for each code. Six more pauses of the indexer did not repeat it; one had 122 `overloaded`.

@@ -42,7 +42,7 @@ every 20 s. The price is a slower bulk load into a collection of one partition; 
 blamed it for two runs. A profile showed 75% of the keyword reader's search time in the BM25 counts, which an old snapshot corrects
 for every row that has changed since. The cursor now carries the statistics. On one VM, most seconds after the first minute had
 refusals before, up to two thirds of their queries (735 queries/s), and 130 of 109,316 after (582 queries/s; each rate is 70% of the goodput measured just
-before it). A first page with an old `snapshot_ts` still pays that cost.
+before it). Two later runs on other VMs refused 2,681 and 4,523. A first page with an old `snapshot_ts` still pays that cost.
 
 **A restarted reader replayed its whole delta**: 162 s for 30 million rows, during which 31% of the queries were refused. It now
 keeps a checkpoint of its runs, and serves after 11 to 13 s.

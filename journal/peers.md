@@ -94,3 +94,39 @@ PostgreSQL 18.6 and pgvector 0.8.1, a primary and a synchronous standby, with bo
 So its goodput is 0 even at its default recall, and we did not run it at the gate. Single queries are too slow, at about 125
 core-ms on average: a GIN index has no top-k pruning, so every matching row is read and ranked. We did not profile the lanes
 separately, and this is the only configuration that we ran at this size. At 30,000 documents it passed 100 queries/s.
+
+## Side by side: about 6x, against a target of 20x
+
+Commit `352c004`, on the seed that we tuned on. The servers and the replayer shared all 8 cores, which costs Tidemark more: its
+replayer took about one core. These are short trials, and fewer than the three alternating runs that the method asks for.
+
+| Machine | Method | OpenSearch | Its goodput by run | Tidemark's | Ratio |
+|---|---|---|---|---|---|
+| A | `compare --peer-only`, then `bench run`; 30 s trials | defaults, at the recall gate | 195; 170 | 1,200 (one run) | 6.2 to 7.1 |
+| B | `compare`, alternating; 20 s trials, rates 25% apart | document replication, at the recall gate | 112; unfinished (112 failed) | 666; 832 | 5.9 in the finished pair |
+| C | as A | byte vectors, default recall (0.65 to 0.74 at 10) | 148; unfinished (148 and 129 failed) | 700 (one run) | 4.7 |
+
+| Machine A | Queries/s | Query p50; p99 (ms) | Result |
+|---|---:|---|---|
+| OpenSearch, run 1 | 150 | 21; 99 | passes |
+| | 195 | 24; 116 | passes, on 5.3 cores |
+| | 254 | 37; 282 | fails, with staleness 2.3 s |
+| | 224 | 48; 375 | fails, with staleness 3.5 s |
+| OpenSearch, run 2 | 195 | 37; 240 | fails |
+| | 170 | 29; 132 | passes |
+| Tidemark | 800 | 38; refused | fails: the first trial, with a cold JIT compiler |
+| | 900 | 32; 121 | passes |
+| | 1,050 | 33; 61 | fails recall: 0.945 at 10 in one class, on 20 samples |
+| | 1,200 | 42; 135 | passes, with 0.6% refused |
+| | 1,350 | 50; refused | fails: 3.6% refused |
+
+- Tidemark's limit was admission control: on B it refused with 5.1 to 5.4 of the 8 cores in use. On C, write p99 (153 and 162 ms)
+  failed 850 and 1,000.
+- Both systems were still changing. Tidemark failed 832 on B and passed it four minutes later, so a minute of warm-up is too
+  little. OpenSearch got slower as writes added segments to its force-merged index.
+- Segment replication is the default because A's peer held more than B's. They are different machines, so that is weak evidence.
+- C's peer was slower at default recall than A's at the gate. It had byte vectors and a slower machine, so 4.7 may flatter us.
+- Our first attempt was void. Both systems and two references filled the 32 GiB, the page cache thrashed, and Tidemark refused
+  over half of 1,385 queries/s. B ran after we shrank OpenSearch's heaps from 3 to 2 GiB. Tidemark held 14 GiB there, OpenSearch 6.
+
+Not measured: `tenants`, 10M documents, and default recall with float vectors.

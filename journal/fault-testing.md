@@ -3,7 +3,7 @@
 ## Problem
 
 The simulations leave out Raft, the disks and the processes, and the tests on one machine can neither cut power nor
-partition a network. Someone who wrote none of the servers checked the promises on separate machines.
+partition a network. So an independent check tested the promises on separate machines.
 
 ## Method
 

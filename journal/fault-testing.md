@@ -16,7 +16,7 @@ running throughout.
 bin/tidemark verify --url ... --url ... --writers 128 --searchers 24 --seconds 1920 --text-file banking77.documents.ndjson.gz
 ```
 
-A fault started about every 15 s. Two thirds of them were drawn at random; the rest were scripted, so that the rare
+A fault started about every 15 s. In run 2, two thirds of them were drawn at random; the rest were scripted, so that the rare
 kinds occurred. A power loss drops unsynced writes. An old disk is a copy from 2 s or from several minutes earlier. One
 Raft disk was lost at a time. `verify` checks P1 to P7. P8 was judged by matching its gaps and errors with the times of
 the faults.
@@ -28,11 +28,19 @@ the faults.
 | Trial | `b43a12a` | 110 s | 9 | 65,799 | 7,268 | No violation |
 | 1 | `f93786b` with the verifier of `7ae3af2` | 17 min | about 65 | 1,264,547 | 203,405 | **Failed P8: no write for 108 s** (bugs 1 and 2) |
 | 2 | `a1fb01e` | 32 min | 127 | 2,713,446 | 444,850 | No violation |
+| 3 | `be4f09e` | 9 min | 42 | 704,616 | 116,925 | No violation |
 
 Run 1 was stopped to fix the bugs. Its saved history, without the last 10 s and the short-lived collections, was checked
 afterwards and had no violation of P1 to P7. Run 2 kept its load and seed, repeated its schedule and added to it. It aimed
 36 faults at a Raft leader, had one lull of 2 minutes, re-created a collection 113 times, and saw 7,378
 merges and 70,178 file deletions. Its three unprovoked exits were log nodes with a full disk, which is by design.
+
+Run 3 had all fixes below and the shorter election timeout, with a scripted schedule in which 16 faults hit a leader. No
+node exited by itself. No fault of a single log node, reader, indexer or the object store failed a request. The longest
+write gap after such a fault was **1.11 s** (power loss of a log node), the next 0.93 s, and there was no read gap. The
+power loss of everything stopped both for 15 s.
+
+In runs 2 and 3, other faults overlapped the 65 s pauses.
 
 ### Gaps in run 2
 

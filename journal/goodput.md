@@ -40,6 +40,20 @@ cost per query, which kept the latency above the target. At the same time a read
 interval looked silent after 25 ms, so brokers sent its calls to the other replica too: about 2,500 failovers on one broker in
 a run with no fault. The target is now 60 ms, the minimum 16, and the least hedge delay 50 ms.
 
+The collapse is smaller, but not gone. We ran the baseline and commit `3c7aed6` alternately, three times each, on 8 cores of one
+machine (seed 7, 10 s of warm-up, 25 s measured). Neither passed at an offered 1,600 queries/s:
+
+| Median (range) | Baseline | `3c7aed6` |
+|---|---|---|
+| Answered queries/s | 533 (474 to 571) | 662 (650 to 747) |
+| Cluster CPU for each answer, with writes and refusals (ms) | 11.3 (10.2 to 12.8) | 8.4 (7.6 to 8.7) |
+
+Both left 2 to 3 cores unused. The 540 answers a second at an offered 3,200 are what two brokers at the minimum of 16 give at
+60 ms. One side-by-side run supports that: with a minimum of 64, refusals at 1,500 queries/s fell from 23% to 2%, and at 1,100 from
+20% to 7%. We did not adopt it: write p99 was 183 to 204 ms, and a cluster that really serves only 300 queries/s would then admit
+reads that take over 200 ms. The limit should follow the readers' queueing delay, not the whole latency, much of which is
+fixed waits that a lower limit cannot shorten. That is the next thing to try.
+
 ## What is left
 
 The broker's profile is flat: about 40% is the kernel (sockets and thread wake-ups), and no method of ours is above 6%. Raft

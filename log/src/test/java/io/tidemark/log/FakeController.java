@@ -98,11 +98,16 @@ final class FakeController implements ControllerClient, ClusterView {
         return List.copyOf(cuts);
     }
 
-    synchronized void truncateLog() {
-        truncatedTs = latestCut.getTs();
-        cuts.clear();
-        shards.replaceAll(shard ->
-                shard.toBuilder().setTruncatedIndex(shard.getSequencedIndex()).build());
+    synchronized void truncateLog(long throughTs) {
+        truncatedTs = throughTs;
+        while (!cuts.isEmpty() && cuts.getFirst().getTs() <= throughTs) {
+            for (ShardRange range : cuts.removeFirst().getRangesList()) {
+                LogShard.Builder shard = shards.get(range.getShardId()).toBuilder();
+                shards.set(
+                        shard.getId(),
+                        shard.setTruncatedIndex(range.getLastIndex()).build());
+            }
+        }
     }
 
     synchronized void dropCollection(long collectionId) {

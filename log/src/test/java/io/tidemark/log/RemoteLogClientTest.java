@@ -205,8 +205,9 @@ class RemoteLogClientTest {
     @Test
     void reportsTruncation() throws Exception {
         appendRecord(buildRecord(1, "old", 0, 0)).join();
-        log.controller.truncateLog();
         Change retained = appendRecord(buildRecord(1, "new", 0, 0)).join();
+        // After both writes: a truncation past a cut that the writer has missed would leave its outcome unknown.
+        log.controller.truncateLog(retained.commitTs() - 1);
 
         assertThatThrownBy(() -> log.client.readChanges(1, 0, 10))
                 .isInstanceOfSatisfying(

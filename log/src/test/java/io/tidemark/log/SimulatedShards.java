@@ -93,7 +93,7 @@ final class SimulatedShards implements ConsumerEnvironment {
         long collectionId = random.nextLong(1, COLLECTION_COUNT + 1);
         switch (random.nextInt(8)) {
             case 0 -> {
-                controller.truncateLog();
+                controller.truncateLog(controller.getLatestCut().getTs());
                 shards.stream().flatMap(shard -> shard.members.stream()).forEach(Member::compactLog);
             }
             case 1 -> {

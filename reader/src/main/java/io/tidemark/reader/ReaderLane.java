@@ -35,7 +35,7 @@ public record ReaderLane(Lane lane, Role role, List<IndexComponent<?>> component
         return switch (kind) {
             case STATISTICS, KEYWORD, FETCH -> lane == Lane.KEYWORD;
             case VECTOR -> lane == Lane.VECTOR;
-            case KIND_NOT_SET -> false;
+            case SCAN, KIND_NOT_SET -> false;
         };
     }
 }

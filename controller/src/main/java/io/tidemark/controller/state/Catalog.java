@@ -10,6 +10,7 @@ import io.tidemark.controller.proto.ViewUpdate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -47,11 +48,13 @@ final class Catalog {
         }
         Collection existing = collectionsByName.get(command.getName());
         if (existing != null) {
-            if (existing.getPartitionCount() != partitionCount) {
+            if (existing.getPartitionCount() != partitionCount
+                    || existing.getAnalyzerValue() != command.getAnalyzerValue()
+                    || existing.getVectorDimensionCount() != command.getVectorDimensionCount()) {
                 throw new TidemarkException(
                         ErrorCode.COLLECTION_EXISTS,
-                        "Collection '" + command.getName() + "' exists with partitions=" + existing.getPartitionCount()
-                                + "; repeat that setting, or delete the collection first");
+                        "Collection '" + command.getName() + "' exists with " + formatSettings(existing)
+                                + "; repeat those settings, or delete the collection first");
             }
             return existing;
         }
@@ -61,6 +64,8 @@ final class Catalog {
                 .setFirstPartition(nextFirstPartition)
                 .setPartitionCount(partitionCount)
                 .setCreatedTs(ts)
+                .setAnalyzerValue(command.getAnalyzerValue())
+                .setVectorDimensionCount(command.getVectorDimensionCount())
                 .build();
         nextFirstPartition = (nextFirstPartition + partitionCount) % clusterPartitionCount;
         addCollection(collection);
@@ -108,6 +113,13 @@ final class Catalog {
 
     void writeSnapshot(StateSnapshot.Builder snapshot) {
         snapshot.setNextFirstPartition(nextFirstPartition);
+    }
+
+    private static String formatSettings(Collection collection) {
+        int dimensionCount = collection.getVectorDimensionCount();
+        return "partitions=" + collection.getPartitionCount() + ", analyzer="
+                + collection.getAnalyzer().name().toLowerCase(Locale.ROOT)
+                + (dimensionCount == 0 ? " and no vector_dimensions" : " and vector_dimensions=" + dimensionCount);
     }
 
     private void addCollection(Collection collection) {

@@ -3,8 +3,10 @@ package io.tidemark.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.ShardReport;
@@ -63,6 +65,29 @@ class ControllerStateTest {
                         .getCollection()
                         .getId())
                 .isGreaterThan(all.getId());
+    }
+
+    @Test
+    void analyzerAndVectorDimensionsAreStoredAndMustBeRepeated() {
+        CreateCollection create = CreateCollection.newBuilder()
+                .setName("tickets")
+                .setAnalyzer(AnalyzerKind.ENGLISH)
+                .setVectorDimensionCount(3)
+                .build();
+        Collection created = createCollection(create).getCommandResult().getCollection();
+        assertThat(created.getAnalyzer()).isEqualTo(AnalyzerKind.ENGLISH);
+        assertThat(created.getVectorDimensionCount()).isEqualTo(3);
+        state = new ControllerState(state.buildSnapshot());
+        assertThat(createCollection(create).getCommandResult().getCollection()).isEqualTo(created);
+        assertThat(createCollection(create.toBuilder().clearAnalyzer().build())
+                        .getFailure()
+                        .getMessage())
+                .contains("partitions=4, analyzer=english and vector_dimensions=3");
+        assertThat(createCollection(
+                                create.toBuilder().setVectorDimensionCount(4).build())
+                        .getFailure()
+                        .getCode())
+                .isEqualTo("collection_exists");
     }
 
     @Test
@@ -229,5 +254,9 @@ class ControllerStateTest {
                 .setClockTs(clockTs)
                 .setSnapshotRetentionMicros(5 * MINUTE_MICROS)
                 .setLogRetentionMicros(10 * MINUTE_MICROS);
+    }
+
+    private Reply createCollection(CreateCollection create) {
+        return executeCommand(Command.newBuilder().setCreateCollection(create).build());
     }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.locks.ReentrantLock;
 /**
  * Admits reads up to an adaptive concurrency limit and queues the rest. A burst may wait for most of its timeout. A
  * queue that does not drain means overload: then a read waits only briefly, and the newest goes first, so that admitted
- * reads stay fast. See {@code journal/fan-out.md}.
+ * reads stay fast. See {@code journal/admission.md}.
  */
 public final class AdmissionController {
     private static final long STANDING_QUEUE_NANOS = Duration.ofMillis(700).toNanos();
@@ -20,7 +20,7 @@ public final class AdmissionController {
     private static final long REFUSAL_MEMORY_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final long NEWEST_FIRST_NANOS = Duration.ofMillis(100).toNanos();
-    private static final int OVERLOAD_TIMEOUT_DIVISOR = 25;
+    private static final int OVERLOAD_TIMEOUT_DIVISOR = 50;
     private static final int MAX_QUEUE_LENGTH = 4_096;
 
     private final ReentrantLock lock = new ReentrantLock();
@@ -51,7 +51,7 @@ public final class AdmissionController {
 
     /** Blocks until the read may run, or throws {@code overloaded}. The caller closes the permit. */
     public Permit acquirePermit(Deadline deadline) {
-        Permit permit = new Permit(deadline.getTimeoutNanos() / OVERLOAD_TIMEOUT_DIVISOR);
+        Permit permit = new Permit(deadline.getTimeoutNanos());
         long nowNanos = permit.requestNanos;
         long waitNanos = deadline.getRemainingNanos() / 4 * 3;
         lock.lock();
@@ -118,13 +118,16 @@ public final class AdmissionController {
     public final class Permit implements AutoCloseable {
         private final Thread owner = Thread.currentThread();
         private final long requestNanos = System.nanoTime();
+        private final long timeoutNanos;
         private final long overloadWaitNanos;
+        private int limitAtGrant;
         private long grantNanos;
         private volatile boolean isQueued;
         private volatile boolean isHeld;
 
-        private Permit(long overloadWaitNanos) {
-            this.overloadWaitNanos = overloadWaitNanos;
+        private Permit(long timeoutNanos) {
+            this.timeoutNanos = timeoutNanos;
+            this.overloadWaitNanos = timeoutNanos / OVERLOAD_TIMEOUT_DIVISOR;
         }
 
         /** Releases the permit of a read that waits for a failed partition, so that it cannot starve other reads. */
@@ -145,6 +148,7 @@ public final class AdmissionController {
         private void markGranted(long nowNanos) {
             runningCount++;
             grantNanos = nowNanos;
+            limitAtGrant = limit.getLimit();
             isHeld = true;
         }
 
@@ -157,7 +161,7 @@ public final class AdmissionController {
             lock.lock();
             try {
                 if (recordsLatency) {
-                    limit.recordLatency(nowNanos - grantNanos, runningCount);
+                    limit.recordRead(grantNanos, nowNanos, timeoutNanos, limitAtGrant, runningCount);
                 }
                 runningCount--;
                 while (runningCount < limit.getLimit() && !queue.isEmpty()) {

@@ -13,20 +13,56 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-    @Test
-    void limitConvergesToTheTargetLatency() {
-        for (int readsPerSecond : List.of(300, 2_000, 20_000)) {
-            ConcurrencyLimit limit = new ConcurrencyLimit();
-            long latencyNanos = 0;
-            for (int i = 0; i < 100_000; i++) {
-                // Little's law for a saturated cluster.
-                latencyNanos = limit.getLimit() * 1_000_000_000L / readsPerSecond;
-                limit.recordLatency(latencyNanos, limit.getLimit());
-            }
+    private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+    private long nowNanos;
 
-            assertThat((double) latencyNanos / ConcurrencyLimit.TARGET_LATENCY_NANOS)
-                    .isBetween(0.8, 1.2);
+    /** Completes reads at a fixed rate for the given time. */
+    private void recordReads(
+            ConcurrencyLimit limit, int readsPerSecond, long durationNanos, long latencyNanos, int concurrency) {
+        for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
+            nowNanos += SECOND_NANOS / readsPerSecond;
+            limit.recordRead(nowNanos - latencyNanos, nowNanos, SECOND_NANOS, limit.getLimit(), concurrency);
         }
+    }
+
+    /** Applies Little's law for a saturated cluster, and returns the final latency. */
+    private long saturateCluster(ConcurrencyLimit limit, int readsPerSecond) {
+        long latencyNanos = 0;
+        for (int i = 0; i < 20 * readsPerSecond; i++) {
+            latencyNanos = limit.getLimit() * SECOND_NANOS / readsPerSecond;
+            recordReads(limit, readsPerSecond, 1, latencyNanos, limit.getLimit());
+        }
+        return latencyNanos;
+    }
+
+    @Test
+    void limitFollowsTheCapacity() {
+        ConcurrencyLimit limit = new ConcurrencyLimit();
+        for (int readsPerSecond : List.of(2_000, 300, 20_000)) {
+            assertThat((double) saturateCluster(limit, readsPerSecond) / ConcurrencyLimit.TARGET_LATENCY_NANOS)
+                    .isBetween(0.9, 1.1);
+        }
+    }
+
+    @Test
+    void onePauseKeepsTheLimit() {
+        ConcurrencyLimit limit = new ConcurrencyLimit();
+        saturateCluster(limit, 2_000);
+        int settledLimit = limit.getLimit();
+
+        recordReads(limit, 2_000, SECOND_NANOS / 4, SECOND_NANOS / 2, settledLimit);
+
+        assertThat(limit.getLimit()).isEqualTo(settledLimit);
+    }
+
+    @Test
+    void fixedWaitsWithinTheTargetDoNotLowerTheLimit() {
+        ConcurrencyLimit limit = new ConcurrencyLimit();
+        int initialLimit = limit.getLimit();
+
+        recordReads(limit, 700, 10 * SECOND_NANOS, Duration.ofMillis(90).toNanos(), initialLimit);
+
+        assertThat(limit.getLimit()).isGreaterThan(initialLimit);
     }
 
     @Test
@@ -34,9 +70,7 @@ class AdmissionTest {
         ConcurrencyLimit limit = new ConcurrencyLimit();
         int initialLimit = limit.getLimit();
 
-        for (int i = 0; i < 1_000; i++) {
-            limit.recordLatency(Duration.ofSeconds(1).toNanos(), 4);
-        }
+        recordReads(limit, 4, 250 * SECOND_NANOS, SECOND_NANOS, 4);
 
         assertThat(limit.getLimit()).isEqualTo(initialLimit);
     }

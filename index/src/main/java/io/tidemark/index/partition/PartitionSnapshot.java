@@ -28,7 +28,10 @@ public final class PartitionSnapshot implements AutoCloseable {
         List<PartitionSources.Source<I>> result = new ArrayList<>(sources.largestFirst.size());
         for (RowSource source : sources.largestFirst) {
             if (source.mayHaveVisibleRows(snapshotTs)) {
-                result.add(new PartitionSources.Source<>(source.getRows(), source.getIndex(component)));
+                result.add(new PartitionSources.Source<>(
+                        source.getRows(),
+                        source.getIndex(component),
+                        row -> source.getIndex(StoredTextComponent.INSTANCE).getText(row)));
             }
         }
         return new PartitionSources<>(result);

@@ -122,6 +122,11 @@ final class HeadRows implements RowTable {
     }
 
     @Override
+    public byte[] getAttributeTerms(int row) {
+        return storage.contents()[row].terms();
+    }
+
+    @Override
     public boolean isVisible(int row, long snapshotTs) {
         Storage current = storage;
         return current.commitTimestamps()[row] <= snapshotTs && snapshotTs < current.endTimestamps()[row];

@@ -49,7 +49,7 @@ public final class HeadSource extends RowSource {
         byte[] terms = AttributeTerms.encodeTerms(operation.getAttributes());
         attributeTermBytes += terms.length;
         for (IndexComponent.Head<?> head : componentHeads) {
-            head.appendRow(mutation.collectionId(), operation.getText());
+            head.appendRow(mutation.collectionId(), operation);
         }
         return rows.appendUpsert(key, mutation.commitTs(), operation.getAttributes(), terms);
     }

@@ -1,6 +1,5 @@
 package io.tidemark.index.segment;
 
-import com.google.protobuf.ByteString;
 import io.tidemark.index.spi.Rows;
 import java.util.Iterator;
 
@@ -10,9 +9,6 @@ sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
     long NOT_ENDED = Long.MAX_VALUE;
 
     long getEndTs(int row);
-
-    /** Returns a serialized {@code Attributes} message. */
-    ByteString getAttributes(int row);
 
     /** Returns the key's newest row that committed at or below {@code timestamp}, or -1. */
     int findRow(DocumentKey key, long timestamp);

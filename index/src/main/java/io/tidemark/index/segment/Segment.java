@@ -57,16 +57,28 @@ public final class Segment extends RowSource implements AutoCloseable {
         Arena arena = Arena.ofShared();
         try {
             MemorySegment rowsBody = SegmentFiles.mapBody(
-                    directory, info, SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION, arena);
+                            directory,
+                            info,
+                            SegmentFiles.ROWS_EXTENSION,
+                            RowsSection.FORMAT_VERSION,
+                            RowsSection.FORMAT_VERSION,
+                            arena)
+                    .content();
             Segment segment =
                     new Segment(info, arena, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
             segment.resolveEnds(newerSources);
             // A segment of tombstones has only a rows file.
             if (info.getRowCount() > 0) {
                 for (IndexComponent<?> component : components) {
-                    MemorySegment body = SegmentFiles.mapBody(
-                            directory, info, component.getFileExtension(), component.getFormatVersion(), arena);
-                    segment.indexes.put(component, component.openSegment(segment.rows, body));
+                    SegmentFiles.Body body = SegmentFiles.mapBody(
+                            directory,
+                            info,
+                            component.getFileExtension(),
+                            component.getMinFormatVersion(),
+                            component.getFormatVersion(),
+                            arena);
+                    segment.indexes.put(
+                            component, component.openSegment(segment.rows, body.content(), body.formatVersion()));
                 }
             }
             return segment;

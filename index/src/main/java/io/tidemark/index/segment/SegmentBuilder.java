@@ -55,7 +55,13 @@ final class SegmentBuilder implements AutoCloseable {
         rowsOutput.close();
         if (info.getRowCount() > 0) {
             MemorySegment body = SegmentFiles.mapBody(
-                    directory, info.build(), SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION, arena);
+                            directory,
+                            info.build(),
+                            SegmentFiles.ROWS_EXTENSION,
+                            RowsSection.FORMAT_VERSION,
+                            RowsSection.FORMAT_VERSION,
+                            arena)
+                    .content();
             Rows rows = new SegmentRows(body, 0, arena);
             for (int sample = 0; sample < COLLECTION_SAMPLE_COUNT; sample++) {
                 long row = (2L * sample + 1) * rows.getRowCount() / (2 * COLLECTION_SAMPLE_COUNT);

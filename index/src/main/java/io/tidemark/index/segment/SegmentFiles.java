@@ -93,8 +93,16 @@ public final class SegmentFiles {
                 .build();
     }
 
-    /** Maps the body of a file that {@link #verifyFiles} has accepted, and refuses another format version. */
-    static MemorySegment mapBody(Path directory, SegmentInfo segment, String extension, int formatVersion, Arena arena)
+    record Body(MemorySegment content, int formatVersion) {}
+
+    /** Maps the body of a file that {@link #verifyFiles} has accepted, and refuses a version outside the bounds. */
+    static Body mapBody(
+            Path directory,
+            SegmentInfo segment,
+            String extension,
+            int minFormatVersion,
+            int maxFormatVersion,
+            Arena arena)
             throws IOException {
         SegmentFile file = segment.getFilesList().stream()
                 .filter(candidate -> candidate.getExtension().equals(extension))
@@ -103,8 +111,11 @@ public final class SegmentFiles {
                         new IOException("Segment " + segment.getName() + " has no file with extension " + extension));
         MemorySegment content = mapFile(directory.resolve(getFileName(segment, file)), file, arena);
         byte[] header = content.asSlice(0, HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE);
-        CodecUtil.checkHeader(new ByteArrayDataInput(header), getCodecName(extension), formatVersion, formatVersion);
-        return content.asSlice(HEADER_BYTES, content.byteSize() - HEADER_BYTES - CodecUtil.footerLength());
+        int formatVersion = CodecUtil.checkHeader(
+                new ByteArrayDataInput(header), getCodecName(extension), minFormatVersion, maxFormatVersion);
+        return new Body(
+                content.asSlice(HEADER_BYTES, content.byteSize() - HEADER_BYTES - CodecUtil.footerLength()),
+                formatVersion);
     }
 
     private static String getCodecName(String extension) {

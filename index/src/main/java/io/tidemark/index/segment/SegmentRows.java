@@ -118,6 +118,11 @@ final class SegmentRows implements RowTable {
     }
 
     @Override
+    public AttributeIndex getAttributeIndex() {
+        return attributeIndex;
+    }
+
+    @Override
     public boolean isVisible(int row, long snapshotTs) {
         return snapshotTs < ends.getEndTs(row) && (snapshotTs >= maxCommitTs || getCommitTs(row) <= snapshotTs);
     }

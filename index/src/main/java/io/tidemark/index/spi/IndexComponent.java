@@ -1,6 +1,7 @@
 package io.tidemark.index.spi;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Operation;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -15,8 +16,13 @@ import org.apache.lucene.store.IndexOutput;
 public interface IndexComponent<I> {
     String getFileExtension();
 
-    /** The caller stores this in the file's header and refuses other versions. */
+    /** The caller stores this in the file's header and refuses later versions. */
     int getFormatVersion();
+
+    /** Returns the oldest version that {@link #openSegment(Rows, MemorySegment, int)} reads. */
+    default int getMinFormatVersion() {
+        return getFormatVersion();
+    }
 
     Head<I> createHead(Rows rows);
 
@@ -33,9 +39,30 @@ public interface IndexComponent<I> {
      */
     I openSegment(Rows rows, MemorySegment body);
 
+    /** A component overrides this if the layout of an older {@code formatVersion} differs. */
+    default I openSegment(Rows rows, MemorySegment body, int formatVersion) {
+        return openSegment(rows, body);
+    }
+
     interface Head<I> {
         /** Adds the next row. The volatile write of the row count that follows publishes it. */
-        void appendRow(long collectionId, ByteString text);
+        default void appendRow(long collectionId, Operation upsert) {
+            appendRow(collectionId, upsert.getText());
+        }
+
+        default void appendRow(long collectionId, ByteString text) {
+            appendRow(collectionId, Operation.newBuilder().setText(text).build());
+        }
+
+        /**
+         * Adds the next row for a patch: it has the text and the vector of {@code sourceRow} in {@code source}, which may
+         * be this head and is valid only during the call.
+         *
+         * @param upsert has the collection's settings, but the text and the vector only where stored text is loaded
+         */
+        default void appendCopy(long collectionId, Operation upsert, I source, int sourceRow) {
+            appendRow(collectionId, upsert);
+        }
 
         /** Returns a live view: a reader must ignore rows at or above the row count that it read first. */
         I getIndex();

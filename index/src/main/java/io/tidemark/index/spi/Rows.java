@@ -2,6 +2,8 @@ package io.tidemark.index.spi;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.index.filter.AttributeIndex;
+import io.tidemark.index.filter.AttributeTerms;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,21 @@ public interface Rows {
     int compareId(int row, ByteString id);
 
     long getCommitTs(int row);
+
+    /** Returns a serialized {@code Attributes} message. */
+    default ByteString getAttributes(int row) {
+        return ByteString.EMPTY;
+    }
+
+    /** Returns the index of a segment's attributes; null in a head. */
+    default @Nullable AttributeIndex getAttributeIndex() {
+        return null;
+    }
+
+    /** Returns the row's attributes as {@link AttributeTerms#encodeTerms} encodes them. A head stores this array. */
+    default byte[] getAttributeTerms(int row) {
+        return AttributeTerms.encodeTerms(getAttributes(row));
+    }
 
     /** Returns true if the row is the live version at {@code snapshotTs}. */
     boolean isVisible(int row, long snapshotTs);

@@ -43,7 +43,7 @@ public final class Embedding {
     }
 
     /** FNV-1a 64 followed by the SplitMix64 finalizer. */
-    private static long hashToken(byte[] buffer, int offset, int length) {
+    static long hashToken(byte[] buffer, int offset, int length) {
         long hash = FNV_OFFSET_BASIS;
         for (int i = offset; i < offset + length; i++) {
             hash = (hash ^ (buffer[i] & 0xFF)) * FNV_PRIME;

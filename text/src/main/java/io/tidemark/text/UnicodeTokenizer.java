@@ -25,7 +25,27 @@ final class UnicodeTokenizer {
     private UnicodeTokenizer() {}
 
     static void tokenizeText(String text, TokenConsumer consumer) {
-        String normalized = NFC.normalize(stripLatinAccents(NFD.normalize(NFKC_CASEFOLD.normalize(text))));
+        splitNormalizedText(normalizeText(text), consumer);
+    }
+
+    static String normalizeText(String text) {
+        return NFC.normalize(stripLatinAccents(NFD.normalize(NFKC_CASEFOLD.normalize(text))));
+    }
+
+    /** Returns whether the text before {@code codePoint} and the text from it on can be normalized separately. */
+    static boolean hasBoundaryBefore(int codePoint) {
+        if (!NFKC_CASEFOLD.hasBoundaryBefore(codePoint)) {
+            return false;
+        }
+        // Accent stripping drops a mark depending on the letter before it, also if its combining class is 0.
+        String mapping = NFKC_CASEFOLD.getDecomposition(codePoint);
+        return mapping == null
+                ? !MARKS.contains(codePoint)
+                : !mapping.isEmpty() && !MARKS.contains(mapping.codePointAt(0));
+    }
+
+    /** The offsets that {@code consumer} receives are byte offsets into the UTF-8 form of {@code normalized}. */
+    static void splitNormalizedText(String normalized, TokenConsumer consumer) {
         byte[] buffer = normalized.getBytes(UTF_8);
         CharacterClass runClass = CharacterClass.SEPARATOR;
         int runStart = 0;

@@ -1,0 +1,49 @@
+package io.tidemark.text;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.AnalyzerKind;
+import java.util.Arrays;
+import java.util.List;
+
+/** An immutable map from a query's distinct tokens to their indexes. A lookup allocates nothing. */
+public final class TokenTable {
+    private final byte[][] tokens;
+    /** Open addressing: a token's index plus 1, or 0 for an empty slot. */
+    private final int[] slots;
+
+    private final boolean[] hasFirstByte = new boolean[256];
+
+    /** {@code distinctTokens} must not contain an empty token. */
+    public TokenTable(List<ByteString> distinctTokens) {
+        tokens = distinctTokens.stream().map(ByteString::toByteArray).toArray(byte[][]::new);
+        slots = new int[Integer.highestOneBit(tokens.length + 1) * 8];
+        for (int index = 0; index < tokens.length; index++) {
+            slots[findSlot(tokens[index], 0, tokens[index].length)] = index + 1;
+            hasFirstByte[tokens[index][0] & 0xFF] = true;
+        }
+    }
+
+    /** Returns the index of a token, or -1. */
+    public int findToken(byte[] buffer, int offset, int length) {
+        return hasFirstByte[buffer[offset] & 0xFF] ? slots[findSlot(buffer, offset, length)] - 1 : -1;
+    }
+
+    /** Returns the index of a standard token's stem, or -1. It stems in place, and only tokens that can match. */
+    int findStem(AnalyzerKind analyzer, byte[] buffer, int offset, int length) {
+        return hasFirstByte[buffer[offset] & 0xFF]
+                ? findToken(buffer, offset, Analyzer.stemInPlace(analyzer, buffer, offset, length))
+                : -1;
+    }
+
+    private int findSlot(byte[] buffer, int offset, int length) {
+        int mask = slots.length - 1;
+        int slot = (int) Embedding.hashToken(buffer, offset, length) & mask;
+        for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+            byte[] token = tokens[slots[slot] - 1];
+            if (Arrays.equals(token, 0, token.length, buffer, offset, offset + length)) {
+                break;
+            }
+        }
+        return slot;
+    }
+}

@@ -3,6 +3,7 @@ package io.tidemark.log;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.node.NodeContext;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.log.ShardRpcService.HostedShard;
 import io.tidemark.raft.RaftHost;
 import java.io.IOException;
 import java.util.Map;
@@ -23,7 +24,7 @@ public final class LogServer implements AutoCloseable {
     private final String address;
     private final RaftHost raftHost;
     private final ControllerClient controller;
-    private final Map<Integer, ShardMember> members = new ConcurrentHashMap<>();
+    private final Map<Integer, HostedShard> shards = new ConcurrentHashMap<>();
     // One thread for each task, because starting and compacting block and must not delay reports.
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
             3, Thread.ofPlatform().name("log-server-", 0).daemon().factory());
@@ -37,7 +38,9 @@ public final class LogServer implements AutoCloseable {
     /** Returns at once; members start in the background as their shards appear in the view. */
     public static LogServer start(NodeContext context, RaftHost raftHost, ControllerClient controller) {
         LogServer server = new LogServer(context.getConfig().getAddress(), raftHost, controller);
-        context.addService(new ShardRpcService(server.members));
+        context.addService(new ShardRpcService(server.shards));
+        controller.addCutListener(
+                _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
         server.scheduleTask("start", START_INTERVAL_MS, server::startMember);
         // Followers repeat the report too: the leader may have failed, or may be unable to reach the sequencer.
         server.scheduleTask("report", REPORT_INTERVAL_MS, server::reportPosition);
@@ -63,31 +66,35 @@ public final class LogServer implements AutoCloseable {
     }
 
     private void startMember(LogShard shard) throws IOException {
-        if (!members.containsKey(shard.getId()) && shard.getMembersList().contains(address)) {
-            members.put(shard.getId(), ShardMember.start(shard, raftHost, controller));
+        if (!shards.containsKey(shard.getId()) && shard.getMembersList().contains(address)) {
+            ShardMember member = ShardMember.start(shard, raftHost, controller);
+            shards.put(shard.getId(), new HostedShard(member, EntryPublisher.start(member)));
         }
     }
 
     private void reportPosition(LogShard shard) {
-        ShardMember member = members.get(shard.getId());
-        if (member != null) {
-            member.reportPosition();
+        HostedShard hosted = shards.get(shard.getId());
+        if (hosted != null) {
+            hosted.member().reportPosition();
+            hosted.member().checkProgress();
+            hosted.publisher().publishDuePages();
         }
     }
 
     private void compactLog(LogShard shard) throws IOException {
-        ShardMember member = members.get(shard.getId());
-        if (member != null) {
-            member.compactLog(shard.getTruncatedIndex());
+        HostedShard hosted = shards.get(shard.getId());
+        if (hosted != null) {
+            hosted.member().compactLog(shard.getTruncatedIndex());
         }
     }
 
     @Override
     public void close() throws IOException {
         scheduler.close();
-        for (ShardMember member : members.values()) {
-            member.close();
+        for (HostedShard hosted : shards.values()) {
+            hosted.publisher().close();
+            hosted.member().close();
         }
-        members.clear();
+        shards.clear();
     }
 }

@@ -2,12 +2,11 @@ package io.tidemark.log;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.ShardRange;
-import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.ShardState.EntrySummary;
 import io.tidemark.log.proto.RecordList;
 import io.tidemark.log.proto.StreamRequest;
+import java.io.IOException;
 import java.util.BitSet;
 
 /** The part of the log that one consumer reads. */
@@ -25,23 +24,8 @@ sealed interface RecordFilter {
 
     boolean matchesEntry(EntrySummary entry);
 
-    boolean matchesWholeEntry(EntrySummary entry);
-
-    /** Returns the selected part of {@code record}, or the default instance if there is none. */
-    WriteRecord selectRecord(WriteRecord record);
-
-    /** Filters the serialized {@link RecordList} of {@code entry}. */
-    default ByteString selectRecords(EntrySummary entry, ByteString records) {
-        if (matchesWholeEntry(entry)) {
-            return records;
-        }
-        RecordList.Builder selected = RecordList.newBuilder();
-        for (WriteRecord record :
-                LogFormat.parseAliased(RecordList.parser(), records).getRecordsList()) {
-            selected.addRecords(selectRecord(record));
-        }
-        return selected.build().toByteString();
-    }
+    /** Returns a serialized {@link RecordList} in which a record that the filter rejects is empty. */
+    ByteString selectRecords(EntrySummary entry, IndexedRecords records) throws IOException;
 
     /** Selects the operations of some partitions, for a subscription. */
     record ByPartitions(BitSet partitions) implements RecordFilter {
@@ -62,19 +46,10 @@ sealed interface RecordFilter {
         }
 
         @Override
-        public boolean matchesWholeEntry(EntrySummary entry) {
-            return entry.partitions().stream().allMatch(partitions::get);
-        }
-
-        @Override
-        public WriteRecord selectRecord(WriteRecord record) {
-            WriteRecord.Builder selected = WriteRecord.newBuilder().setCollectionId(record.getCollectionId());
-            for (Operation operation : record.getOperationsList()) {
-                if (partitions.get(operation.getPartition())) {
-                    selected.addOperations(operation);
-                }
-            }
-            return selected.getOperationsCount() == 0 ? WriteRecord.getDefaultInstance() : selected.build();
+        public ByteString selectRecords(EntrySummary entry, IndexedRecords records) throws IOException {
+            BitSet otherPartitions = (BitSet) entry.partitions().clone();
+            otherPartitions.andNot(partitions);
+            return otherPartitions.isEmpty() ? records.getBytes() : records.selectPartitions(partitions);
         }
     }
 
@@ -96,13 +71,8 @@ sealed interface RecordFilter {
         }
 
         @Override
-        public boolean matchesWholeEntry(EntrySummary entry) {
-            return entry.collectionIds().length == 1 && matchesEntry(entry);
-        }
-
-        @Override
-        public WriteRecord selectRecord(WriteRecord record) {
-            return record.getCollectionId() == collectionId ? record : WriteRecord.getDefaultInstance();
+        public ByteString selectRecords(EntrySummary entry, IndexedRecords records) throws IOException {
+            return entry.collectionIds().length == 1 ? records.getBytes() : records.selectCollection(collectionId);
         }
     }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.log;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.tidemark.api.cluster.ControllerClient;
@@ -22,7 +20,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -32,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one log shard. Thread-safe. */
 final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
-    private static final int CACHE_BYTES = 16 << 20;
-    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 256;
+    /** With more readers and indexers than this, a leader alone would spend too long on their pages. */
+    static final int MAX_LEADER_SUBSCRIBER_COUNT = 16;
+
     private static final int PAGE_BYTES = 512 << 10;
     private static final int MAX_PAGE_READ_BYTES = 4 << 20;
     private static final int MAX_PAGE_ENTRY_COUNT = 4096;
@@ -42,14 +40,16 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     private final int shardId;
     private final ControllerClient controller;
     private final ShardState state = new ShardState();
-    private final Cache<Long, ByteString> recordsByIndex = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(CACHE_BYTES)
-            .<Long, ByteString>weigher((index, records) -> records.size() + CACHE_ENTRY_OVERHEAD_BYTES)
-            .build();
+    private final EntryCache cache = new EntryCache(this::loadRecords);
     private final Map<BatchId, CompletableFuture<AppendReply>> proposals = new ConcurrentHashMap<>();
-    private final Set<Runnable> applyListeners = ConcurrentHashMap.newKeySet();
     private final ExecutorService proposer;
+    private volatile Runnable applyListener = () -> {};
+    private volatile boolean isLagging;
+    /** Entries through this index are published even if this node has not seen their cut. */
+    private volatile long overdueIndex = -1;
+    // Confined to the caller of checkProgress.
+    private long checkedAppliedIndex = -1;
+    private long checkedSequencedIndex = -1;
     // Null while Raft replays the log inside startMember.
     private volatile @Nullable RaftMember raftMember;
 
@@ -69,19 +69,21 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     @Override
     public ByteString applyEntry(long term, long index, ByteString command) {
         Batch batch = LogFormat.parseAliased(Batch.parser(), command);
-        recordsByIndex.put(index, batch.getRecords());
         AppendReply reply = state.applyBatch(term, index, batch);
         if (isLeader()) {
             reportPosition();
+            if (hasManySubscribers()) {
+                getRaftMember().announceCommitIndex();
+            }
         }
-        applyListeners.forEach(Runnable::run);
+        applyListener.run();
         return reply.toByteString();
     }
 
     @Override
     public void restoreState(long term, long index, ByteString snapshot) {
         state.restoreSnapshot(term, index, snapshot);
-        applyListeners.forEach(Runnable::run);
+        applyListener.run();
     }
 
     /** Does not block. A batch that is already applied or being proposed adds no Raft entry. */
@@ -116,9 +118,8 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
                     .withDescription("Log shard " + shardId + " has compacted entries above index " + afterIndex)
                     .asRuntimeException();
         }
-        EntryPage.Builder page = EntryPage.newBuilder()
-                .setThroughIndex(afterIndex)
-                .setLeader(Objects.requireNonNullElse(getRaftMember().findLeader(), ""));
+        EntryPage.Builder page =
+                EntryPage.newBuilder().setThroughIndex(afterIndex).setPreferredMember(findPreferredMember());
         long readBytes = 0;
         long pageBytes = 0;
         for (EntrySummary entry : entries) {
@@ -126,14 +127,14 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
             if (!filter.matchesEntry(entry)) {
                 continue;
             }
-            ByteString records = readRecords(entry.index());
+            IndexedRecords records = cache.getRecords(entry.index());
             ByteString selected = filter.selectRecords(entry, records);
             page.addEntries(Entry.newBuilder()
                     .setIndex(entry.index())
                     .setFirstSequence(entry.firstSequence())
                     .setCommitDeadlineTs(entry.commitDeadlineTs())
                     .setRecords(selected));
-            readBytes += records.size();
+            readBytes += records.getBytes().size();
             pageBytes += selected.size();
             if (pageBytes >= PAGE_BYTES || readBytes >= MAX_PAGE_READ_BYTES) {
                 break;
@@ -142,28 +143,64 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         return page.build();
     }
 
-    // A miss is not cached, so that a consumer that catches up does not evict the entries of live ones.
-    private ByteString readRecords(long index) throws IOException {
-        ByteString records = recordsByIndex.getIfPresent(index);
-        return records != null
-                ? records
-                : LogFormat.parseAliased(Batch.parser(), getRaftMember().readCommand(index))
-                        .getRecords();
+    private IndexedRecords loadRecords(long index) throws IOException {
+        return new IndexedRecords(
+                LogFormat.parseAliased(Batch.parser(), getRaftMember().readCommand(index))
+                        .getRecords());
+    }
+
+    /** A few subscribers follow the leader, which applies entries first. Many stay spread over all members. */
+    private String findPreferredMember() {
+        return hasManySubscribers() && !isLagging
+                ? ""
+                : Objects.requireNonNullElse(getRaftMember().findLeader(), "");
+    }
+
+    private boolean hasManySubscribers() {
+        return controller.getView().getAssignments().size() > MAX_LEADER_SUBSCRIBER_COUNT;
+    }
+
+    int getShardId() {
+        return shardId;
+    }
+
+    long getAppliedIndex() {
+        return state.getAppliedIndex();
+    }
+
+    /**
+     * A subscriber below this index is due a page. Many subscribers get one after each cut. A few also get one ahead of
+     * the cut, so that a lone write is visible as soon as it is sequenced.
+     */
+    long getDueIndex() {
+        long sequencedIndex = getSequencedIndex() + (hasManySubscribers() ? 0 : 1);
+        return Math.min(getAppliedIndex(), Math.max(sequencedIndex, overdueIndex));
+    }
+
+    private long getSequencedIndex() {
+        return LogFormat.getShard(controller.getView(), shardId).getSequencedIndex();
+    }
+
+    /** Called periodically, to detect a member that falls behind the cuts or does not receive them. */
+    void checkProgress() {
+        isLagging = getAppliedIndex() < checkedSequencedIndex;
+        overdueIndex = checkedAppliedIndex;
+        checkedSequencedIndex = getSequencedIndex();
+        checkedAppliedIndex = getAppliedIndex();
+    }
+
+    void setSubscriberCount(int subscriberCount) {
+        cache.setSubscriberCount(subscriberCount);
     }
 
     /** {@code listener} runs on Raft's apply thread and must not block. */
-    void addApplyListener(Runnable listener) {
-        applyListeners.add(listener);
-    }
-
-    void removeApplyListener(Runnable listener) {
-        applyListeners.remove(listener);
+    void setApplyListener(Runnable listener) {
+        applyListener = listener;
     }
 
     /** Reports the applied position to the sequencer, unless a cut already covers it. */
     void reportPosition() {
-        ShardReport report = state.buildReport(
-                shardId, LogFormat.getShard(controller.getView(), shardId).getSequencedIndex());
+        ShardReport report = state.buildReport(shardId, getSequencedIndex());
         if (report != null) {
             controller.reportShard(report);
         }

@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one shard's entries in order from a member that pushes them, usually before their cut arrives. It prefers the
- * leader, which applies entries first. Confined to one thread.
+ * Reads one shard's entries in order from a member that pushes them, usually before their cut arrives. It starts at a
+ * random member, which may name a better one. Confined to one thread.
  */
 final class ShardReader implements AutoCloseable {
     private static final long SILENCE_TIMEOUT_MS = 300;
@@ -31,7 +31,7 @@ final class ShardReader implements AutoCloseable {
     private final Queue<Entry> entries = new ArrayDeque<>();
     private final Map<String, Long> failureNanos = new HashMap<>();
     private int memberIndex;
-    private String leader = "";
+    private String preferredMember = "";
     private int failureCount;
     // Every selected entry through this index was taken, is not needed or is in `entries`.
     private long throughIndex = -1;
@@ -67,7 +67,7 @@ final class ShardReader implements AutoCloseable {
             } else if (throughIndex >= range.getLastIndex()) {
                 return null;
             } else {
-                if (mayRedirect && redirectToLeader()) {
+                if (mayRedirect && redirectToPreferredMember()) {
                     mayRedirect = false;
                 }
                 receivePage();
@@ -75,17 +75,17 @@ final class ShardReader implements AutoCloseable {
         }
     }
 
-    private boolean redirectToLeader() {
-        int leaderIndex = shard.getMembersList().indexOf(leader);
-        if (leaderIndex < 0 || leaderIndex == memberIndex || (stream != null && stream.hasEvent())) {
+    private boolean redirectToPreferredMember() {
+        int preferredIndex = shard.getMembersList().indexOf(preferredMember);
+        if (preferredIndex < 0 || preferredIndex == memberIndex || (stream != null && stream.hasEvent())) {
             return false;
         }
-        Long failedNanos = failureNanos.get(leader);
+        Long failedNanos = failureNanos.get(preferredMember);
         if (failedNanos != null && environment.readNanos() - failedNanos < FAILED_MEMBER_PENALTY_NANOS) {
             return false;
         }
         close();
-        memberIndex = leaderIndex;
+        memberIndex = preferredIndex;
         return true;
     }
 
@@ -104,7 +104,7 @@ final class ShardReader implements AutoCloseable {
                 SILENCE_TIMEOUT_MS << Math.min(failureCount / shard.getMembersCount(), MAX_TIMEOUT_DOUBLING_COUNT);
         switch (stream.pollEvent(timeoutMs)) {
             case Event.Page(EntryPage page) -> {
-                leader = page.getLeader();
+                preferredMember = page.getPreferredMember();
                 entries.addAll(page.getEntriesList());
                 if (page.getThroughIndex() > throughIndex) {
                     throughIndex = page.getThroughIndex();
@@ -121,7 +121,7 @@ final class ShardReader implements AutoCloseable {
         close();
         failureCount++;
         failureNanos.put(member, environment.readNanos());
-        leader = "";
+        preferredMember = "";
         memberIndex = (memberIndex + 1) % shard.getMembersCount();
         return new TidemarkException(
                 ErrorCode.UNAVAILABLE,

@@ -110,6 +110,10 @@ final class ShardState {
                         .build();
     }
 
+    synchronized long getAppliedIndex() {
+        return entries.isEmpty() ? base.index() : entries.getLast().index();
+    }
+
     /** Returns up to {@code limit} entries above {@code afterIndex}, or null if some were compacted. */
     synchronized @Nullable List<EntrySummary> listEntries(long afterIndex, int limit) {
         if (afterIndex < base.index()) {

@@ -18,6 +18,7 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.api.proto.ShardReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ final class FakeController implements ControllerClient, ClusterView {
     private final List<Consumer<Cut>> listeners = new ArrayList<>();
     private Cut latestCut = Cut.newBuilder().setTs(1_000_000_000).build();
     private long truncatedTs;
+    private volatile List<Assignment> assignments = List.of();
 
     FakeController(int shardCount, List<String> members) {
         for (int id = 0; id < shardCount; id++) {
@@ -92,6 +94,10 @@ final class FakeController implements ControllerClient, ClusterView {
             cuts.add(latestCut);
         }
         return latestCut;
+    }
+
+    void setSubscriberCount(int subscriberCount) {
+        assignments = Collections.nCopies(subscriberCount, Assignment.getDefaultInstance());
     }
 
     synchronized List<Cut> listCuts() {
@@ -227,7 +233,7 @@ final class FakeController implements ControllerClient, ClusterView {
 
     @Override
     public List<Assignment> getAssignments() {
-        throw new UnsupportedOperationException();
+        return assignments;
     }
 
     @Override

@@ -98,6 +98,9 @@ final class FakeRaft {
         }
 
         @Override
+        public void announceCommitIndex() {}
+
+        @Override
         public ByteString readCommand(long index) {
             synchronized (FakeRaft.this) {
                 return log.get((int) (index / 2));

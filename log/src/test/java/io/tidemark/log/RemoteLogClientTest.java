@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RemoteLogClientTest {
@@ -101,8 +103,10 @@ class RemoteLogClientTest {
                 .toList();
     }
 
-    @Test
-    void consumersSeeExactlyTheAcknowledgedWritesAcrossLeaderChanges() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 400})
+    void consumersSeeExactlyTheAcknowledgedWritesAcrossLeaderChanges(int subscriberCount) throws Exception {
+        log.controller.setSubscriberCount(subscriberCount);
         Random random = new Random(7);
         Recorder all = subscribeRecorder(0b1111, 0);
         Recorder some = subscribeRecorder(0b0101, 0);

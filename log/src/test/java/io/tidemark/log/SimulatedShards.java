@@ -59,6 +59,7 @@ final class SimulatedShards implements ConsumerEnvironment {
     SimulatedShards(Random random) {
         this.random = random;
         controller.addCutListener(history::addCut);
+        controller.setSubscriberCount(random.nextInt(2 * ShardMember.MAX_LEADER_SUBSCRIBER_COUNT));
         controller.getLogShards().forEach(shard -> shards.add(new Shard(shard)));
     }
 
@@ -106,7 +107,10 @@ final class SimulatedShards implements ConsumerEnvironment {
     }
 
     private void commitCut(boolean isDelivered) {
-        shards.stream().flatMap(shard -> shard.members.stream()).forEach(member -> member.state.reportPosition());
+        shards.stream().flatMap(shard -> shard.members.stream()).forEach(member -> {
+            member.state.reportPosition();
+            member.state.checkProgress();
+        });
         controller.commitCut(random.nextLong(1, 21), isDelivered);
         Cut cut = controller.getLatestCut();
         for (ShardRange range : cut.getRangesList()) {
@@ -235,6 +239,9 @@ final class SimulatedShards implements ConsumerEnvironment {
         }
 
         @Override
+        public void announceCommitIndex() {}
+
+        @Override
         public ByteString readCommand(long index) {
             return shard.log.get((int) index).batch().toByteString();
         }
@@ -243,7 +250,7 @@ final class SimulatedShards implements ConsumerEnvironment {
         public void close() {}
     }
 
-    /** Follows the protocol of {@link ShardRpcService}, which needs threads. */
+    /** Follows the protocol of {@link EntryPublisher}, which needs threads. */
     private final class Stream implements PageStream {
         private final Member member;
         private final ShardMember process;

@@ -37,6 +37,8 @@ final class FollowerAppender extends LogAppenderBase {
     private static final long RETRY_INTERVAL_MS = 50;
 
     private final BlockingQueue<Boolean> signals = new ArrayBlockingQueue<>(1);
+    private volatile long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
+    private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean isReachable = true;
 
     FollowerAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
@@ -56,7 +58,7 @@ final class FollowerAppender extends LogAppenderBase {
     @Override
     public void run() throws InterruptedException, RaftLogIOException {
         while (isRunning()) {
-            if (shouldSendAppendEntries()) {
+            if (shouldSendAppendEntries() || sentCommitIndex < announcedCommitIndex) {
                 replicateOnce();
             } else {
                 signals.poll(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
@@ -70,7 +72,13 @@ final class FollowerAppender extends LogAppenderBase {
         signals.offer(true);
     }
 
+    void announceCommitIndex() {
+        announcedCommitIndex = getRaftLog().getLastCommittedIndex();
+        notifyLogAppender();
+    }
+
     private void replicateOnce() throws InterruptedException, RaftLogIOException {
+        sentCommitIndex = getRaftLog().getLastCommittedIndex();
         long nextIndex = getFollower().getNextIndex();
         TermIndex previous = getPrevious(nextIndex);
         boolean isCompacted = nextIndex < getRaftLog().getStartIndex()

@@ -22,15 +22,17 @@ public final class GuardedRpcType implements RpcType {
 
     @Override
     public RpcFactory newFactory(Parameters parameters) {
+        GuardedTransport transport =
+                Objects.requireNonNull(parameters.get(TRANSPORT_PARAMETER, GuardedTransport.class));
         return new ServerFactory() {
             @Override
             public RaftServerRpc newRaftServerRpc(RaftServer server) {
-                return Objects.requireNonNull(parameters.get(TRANSPORT_PARAMETER, GuardedTransport.class));
+                return transport;
             }
 
             @Override
             public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-                return new FollowerAppender(division, state, follower);
+                return transport.createAppender(division, state, follower);
             }
 
             @Override

@@ -13,6 +13,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -26,7 +28,10 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.slf4j.Logger;
@@ -47,6 +52,7 @@ final class GuardedTransport implements RaftServerRpc {
     private final String groupName;
     private final List<String> members;
     private final RecoveryGuard guard;
+    private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
     private final Thread statusThread = Thread.ofVirtual().unstarted(this::collectStatuses);
 
     GuardedTransport(NodeContext context, String groupName, List<String> members, RecoveryGuard guard) {
@@ -66,6 +72,17 @@ final class GuardedTransport implements RaftServerRpc {
 
     String getAddress(RaftPeerId peerId) {
         return members.get(Integer.parseInt(peerId.toString()));
+    }
+
+    FollowerAppender createAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+        FollowerAppender appender = new FollowerAppender(division, state, follower);
+        appenders.put(follower.getId(), appender);
+        return appender;
+    }
+
+    /** Returns the appenders of this member's latest leadership, which may have ended. */
+    Collection<FollowerAppender> listAppenders() {
+        return appenders.values();
     }
 
     void checkVote(RequestVoteRequestProto request) throws IOException {

@@ -21,6 +21,9 @@ public interface RaftMember extends AutoCloseable {
     @Nullable
     String findLeader();
 
+    /** Makes a leader send its commit index to the followers now, not with the next entry or heartbeat. */
+    void announceCommitIndex();
+
     /** Reads the command of an applied entry; throws if it was compacted. May block on the disk. */
     ByteString readCommand(long index) throws IOException;
 

@@ -256,6 +256,11 @@ final class RatisMember implements RaftMember {
     }
 
     @Override
+    public void announceCommitIndex() {
+        transport.listAppenders().forEach(FollowerAppender::announceCommitIndex);
+    }
+
+    @Override
     public ByteString readCommand(long index) throws IOException {
         LogEntryProto entry = division.getRaftLog().get(index);
         if (entry == null) {

@@ -1,28 +1,36 @@
 package io.tidemark.controller.leader;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Chooses the members of the log shards, once, when the cluster first has enough log nodes. */
+/** Chooses the members of new log shards. The members of an existing shard never change. */
 final class LogShardPlanner {
     private static final int MEMBER_COUNT = 3;
 
     private LogShardPlanner() {}
 
-    /** Returns an empty list if there are too few nodes. Members are in distinct zones where possible. */
     static List<LogShard> planShards(List<NodeInfo> nodes, int shardCount) {
+        return planShards(nodes, List.of(), shardCount);
+    }
+
+    /**
+     * Returns the shards that {@code existingShards} lacks to reach {@code shardCount}, or none if there are too few
+     * nodes. Members are in distinct zones where possible, and then on the nodes with the fewest shards.
+     */
+    static List<LogShard> planShards(List<NodeInfo> nodes, List<LogShard> existingShards, int shardCount) {
         if (nodes.size() < MEMBER_COUNT) {
             return List.of();
         }
-        Map<NodeInfo, Integer> shardCounts = new HashMap<>();
+        Multiset<String> memberAddresses = HashMultiset.create();
+        existingShards.forEach(shard -> memberAddresses.addAll(shard.getMembersList()));
         List<LogShard> shards = new ArrayList<>();
-        for (int shardId = 0; shardId < shardCount; shardId++) {
+        for (int shardId = existingShards.size(); shardId < shardCount; shardId++) {
             List<NodeInfo> candidates = new ArrayList<>(nodes);
             Collections.rotate(candidates, -shardId);
             List<String> zones = new ArrayList<>();
@@ -32,10 +40,10 @@ final class LogShardPlanner {
                 NodeInfo member = Collections.min(
                         candidates,
                         Comparator.<NodeInfo>comparingInt(node -> Collections.frequency(zones, node.getZone()))
-                                .thenComparingInt(node -> shardCounts.getOrDefault(node, 0)));
+                                .thenComparingInt(node -> memberAddresses.count(node.getAddress())));
                 candidates.remove(member);
                 zones.add(member.getZone());
-                shardCounts.merge(member, 1, Integer::sum);
+                memberAddresses.add(member.getAddress());
                 shard.addMembers(member.getAddress());
             }
             shards.add(shard.build());

@@ -11,7 +11,6 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.StateSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,10 +47,13 @@ final class CutLog {
         return truncatedTs;
     }
 
+    /** Ignores a shard that exists, which a leader can plan again before the first proposal commits. */
     void createShards(List<LogShard> newShards) {
-        if (shards.isEmpty()) {
-            shards.addAll(newShards);
-            nextSequences.addAll(Collections.nCopies(newShards.size(), 0L));
+        for (LogShard shard : newShards) {
+            if (shard.getId() == shards.size()) {
+                shards.add(shard);
+                nextSequences.add(0L);
+            }
         }
     }
 

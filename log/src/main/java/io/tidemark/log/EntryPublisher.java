@@ -1,0 +1,164 @@
+package io.tidemark.log;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.tidemark.log.proto.EntryPage;
+import io.tidemark.log.proto.StreamRequest;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pushes one member's entries to its subscribers, in at most two pages for each cut. One thread serves all streams that
+ * are current; a stream that is behind may read the disk, so it catches up on a thread of its own. Thread-safe.
+ */
+final class EntryPublisher implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EntryPublisher.class);
+
+    private final ShardMember member;
+    private final Set<EntryStream> streams = ConcurrentHashMap.newKeySet();
+    private final Thread thread;
+
+    private EntryPublisher(ShardMember member) {
+        this.member = member;
+        this.thread = Thread.ofPlatform()
+                .name("log-publisher-" + member.getShardId())
+                .daemon()
+                .unstarted(this::runLoop);
+    }
+
+    static EntryPublisher start(ShardMember member) {
+        EntryPublisher publisher = new EntryPublisher(member);
+        member.setApplyListener(publisher::publishDuePages);
+        publisher.thread.start();
+        return publisher;
+    }
+
+    void addStream(StreamRequest request, ServerCallStreamObserver<EntryPage> call) {
+        EntryStream stream = new EntryStream(request, call);
+        // Keepalive guarantees the cancellation for a dead client.
+        call.setOnCancelHandler(() -> removeStream(stream));
+        call.setOnReadyHandler(() -> {
+            if (stream.isBlocked) {
+                LockSupport.unpark(thread);
+            }
+        });
+        streams.add(stream);
+        member.setSubscriberCount(streams.size());
+        LockSupport.unpark(thread);
+    }
+
+    /** Called whenever the member's due index may have risen. Does not block. */
+    void publishDuePages() {
+        if (streams.isEmpty()) {
+            return;
+        }
+        long dueIndex = member.getDueIndex();
+        for (EntryStream stream : streams) {
+            if (stream.position < dueIndex) {
+                LockSupport.unpark(thread);
+                return;
+            }
+        }
+    }
+
+    private void runLoop() {
+        while (!Thread.interrupted()) {
+            long dueIndex = member.getDueIndex();
+            streams.forEach(stream -> stream.publishIfBelow(dueIndex));
+            LockSupport.park();
+        }
+    }
+
+    private void removeStream(EntryStream stream) {
+        streams.remove(stream);
+        member.setSubscriberCount(streams.size());
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    /** The call is used by the catch-up thread while {@code isCatchingUp}, and otherwise by the publisher's thread. */
+    private final class EntryStream {
+        private final StreamRequest request;
+        private final RecordFilter filter;
+        private final ServerCallStreamObserver<EntryPage> call;
+        private volatile long position;
+        private volatile boolean isCatchingUp;
+        /** True while the stream waits for the subscriber to read. */
+        private volatile boolean isBlocked;
+
+        private boolean isBehind = true;
+        private boolean isEnded;
+
+        EntryStream(StreamRequest request, ServerCallStreamObserver<EntryPage> call) {
+            this.request = request;
+            this.filter = RecordFilter.fromRequest(request);
+            this.call = call;
+            this.position = request.getAfterIndex();
+        }
+
+        void publishIfBelow(long dueIndex) {
+            if (isCatchingUp) {
+                return;
+            }
+            if (!isBehind && position < dueIndex) {
+                isBehind = true;
+                if (isWritable()) {
+                    sendPage();
+                }
+            }
+            // A new stream gets a page even without progress, so that the subscriber learns the preferred member.
+            if (isBehind && isWritable()) {
+                isCatchingUp = true;
+                Thread.ofVirtual().name("log-catch-up").start(this::catchUp);
+            }
+        }
+
+        private void catchUp() {
+            while (isBehind && isWritable()) {
+                sendPage();
+            }
+            isCatchingUp = false;
+            LockSupport.unpark(thread);
+        }
+
+        private boolean isWritable() {
+            if (isEnded || call.isCancelled()) {
+                return false;
+            }
+            // Set before the check, so that the ready handler cannot miss it.
+            isBlocked = true;
+            isBlocked = !call.isReady();
+            return !isBlocked;
+        }
+
+        private void sendPage() {
+            try {
+                long appliedIndex = member.getAppliedIndex();
+                EntryPage page = member.readPage(position, filter);
+                call.onNext(page);
+                if (request.getIsSinglePage() && page.getThroughIndex() > position) {
+                    endStream();
+                    call.onCompleted();
+                }
+                position = page.getThroughIndex();
+                isBehind = position < appliedIndex;
+            } catch (IOException | RuntimeException exception) {
+                LOGGER.warn("Cannot stream entries of log shard {}: {}", request.getShardId(), exception.toString());
+                endStream();
+                call.onError(Status.fromThrowable(exception).asException());
+            }
+        }
+
+        private void endStream() {
+            isEnded = true;
+            removeStream(this);
+        }
+    }
+}

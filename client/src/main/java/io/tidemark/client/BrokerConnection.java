@@ -6,7 +6,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.time.Duration;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -34,28 +33,32 @@ final class BrokerConnection implements AutoCloseable {
     private final SocketChannel channel;
     private final DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
 
-    BrokerConnection(URI broker, Duration connectTimeout) throws IOException {
+    BrokerConnection(URI broker, ClientOptions options) throws IOException {
         boolean usesTls = broker.getScheme().equals("https");
         int port = broker.getPort() >= 0 ? broker.getPort() : usesTls ? 443 : 80;
         channel = SocketChannel.open();
         try {
             Socket socket = channel.socket();
             socket.setTcpNoDelay(true);
-            socket.connect(new InetSocketAddress(broker.getHost(), port), Math.toIntExact(connectTimeout.toMillis()));
-            connection.bind(usesTls ? startTls(socket, broker.getHost(), port, connectTimeout) : socket);
+            socket.connect(
+                    new InetSocketAddress(broker.getHost(), port),
+                    Math.toIntExact(options.connectTimeout().toMillis()));
+            connection.bind(usesTls ? startTls(socket, broker.getHost(), port, options) : socket);
         } catch (IOException e) {
             close();
             throw e;
         }
     }
 
-    private static Socket startTls(Socket socket, String host, int port, Duration timeout) throws IOException {
-        SSLSocket tlsSocket =
-                (SSLSocket) ((SSLSocketFactory) SSLSocketFactory.getDefault()).createSocket(socket, host, port, true);
+    private static Socket startTls(Socket socket, String host, int port, ClientOptions options) throws IOException {
+        SSLSocketFactory factory = options.sslContext() == null
+                ? (SSLSocketFactory) SSLSocketFactory.getDefault()
+                : options.sslContext().getSocketFactory();
+        SSLSocket tlsSocket = (SSLSocket) factory.createSocket(socket, host, port, true);
         SSLParameters parameters = tlsSocket.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
         tlsSocket.setSSLParameters(parameters);
-        tlsSocket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
+        tlsSocket.setSoTimeout(Math.toIntExact(options.connectTimeout().toMillis()));
         tlsSocket.startHandshake();
         tlsSocket.setSoTimeout(0);
         return tlsSocket;

@@ -34,12 +34,17 @@ final class BrokerEndpoint implements AutoCloseable {
         this.uri = uri;
     }
 
+    /** Returns whether requests are encrypted or stay on this machine. No name is resolved. */
+    boolean isConfidential() {
+        return uri.getScheme().equals("https") || uri.getHost().matches("(?i)localhost|127(\\.\\d+){3}|\\[::1]");
+    }
+
     URI getUri() {
         return uri;
     }
 
     /** Returns a connection that the caller must release or close. */
-    BrokerConnection acquireConnection(Duration connectTimeout) throws IOException {
+    BrokerConnection acquireConnection(ClientOptions options) throws IOException {
         if (isClosed) {
             throw new IllegalStateException("the client is closed");
         }
@@ -49,7 +54,7 @@ final class BrokerEndpoint implements AutoCloseable {
             }
             idle.close();
         }
-        return new BrokerConnection(uri, connectTimeout);
+        return new BrokerConnection(uri, options);
     }
 
     void releaseConnection(BrokerConnection connection) {

@@ -8,6 +8,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpException;
@@ -39,6 +40,12 @@ final class BrokerTransport implements AutoCloseable {
         }
         this.brokers = brokers.stream().map(BrokerEndpoint::new).toList();
         this.options = options;
+        for (BrokerEndpoint broker : this.brokers) {
+            if (options.bearerToken() != null && !broker.isConfidential()) {
+                throw new IllegalArgumentException(
+                        "the API key would be sent unencrypted to " + broker.getUri() + "; use an https URL");
+            }
+        }
     }
 
     private static ScheduledThreadPoolExecutor createDeadlineTimer() {
@@ -92,13 +99,15 @@ final class BrokerTransport implements AutoCloseable {
     private BrokerConnection.Response exchangeRequest(BrokerEndpoint broker, Call call, byte[] body) {
         BrokerConnection connection;
         try {
-            connection = broker.acquireConnection(options.connectTimeout());
+            connection = broker.acquireConnection(options);
         } catch (IOException e) {
+            String advice = e instanceof SSLException
+                    ? "check that the broker serves TLS, and that the CA file signs its certificate for this host name"
+                    : "check that a broker listens there";
             throw createFailure(
                     0,
                     ApiError.CONNECTION_FAILED,
-                    "cannot connect to " + broker.getUri() + " (" + e.getMessage()
-                            + "); check that a broker listens there",
+                    "cannot connect to " + broker.getUri() + " (" + e.getMessage() + "); " + advice,
                     e);
         }
         long timeoutMs = call.timeoutMs() + options.responseMargin().toMillis();

@@ -1,4 +1,27 @@
 package io.tidemark.client;
 
-/** A collection's settings, and its size at {@code snapshotTs}. */
-public record CollectionInfo(int partitions, long documentCount, long snapshotTs) {}
+import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A collection's settings, and its size at {@code snapshotTs}. {@code createdTs} tells apart collections of one name. */
+public record CollectionInfo(
+        int partitions,
+        long documentCount,
+        long snapshotTs,
+        long createdTs,
+        Analyzer analyzer,
+        @Nullable Integer vectorDimensions) {
+    @JsonCreator
+    public CollectionInfo {
+        analyzer = Objects.requireNonNullElse(analyzer, Analyzer.STANDARD);
+    }
+
+    public CollectionInfo(int partitions, long documentCount, long snapshotTs) {
+        this(partitions, documentCount, snapshotTs, 0, Analyzer.STANDARD, null);
+    }
+
+    public CollectionSettings toSettings() {
+        return new CollectionSettings(partitions, analyzer, vectorDimensions);
+    }
+}

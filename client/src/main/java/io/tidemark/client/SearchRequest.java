@@ -1,8 +1,16 @@
 package io.tidemark.client;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A search. Null fields take the server's defaults. Start with {@link #of} and refine with the with-methods. */
+/**
+ * A search, whose fields docs/api.md describes. Null fields take the server's defaults. Start with {@link #of} and refine
+ * with the with-methods.
+ */
 public record SearchRequest(
         String query,
         SearchMode mode,
@@ -14,8 +22,60 @@ public record SearchRequest(
         @Nullable Long snapshotTs,
         @Nullable Integer timeoutMs,
         @Nullable Long cursorTtlMs,
-        @Nullable String cursor) {
+        @Nullable String cursor,
+        @Nullable DenseVector vector,
+        @Nullable MatchMode match,
+        @JsonInclude(NON_DEFAULT) boolean phrases,
+        @JsonInclude(NON_DEFAULT) boolean exclusions,
+        @JsonInclude(NON_DEFAULT) boolean prefix,
+        @JsonInclude(NON_DEFAULT) boolean count,
+        @Nullable List<String> facets,
+        @Nullable Integer facetLimit,
+        @Nullable Sort sort,
+        @Nullable LaneWeights weights,
+        @Nullable List<String> fields,
+        @Nullable HighlightOptions highlight,
+        @JsonInclude(NON_DEFAULT) boolean explain) {
     public static final int DEFAULT_LIMIT = 10;
+
+    public SearchRequest(
+            String query,
+            SearchMode mode,
+            @Nullable Filter filter,
+            int limit,
+            @Nullable Integer rankWindow,
+            boolean exact,
+            @Nullable Long minTs,
+            @Nullable Long snapshotTs,
+            @Nullable Integer timeoutMs,
+            @Nullable Long cursorTtlMs,
+            @Nullable String cursor) {
+        this(
+                query,
+                mode,
+                filter,
+                limit,
+                rankWindow,
+                exact,
+                minTs,
+                snapshotTs,
+                timeoutMs,
+                cursorTtlMs,
+                cursor,
+                null,
+                null,
+                false,
+                false,
+                false,
+                false,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                false);
+    }
 
     /** Returns a hybrid search for the top ten hits. */
     public static SearchRequest of(String query) {
@@ -23,53 +83,194 @@ public record SearchRequest(
                 query, SearchMode.HYBRID, null, DEFAULT_LIMIT, null, false, null, null, null, null, null);
     }
 
+    /** Returns a vector search for the top ten hits, in a collection with {@code vector_dimensions}. */
+    public static SearchRequest ofVector(DenseVector vector) {
+        return of("").withMode(SearchMode.VECTOR).withVector(vector);
+    }
+
     public SearchRequest withMode(SearchMode mode) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.mode = mode);
     }
 
     public SearchRequest withFilter(@Nullable Filter filter) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.filter = filter);
     }
 
     public SearchRequest withLimit(int limit) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.limit = limit);
     }
 
     public SearchRequest withRankWindow(int rankWindow) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.rankWindow = rankWindow);
     }
 
     public SearchRequest withExact(boolean exact) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.exact = exact);
     }
 
     public SearchRequest withMinTs(long minTs) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.minTs = minTs);
     }
 
     public SearchRequest withSnapshotTs(long snapshotTs) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.snapshotTs = snapshotTs);
     }
 
     public SearchRequest withTimeoutMs(int timeoutMs) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.timeoutMs = timeoutMs);
     }
 
     public SearchRequest withCursorTtlMs(long cursorTtlMs) {
-        return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+        return copyWith(copy -> copy.cursorTtlMs = cursorTtlMs);
     }
 
     public SearchRequest withCursor(@Nullable String cursor) {
+        return copyWith(copy -> copy.cursor = cursor);
+    }
+
+    public SearchRequest withVector(@Nullable DenseVector vector) {
+        return copyWith(copy -> copy.vector = vector);
+    }
+
+    public SearchRequest withMatch(@Nullable MatchMode match) {
+        return copyWith(copy -> copy.match = match);
+    }
+
+    public SearchRequest withPhrases(boolean phrases) {
+        return copyWith(copy -> copy.phrases = phrases);
+    }
+
+    public SearchRequest withExclusions(boolean exclusions) {
+        return copyWith(copy -> copy.exclusions = exclusions);
+    }
+
+    public SearchRequest withPrefix(boolean prefix) {
+        return copyWith(copy -> copy.prefix = prefix);
+    }
+
+    public SearchRequest withCount(boolean count) {
+        return copyWith(copy -> copy.count = count);
+    }
+
+    public SearchRequest withFacets(@Nullable List<String> facets) {
+        return copyWith(copy -> copy.facets = facets);
+    }
+
+    public SearchRequest withFacetLimit(int facetLimit) {
+        return copyWith(copy -> copy.facetLimit = facetLimit);
+    }
+
+    /** A sort also selects keyword mode, the only one that supports it. */
+    public SearchRequest withSort(@Nullable Sort sort) {
+        return copyWith(copy -> {
+            copy.sort = sort;
+            copy.mode = sort == null ? mode : SearchMode.KEYWORD;
+        });
+    }
+
+    public SearchRequest withWeights(@Nullable LaneWeights weights) {
+        return copyWith(copy -> copy.weights = weights);
+    }
+
+    public SearchRequest withFields(@Nullable List<String> fields) {
+        return copyWith(copy -> copy.fields = fields);
+    }
+
+    public SearchRequest withHighlight(@Nullable HighlightOptions highlight) {
+        return copyWith(copy -> copy.highlight = highlight);
+    }
+
+    public SearchRequest withExplain(boolean explain) {
+        return copyWith(copy -> copy.explain = explain);
+    }
+
+    private SearchRequest copyWith(Consumer<MutableCopy> change) {
+        MutableCopy copy = new MutableCopy();
+        change.accept(copy);
         return new SearchRequest(
-                query, mode, filter, limit, rankWindow, exact, minTs, snapshotTs, timeoutMs, cursorTtlMs, cursor);
+                query,
+                copy.mode,
+                copy.filter,
+                copy.limit,
+                copy.rankWindow,
+                copy.exact,
+                copy.minTs,
+                copy.snapshotTs,
+                copy.timeoutMs,
+                copy.cursorTtlMs,
+                copy.cursor,
+                copy.vector,
+                copy.match,
+                copy.phrases,
+                copy.exclusions,
+                copy.prefix,
+                copy.count,
+                copy.facets,
+                copy.facetLimit,
+                copy.sort,
+                copy.weights,
+                copy.fields,
+                copy.highlight,
+                copy.explain);
+    }
+
+    private final class MutableCopy {
+        SearchMode mode = mode();
+
+        @Nullable
+        Filter filter = filter();
+
+        int limit = limit();
+
+        @Nullable
+        Integer rankWindow = rankWindow();
+
+        boolean exact = exact();
+
+        @Nullable
+        Long minTs = minTs();
+
+        @Nullable
+        Long snapshotTs = snapshotTs();
+
+        @Nullable
+        Integer timeoutMs = timeoutMs();
+
+        @Nullable
+        Long cursorTtlMs = cursorTtlMs();
+
+        @Nullable
+        String cursor = cursor();
+
+        @Nullable
+        DenseVector vector = vector();
+
+        @Nullable
+        MatchMode match = match();
+
+        boolean phrases = phrases();
+        boolean exclusions = exclusions();
+        boolean prefix = prefix();
+        boolean count = count();
+
+        @Nullable
+        List<String> facets = facets();
+
+        @Nullable
+        Integer facetLimit = facetLimit();
+
+        @Nullable
+        Sort sort = sort();
+
+        @Nullable
+        LaneWeights weights = weights();
+
+        @Nullable
+        List<String> fields = fields();
+
+        @Nullable
+        HighlightOptions highlight = highlight();
+
+        boolean explain = explain();
     }
 }

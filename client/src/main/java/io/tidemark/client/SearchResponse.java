@@ -1,13 +1,41 @@
 package io.tidemark.client;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of hits at one snapshot.
+ * One page of hits at one snapshot. {@code matchCount}, {@code facets} and {@code explain} are null unless requested.
  *
  * @param nextCursor null on the last page
  * @param windowExhausted whether this is the last page although more documents match than the ranking covers
  */
 public record SearchResponse(
-        long snapshotTs, long manifestVersion, @Nullable String nextCursor, List<Hit> hits, boolean windowExhausted) {}
+        long snapshotTs,
+        long manifestVersion,
+        @Nullable String nextCursor,
+        List<Hit> hits,
+        boolean windowExhausted,
+        @Nullable Long matchCount,
+        @Nullable Map<String, List<FacetCount>> facets,
+        @Nullable Explanation explain) {
+    public SearchResponse(
+            long snapshotTs,
+            long manifestVersion,
+            @Nullable String nextCursor,
+            List<Hit> hits,
+            boolean windowExhausted) {
+        this(snapshotTs, manifestVersion, nextCursor, hits, windowExhausted, null, null, null);
+    }
+
+    /** The number of matches that have {@code value}: a String, a Long or a Boolean. */
+    public record FacetCount(Object value, long count) {
+        public FacetCount {
+            value = Attributes.normalizeValue(value);
+        }
+    }
+
+    /** The collection's BM25 statistics, which a vector search lacks, and the milliseconds that each stage took. */
+    public record Explanation(
+            @Nullable Long documentCount, @Nullable Double averageLength, Map<String, Double> stagesMs) {}
+}

@@ -1,10 +1,33 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The version of a document that the write at {@code commitTs} created. */
-public record StoredDocument(String id, long commitTs, String text, Map<String, Object> attributes) {
+/**
+ * A document as the write at {@code commitTs} left it. A field that the request's {@code fields} omits is empty or null.
+ *
+ * @param version the version recorded for the id, if any
+ */
+public record StoredDocument(
+        String id,
+        long commitTs,
+        String text,
+        Map<String, Object> attributes,
+        @Nullable Long version,
+        @Nullable DenseVector vector) {
+    @JsonCreator
     public StoredDocument {
+        text = Objects.requireNonNullElse(text, "");
         attributes = Attributes.normalizeAttributes(attributes);
+    }
+
+    public StoredDocument(String id, long commitTs, String text, Map<String, Object> attributes) {
+        this(id, commitTs, text, attributes, null, null);
+    }
+
+    public Document toDocument() {
+        return new Document(id, text, attributes, version, vector);
     }
 }

@@ -4,11 +4,12 @@ import io.tidemark.client.BrokerTransport.Call;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Iterator;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -18,8 +19,8 @@ import tools.jackson.databind.JsonNode;
  * <pre>{@code
  * try (TidemarkClient client = new TidemarkClient(List.of(URI.create("http://127.0.0.1:7700")))) {
  *     client.createCollection("tickets");
- *     long commitTs = client.write("tickets", WriteRequest.ofUpserts(List.of(new Document("t-1", "Refund"))));
- *     SearchResponse page = client.search("tickets", SearchRequest.of("refund").withMinTs(commitTs));
+ *     client.write("tickets", WriteRequest.ofUpserts(List.of(new Document("t-1", "Refund"))));
+ *     SearchResponse page = client.search("tickets", SearchRequest.of("refund")); // sees the write
  * }
  * }</pre>
  */
@@ -30,7 +31,16 @@ public final class TidemarkClient implements AutoCloseable {
 
     private record WriteResponse(long commitTs) {}
 
+    private record PinRequest(long ttlMs, @Nullable Long snapshotTs) {}
+
+    private record ReplicaCounts(
+            @Nullable Integer keyword, @Nullable Integer vector) {}
+
+    private record PinList(List<Pin> pins) {}
+
     private final BrokerTransport transport;
+    private final boolean readsOwnWrites;
+    private final CommitTracker commits = new CommitTracker();
 
     public TidemarkClient(List<URI> brokers) {
         this(brokers, ClientOptions.DEFAULT);
@@ -38,16 +48,22 @@ public final class TidemarkClient implements AutoCloseable {
 
     public TidemarkClient(List<URI> brokers, ClientOptions options) {
         transport = new BrokerTransport(brokers, options);
+        readsOwnWrites = options.readYourWrites();
     }
 
     /** Creates a collection that spans all partitions; succeeds if it exists with these settings. */
     public void createCollection(String collection) {
-        executeRepeatable("PUT", formatPath(collection, ""), Map.of(), JsonNode.class);
+        createCollection(collection, CollectionSettings.DEFAULT);
     }
 
     /** Creates a collection that spans {@code partitionCount} partitions; succeeds if it exists with these settings. */
     public void createCollection(String collection, int partitionCount) {
-        executeRepeatable("PUT", formatPath(collection, ""), Map.of("partitions", partitionCount), JsonNode.class);
+        createCollection(collection, CollectionSettings.DEFAULT.withPartitions(partitionCount));
+    }
+
+    /** Creates a collection; succeeds if it exists with these settings. */
+    public void createCollection(String collection, CollectionSettings settings) {
+        executeRepeatable("PUT", formatPath(collection, ""), settings, JsonNode.class);
     }
 
     public CollectionInfo getCollection(String collection) {
@@ -67,40 +83,68 @@ public final class TidemarkClient implements AutoCloseable {
     public long write(String collection, WriteRequest request) {
         int timeoutMs = Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_WRITE_TIMEOUT_MS);
         Call call = new Call("POST", formatPath(collection, "/write"), request, timeoutMs, false);
-        return transport.executeCall(call, WriteResponse.class).commitTs();
+        long commitTs = transport.executeCall(call, WriteResponse.class).commitTs();
+        if (readsOwnWrites) {
+            commits.recordCommit(collection, commitTs);
+        }
+        return commitTs;
     }
 
     /** Returns one page of hits. */
     public SearchResponse search(String collection, SearchRequest request) {
         int timeoutMs = Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_SEARCH_TIMEOUT_MS);
-        Call call = new Call("POST", formatPath(collection, "/search"), request, timeoutMs, true);
+        long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), request.cursor());
+        Call call = new Call(
+                "POST",
+                formatPath(collection, "/search"),
+                minTs == 0 ? request : request.withMinTs(minTs),
+                timeoutMs,
+                true);
         return transport.executeCall(call, SearchResponse.class);
     }
 
     /** Returns the pages of a search, all at one snapshot. Each page is fetched when the iteration reaches it. */
     public Iterable<SearchResponse> searchPages(String collection, SearchRequest request) {
-        return () -> new Iterator<>() {
-            private @Nullable SearchRequest nextRequest = request;
+        return () -> new PageIterator<>(
+                request.cursor(), cursor -> search(collection, request.withCursor(cursor)), SearchResponse::nextCursor);
+    }
 
-            @Override
-            public boolean hasNext() {
-                return nextRequest != null;
-            }
-
-            @Override
-            public SearchResponse next() {
-                if (nextRequest == null) {
-                    throw new NoSuchElementException("the last page has been returned");
-                }
-                SearchResponse page = search(collection, nextRequest);
-                nextRequest = page.nextCursor() == null ? null : request.withCursor(page.nextCursor());
-                return page;
-            }
-        };
+    /** Returns the hits of all pages of a search. The stream is lazy, so {@code limit} stops the fetching. */
+    public Stream<Hit> streamHits(String collection, SearchRequest request) {
+        return StreamSupport.stream(searchPages(collection, request).spliterator(), false)
+                .flatMap(page -> page.hits().stream());
     }
 
     public GetResponse getDocuments(String collection, GetRequest request) {
-        return executeRepeatable("POST", formatPath(collection, "/get"), request, GetResponse.class);
+        long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), null);
+        return executeRepeatable(
+                "POST",
+                formatPath(collection, "/get"),
+                minTs == 0 ? request : request.withMinTs(minTs),
+                GetResponse.class);
+    }
+
+    /** Returns one page of all documents. */
+    public ScanResponse scan(String collection, ScanRequest request) {
+        long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), request.cursor());
+        return executeRepeatable(
+                "POST",
+                formatPath(collection, "/scan"),
+                minTs == 0 ? request : request.withMinTs(minTs),
+                ScanResponse.class);
+    }
+
+    /** Returns the pages of a scan, all at one snapshot. A scan that outlasts the snapshot retention needs a pin. */
+    public Iterable<ScanResponse> scanPages(String collection, ScanRequest request) {
+        return () -> new PageIterator<>(
+                request.cursor(), cursor -> scan(collection, request.withCursor(cursor)), ScanResponse::nextCursor);
+    }
+
+    /** Returns the {@code min_ts} that makes a read see this client's writes, or 0 to send the read unchanged. */
+    private long raiseMinTs(
+            String collection, @Nullable Long minTs, @Nullable Long snapshotTs, @Nullable String cursor) {
+        long commitTs = commits.getLastCommitTs(collection);
+        return snapshotTs != null || cursor != null || (minTs != null && minTs >= commitTs) ? 0 : commitTs;
     }
 
     /** Returns about {@code limit} write requests that committed after {@code afterTs}. */
@@ -109,9 +153,47 @@ public final class TidemarkClient implements AutoCloseable {
         return executeRepeatable("GET", path, null, ChangesResponse.class);
     }
 
+    /** Pins a snapshot that has every acknowledged write. A retry may leave a second pin, which ends with its TTL. */
+    public Pin createPin(Duration ttl) {
+        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), null), Pin.class);
+    }
+
+    /** Pins the snapshot at {@code snapshotTs}, which must still be retained. */
+    public Pin createPin(Duration ttl, long snapshotTs) {
+        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), snapshotTs), Pin.class);
+    }
+
+    /** Makes the pin expire {@code ttl} from now. */
+    public Pin renewPin(String pinId, Duration ttl) {
+        return executeRepeatable(
+                "PUT", "/v1/pins/" + encodeSegment(pinId), new PinRequest(ttl.toMillis(), null), Pin.class);
+    }
+
+    public void releasePin(String pinId) {
+        executeRepeatable("DELETE", "/v1/pins/" + encodeSegment(pinId), null, JsonNode.class);
+    }
+
+    public List<Pin> listPins() {
+        return executeRepeatable("GET", "/v1/pins", null, PinList.class).pins();
+    }
+
     /** Pauses or resumes flushes and merges. */
     public void setIndexingPaused(boolean paused) {
         executeRepeatable("POST", "/v1/admin/indexing", Map.of("paused", paused), JsonNode.class);
+    }
+
+    /** Starts moving a node's partitions to other nodes, or lets it take partitions again. */
+    public void setNodeDraining(String node, boolean draining) {
+        executeRepeatable("POST", "/v1/admin/drain", Map.of("node", node, "draining", draining), JsonNode.class);
+    }
+
+    /** Sets the readers that each partition has in each lane. Null keeps a lane's count. */
+    public void setReplicaCounts(@Nullable Integer keywordCount, @Nullable Integer vectorCount) {
+        executeRepeatable("POST", "/v1/admin/replicas", new ReplicaCounts(keywordCount, vectorCount), JsonNode.class);
+    }
+
+    public void setLogShardCount(int shardCount) {
+        executeRepeatable("POST", "/v1/admin/log-shards", Map.of("count", shardCount), JsonNode.class);
     }
 
     public ClusterStatus getStatus() {
@@ -128,8 +210,11 @@ public final class TidemarkClient implements AutoCloseable {
     }
 
     private static String formatPath(String collection, String suffix) {
-        return "/v1/collections/"
-                + URLEncoder.encode(collection, StandardCharsets.UTF_8).replace("+", "%20") + suffix;
+        return "/v1/collections/" + encodeSegment(collection) + suffix;
+    }
+
+    private static String encodeSegment(String segment) {
+        return URLEncoder.encode(segment, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
     /** Closes the idle connections now, and the others when their calls end. */

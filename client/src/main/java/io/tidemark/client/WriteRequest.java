@@ -1,18 +1,33 @@
 package io.tidemark.client;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Upserts and deletes that commit atomically. An id may appear once. */
+/**
+ * Upserts, deletes and patches that commit atomically. An id may appear once.
+ *
+ * @param deleteVersions the versions of those {@code deletes} that have one
+ */
 public record WriteRequest(
         List<Document> upserts,
         List<String> deletes,
+        Map<String, Long> deleteVersions,
+        List<Patch> patches,
         @Nullable Integer timeoutMs) {
-    @JsonCreator
     public WriteRequest {
         upserts = List.copyOf(upserts);
         deletes = List.copyOf(deletes);
+        deleteVersions = Map.copyOf(deleteVersions);
+        patches = List.copyOf(patches);
+    }
+
+    public WriteRequest(List<Document> upserts, List<String> deletes, @Nullable Integer timeoutMs) {
+        this(upserts, deletes, Map.of(), List.of(), timeoutMs);
     }
 
     public WriteRequest(List<Document> upserts, List<String> deletes) {
@@ -27,7 +42,40 @@ public record WriteRequest(
         return new WriteRequest(List.of(), deletes);
     }
 
+    public static WriteRequest ofPatches(List<Patch> patches) {
+        return ofUpserts(List.of()).withPatches(patches);
+    }
+
+    public static WriteRequest ofVersionedDeletes(List<VersionedDelete> deletes) {
+        return ofUpserts(List.of()).plusVersionedDeletes(deletes);
+    }
+
+    public WriteRequest withPatches(List<Patch> patches) {
+        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs);
+    }
+
+    /** Returns this request with {@code added} after its deletes. */
+    public WriteRequest plusVersionedDeletes(List<VersionedDelete> added) {
+        List<String> ids = new ArrayList<>(deletes);
+        Map<String, Long> versions = new HashMap<>(deleteVersions);
+        for (VersionedDelete delete : added) {
+            ids.add(delete.id());
+            versions.put(delete.id(), delete.version());
+        }
+        return new WriteRequest(upserts, ids, versions, patches, timeoutMs);
+    }
+
     public WriteRequest withTimeoutMs(int timeoutMs) {
-        return new WriteRequest(upserts, deletes, timeoutMs);
+        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs);
+    }
+
+    @JsonValue
+    WriteJson toJson() {
+        return WriteJson.fromRequest(null, this);
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static WriteRequest fromJson(WriteJson json) {
+        return json.toRequest();
     }
 }

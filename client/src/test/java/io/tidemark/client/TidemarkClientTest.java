@@ -156,6 +156,69 @@ class TidemarkClientTest {
     }
 
     @Test
+    void addsMinTsOnlyToReadsThatChooseTheirSnapshot() {
+        replies.add(new Reply(200, "{\"commit_ts\": 7}"));
+        client.write("c", WRITE);
+        SearchRequest search = SearchRequest.of("q");
+        assertThat(getSentMinTs(() -> client.search("c", search))).isEqualTo(7);
+        assertThat(getSentMinTs(() -> client.search("c", search.withMinTs(3)))).isEqualTo(7);
+        assertThat(getSentMinTs(() -> client.search("c", search.withMinTs(9)))).isEqualTo(9);
+        assertThat(getSentMinTs(() -> client.getDocuments("c", GetRequest.of(List.of("a")))))
+                .isEqualTo(7);
+        assertThat(getSentMinTs(() -> client.scan("c", ScanRequest.DEFAULT))).isEqualTo(7);
+        assertThat(getSentMinTs(() -> client.search("c", search.withSnapshotTs(3))))
+                .isZero();
+        assertThat(getSentMinTs(() -> client.search("c", search.withCursor("x"))))
+                .isZero();
+        assertThat(getSentMinTs(() -> client.search("d", search))).isZero();
+    }
+
+    @Test
+    void leavesReadsUnchangedForBenchmarks() {
+        try (TidemarkClient measured = new TidemarkClient(List.of(broker), ClientOptions.NO_RETRIES)) {
+            replies.add(new Reply(200, "{\"commit_ts\": 7}"));
+            measured.write("c", WRITE);
+            assertThat(getSentMinTs(() -> measured.search("c", SearchRequest.of("q"))))
+                    .isZero();
+        }
+    }
+
+    private long getSentMinTs(Runnable read) {
+        replies.add(new Reply(200, "{}"));
+        read.run();
+        return Json.MAPPER.readTree(requestBodies.getLast()).path("min_ts").asLong(0);
+    }
+
+    @Test
+    void convertsWritesInBothDirections() {
+        String operations = """
+                "upserts":[{"id":"a","text":"t","attributes":{},"version":2,"vector":[0.1,7.038531E-26]}],\
+                "deletes":["b",{"id":"c","version":3}],"patches":[{"id":"d","attributes":{"x":1,"y":null}}]}""";
+        WriteRequest request = new WriteRequest(
+                        List.of(new Document("a", "t").withVersion(2L).withVector(DenseVector.of(0.1f, 7.038531e-26f))),
+                        List.of("b"))
+                .plusVersionedDeletes(List.of(new VersionedDelete("c", 3)))
+                .withPatches(List.of(new Patch("d", Map.of("x", 1)).withRemoval("y")));
+        assertThat(Json.MAPPER.writeValueAsString(request)).isEqualTo("{" + operations);
+        assertThat(Json.MAPPER.readValue("{\"commit_ts\":4," + operations, ChangesResponse.Change.class))
+                .isEqualTo(new ChangesResponse.Change(4, request));
+    }
+
+    @Test
+    void refusesKeyThatWouldBreakTheHeader() {
+        assertThatThrownBy(() -> ClientOptions.DEFAULT.withBearerToken("a\r\nHost: b"))
+                .hasMessageContaining("printable ASCII");
+    }
+
+    @Test
+    void refusesToSendKeyUnencrypted() {
+        ClientOptions options = ClientOptions.DEFAULT.withBearerToken("key");
+        assertThatThrownBy(() -> new TidemarkClient(List.of(URI.create("http://127.0.0.1.invalid")), options))
+                .hasMessageContaining("use an https URL");
+        new TidemarkClient(List.of(broker), options).close();
+    }
+
+    @Test
     void convertsFiltersInBothDirections() {
         String json =
                 "{\"and\":[{\"field\":\"a\",\"eq\":1},{\"not\":{\"field\":\"b\",\"in\":[\"x\",true]}},{\"or\":[{\"field\":\"c\",\"gte\":2}]}]}";

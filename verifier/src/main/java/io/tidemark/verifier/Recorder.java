@@ -22,18 +22,20 @@ final class Recorder implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
     private final TidemarkClient client;
+    private final ClientOptions options;
     private final Writer output;
     private final List<URI> brokers;
 
-    Recorder(List<URI> brokers, Writer output) {
-        this.client = new TidemarkClient(brokers, ClientOptions.NO_RETRIES);
+    Recorder(List<URI> brokers, ClientOptions options, Writer output) {
+        this.client = new TidemarkClient(brokers, options.withMaxAttemptCount(1).withReadYourWrites(false));
+        this.options = options;
         this.output = output;
         this.brokers = brokers;
     }
 
     /** Returns a recorder with the same output that sends only to one broker. The caller closes it. */
     Recorder openForBroker(int brokerIndex) {
-        return new Recorder(List.of(brokers.get(brokerIndex)), output);
+        return new Recorder(List.of(brokers.get(brokerIndex)), options, output);
     }
 
     int getBrokerCount() {

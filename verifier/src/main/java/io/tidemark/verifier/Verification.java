@@ -1,5 +1,6 @@
 package io.tidemark.verifier;
 
+import io.tidemark.client.ClientOptions;
 import io.tidemark.verifier.history.History;
 import java.io.Writer;
 import java.net.URI;
@@ -27,10 +28,16 @@ public record Verification(
 
     /** @param output receives every request and response as NDJSON; must be thread-safe */
     public VerificationReport verifyCluster(Writer output) throws InterruptedException, ExecutionException {
+        return verifyCluster(ClientOptions.NO_RETRIES, output);
+    }
+
+    /** @param options supplies the API key, which needs admin access, and the trusted certificates */
+    public VerificationReport verifyCluster(ClientOptions options, Writer output)
+            throws InterruptedException, ExecutionException {
         SplittableRandom random = new SplittableRandom(seed);
         List<String> documentTexts = texts.isEmpty() ? TrafficGenerator.generateTexts(random) : texts;
         String name = "verify-" + UUID.randomUUID();
-        try (Recorder recorder = new Recorder(brokers, output);
+        try (Recorder recorder = new Recorder(brokers, options, output);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             SplittableRandom shortLivedRandom = random.split();
             Future<List<History>> shortLived =

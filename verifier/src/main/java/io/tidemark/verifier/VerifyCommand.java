@@ -1,6 +1,7 @@
 package io.tidemark.verifier;
 
 import io.tidemark.client.BrokerOptions;
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,7 +65,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 brokers.getBrokers(), Duration.ofSeconds(durationSeconds), writerCount, searcherCount, seed, texts);
         VerificationReport report;
         try (Writer output = historyFile == null ? Writer.nullWriter() : Files.newBufferedWriter(historyFile)) {
-            report = verification.verifyCluster(output);
+            report = verification.verifyCluster(brokers.addCredentials(ClientOptions.NO_RETRIES), output);
         }
         report.violations().stream().limit(MAX_PRINTED_VIOLATION_COUNT).forEach(System.err::println);
         System.out.println(Json.MAPPER

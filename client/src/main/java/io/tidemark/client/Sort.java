@@ -1,0 +1,21 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** Orders keyword matches by an integer attribute. Documents without one come last, and ties are ordered by id. */
+public record Sort(String field, Order order) {
+    public enum Order {
+        @JsonProperty("desc")
+        DESCENDING,
+        @JsonProperty("asc")
+        ASCENDING
+    }
+
+    public static Sort descending(String field) {
+        return new Sort(field, Order.DESCENDING);
+    }
+
+    public static Sort ascending(String field) {
+        return new Sort(field, Order.ASCENDING);
+    }
+}

@@ -1,0 +1,49 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of a write request and of a change, in which a delete is an id or an object with a version. */
+record WriteJson(
+        @Nullable Long commitTs,
+        @Nullable List<Document> upserts,
+        @Nullable List<Object> deletes,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        List<Patch> patches,
+
+        @Nullable Integer timeoutMs) {
+    static WriteJson fromRequest(@Nullable Long commitTs, WriteRequest request) {
+        List<Object> deletes = new ArrayList<>();
+        for (String id : request.deletes()) {
+            Long version = request.deleteVersions().get(id);
+            deletes.add(version == null ? id : new VersionedDelete(id, version));
+        }
+        return new WriteJson(commitTs, request.upserts(), deletes, request.patches(), request.timeoutMs());
+    }
+
+    WriteRequest toRequest() {
+        List<String> ids = new ArrayList<>();
+        Map<String, Long> versions = new HashMap<>();
+        for (Object delete : Objects.requireNonNullElse(deletes, List.of())) {
+            if (delete instanceof String id) {
+                ids.add(id);
+            } else {
+                VersionedDelete versioned = Json.MAPPER.convertValue(delete, VersionedDelete.class);
+                ids.add(versioned.id());
+                versions.put(versioned.id(), versioned.version());
+            }
+        }
+        return new WriteRequest(
+                Objects.requireNonNullElse(upserts, List.of()),
+                ids,
+                versions,
+                Objects.requireNonNullElse(patches, List.of()),
+                timeoutMs);
+    }
+}

@@ -1,27 +1,32 @@
 package io.tidemark.broker;
 
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.NodeContext;
+import io.tidemark.api.security.NodeCredentials;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.catalog.PinService;
 import io.tidemark.broker.catalog.WriteService;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.http.AdminRoutes;
+import io.tidemark.broker.http.Authenticator;
 import io.tidemark.broker.http.BrokerMetrics;
 import io.tidemark.broker.http.CollectionRoutes;
+import io.tidemark.broker.http.Endpoint;
 import io.tidemark.broker.http.HttpServer;
-import io.tidemark.broker.http.Route;
+import io.tidemark.broker.http.PinRoutes;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.ReadOpener;
 import io.tidemark.broker.search.SearchService;
 import io.tidemark.broker.snapshot.FreshnessProof;
 import io.tidemark.broker.snapshot.SnapshotSelector;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -34,11 +39,13 @@ import org.slf4j.LoggerFactory;
 public final class Broker implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Broker.class);
     private static final long REFRESH_INTERVAL_MS = 200;
+    private static final Duration DRAIN_DURATION = Duration.ofSeconds(2);
 
     private final ClusterView view;
     private final ReaderPool readers;
     private final FreshnessProof freshness;
     private final BrokerMetrics metrics;
+    private final Authenticator authenticator;
     private final HttpServer server;
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("broker-refresh").daemon().factory());
@@ -52,7 +59,7 @@ public final class Broker implements AutoCloseable {
         AdmissionController admission = new AdmissionController();
         CollectionService collections = new CollectionService(controller);
         ReadOpener opener = new ReadOpener(view, collections, selector, admission, readers);
-        List<Route> routes = new ArrayList<>(new CollectionRoutes(
+        List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
                         view,
                         collections,
                         new WriteService(view, log, collections, readers),
@@ -60,17 +67,23 @@ public final class Broker implements AutoCloseable {
                                 view, opener, freshness, config.settings().snapshotRetention()),
                         new DocumentService(view, opener))
                 .listRoutes());
-        routes.addAll(new AdminRoutes(controller, readers, selector, new PinService(controller)).listRoutes());
+        routes.addAll(new AdminRoutes(controller, readers, selector).listRoutes());
+        routes.addAll(new PinRoutes(new PinService(controller)).listRoutes());
         metrics = new BrokerMetrics(readers, admission, freshness);
+        routes.add(metrics.createRoute());
+        NodeCredentials credentials = context.getCredentials();
+        authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
         WarmUp.exerciseCodecs();
-        server = HttpServer.start(config.host(), config.httpPort(), routes, metrics);
+        server = HttpServer.start(config, credentials, routes, authenticator, metrics);
     }
 
     /** Returns once the HTTP port is open; {@code /readyz} tells when searches can succeed. */
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
     public static Broker start(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
         Broker broker = new Broker(context, controller, log);
-        WarmUp.exerciseListener(context.getConfig().host(), broker.getHttpPort());
+        if (context.getCredentials() == null) {
+            WarmUp.exerciseListener(context.getConfig().host(), broker.getHttpPort());
+        }
         broker.scheduler.scheduleWithFixedDelay(broker::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
         return broker;
     }
@@ -79,6 +92,13 @@ public final class Broker implements AutoCloseable {
         return server.getPort();
     }
 
+    /** Turns clients and load balancers away while it still serves them, so that {@link #close} fails no request. */
+    public void drainClients() {
+        server.startDraining();
+        Uninterruptibles.sleepUninterruptibly(DRAIN_DURATION);
+    }
+
+    /** Waits for the requests in flight. */
     @Override
     public void close() {
         server.close();
@@ -89,10 +109,11 @@ public final class Broker implements AutoCloseable {
 
     private void refreshState() {
         try {
+            authenticator.reloadKeys();
             freshness.requestProof();
             readers.refreshConnections(view.getAssignments());
         } catch (RuntimeException e) {
-            LOGGER.warn("Cannot refresh the freshness proof or the reader connections; retrying", e);
+            LOGGER.warn("Cannot refresh the API keys, the freshness proof or the reader connections; retrying", e);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import io.tidemark.benchmarks.BenchCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.ExcludeMemberCommand;
 import io.tidemark.cli.node.NodeCommand;
 import io.tidemark.verifier.VerifyCommand;
@@ -23,6 +24,7 @@ public final class Main {
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            CredentialsCommand.class,
             ImportCommand.class,
             SearchCommand.class,
             StatusCommand.class,

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  */
 public final class PinService {
     public static final long MAX_TTL_MS = Duration.ofDays(1).toMillis();
-    private static final Pattern PIN_ID = Pattern.compile("([0-9]{1,16})-[0-9a-f-]{36}");
+    private static final Pattern PIN_ID = Pattern.compile("([0-9]{1,16})-[0-9a-f-]{36}(-[0-9a-f]{16})?");
 
     private final ControllerClient controller;
 
@@ -28,10 +28,14 @@ public final class PinService {
         this.controller = controller;
     }
 
-    /** Without {@code snapshotTs}, pins a snapshot that holds every write acknowledged before the call. */
-    public Pin createPin(OptionalLong snapshotTs, long ttlMs, Deadline deadline) {
+    /**
+     * Without {@code snapshotTs}, pins a snapshot that holds every write acknowledged before the call.
+     *
+     * @param ownerSuffix ends the pin's id: empty, or '-' and an API key's id
+     */
+    public Pin createPin(OptionalLong snapshotTs, long ttlMs, String ownerSuffix, Deadline deadline) {
         long pinnedTs = snapshotTs.orElseGet(() -> Futures.awaitController(controller.requestFreshCut(), deadline));
-        return renewPin(pinnedTs + "-" + UUID.randomUUID(), ttlMs, deadline);
+        return renewPin(pinnedTs + "-" + UUID.randomUUID() + ownerSuffix, ttlMs, deadline);
     }
 
     public Pin renewPin(String pinId, long ttlMs, Deadline deadline) {

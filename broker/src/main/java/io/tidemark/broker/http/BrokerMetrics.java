@@ -15,6 +15,7 @@ import io.tidemark.broker.fanout.HedgePolicy;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.fanout.ReplicaSet;
 import io.tidemark.broker.snapshot.FreshnessProof;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -80,8 +81,12 @@ public final class BrokerMetrics implements AutoCloseable {
                 .increment();
     }
 
-    String scrapeText() {
-        return registry.scrape();
+    public ContentRoute createRoute() {
+        return new ContentRoute(
+                "/metrics",
+                "metrics",
+                "text/plain; version=0.0.4; charset=utf-8",
+                () -> registry.scrape().getBytes(StandardCharsets.UTF_8));
     }
 
     @Override

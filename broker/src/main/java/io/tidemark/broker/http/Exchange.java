@@ -7,6 +7,7 @@ import io.helidon.webserver.http.ServerRequest;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.security.ApiKey;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.fanout.Deadline;
 import java.io.IOException;
@@ -20,8 +21,9 @@ import java.util.regex.Pattern;
  * What a handler may know about its request.
  *
  * @param pathParameter the path segment in place of the route's {@code *}, or the empty string
+ * @param key the caller, which has passed the operation's {@link AccessPolicy}
  */
-record Exchange(ServerRequest request, String pathParameter, long arrivalNanos, Reservation memory) {
+record Exchange(ServerRequest request, String pathParameter, ApiKey key, long arrivalNanos, Reservation memory) {
     /** The body, its parsed form and its serialized record are on the heap together. */
     private static final int BODY_MEMORY_FACTOR = 4;
 

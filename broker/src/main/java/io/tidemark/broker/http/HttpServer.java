@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import io.helidon.common.tls.Tls;
 import io.helidon.http.DirectHandler;
 import io.helidon.http.DirectHandler.EventType;
 import io.helidon.http.DirectHandler.TransportResponse;
@@ -10,6 +11,10 @@ import io.helidon.webserver.http.DirectHandlers;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.node.ListenAddress;
+import io.tidemark.api.node.NodeConfig;
+import io.tidemark.api.security.NodeCredentials;
+import io.tidemark.api.security.TlsIdentity;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.json.Responses;
 import java.io.ByteArrayOutputStream;
@@ -20,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /** The Helidon listener. */
 public final class HttpServer implements AutoCloseable {
@@ -30,22 +36,34 @@ public final class HttpServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 4_096;
     private static final int HEAP_DIVISOR = 3;
     private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
     /** Referenced so that its level is not lost to garbage collection. */
     private static final Logger HELIDON_LOGGER = Logger.getLogger("io.helidon");
 
     private final WebServer server;
+    private final RequestDispatcher dispatcher;
 
-    private HttpServer(WebServer server) {
+    private HttpServer(WebServer server, RequestDispatcher dispatcher) {
+        this.dispatcher = dispatcher;
         this.server = server;
     }
 
-    public static HttpServer start(String host, int port, List<Route> routes, BrokerMetrics metrics)
+    /** Serves HTTPS if there are {@code credentials}. */
+    public static HttpServer start(
+            NodeConfig config,
+            @Nullable NodeCredentials credentials,
+            List<Endpoint> endpoints,
+            Authenticator authenticator,
+            BrokerMetrics metrics)
             throws IOException {
         HELIDON_LOGGER.setLevel(Level.WARNING);
-        InetAddress address = InetAddress.getAllByName(host)[0];
+        String host = config.host();
+        int port = config.httpPort();
+        InetAddress address = ListenAddress.resolveHost(host, credentials != null);
         RequestDispatcher dispatcher = new RequestDispatcher(
-                routes,
-                new BrowserGuard(address.isLoopbackAddress()),
+                endpoints,
+                authenticator,
+                new BrowserGuard(credentials == null),
                 new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, MAX_MEMORY_WAIT),
                 metrics);
         DirectHandlers.Builder protocolErrorHandlers = DirectHandlers.builder();
@@ -55,12 +73,18 @@ public final class HttpServer implements AutoCloseable {
         WebServer server = WebServer.builder()
                 .address(address)
                 .port(port)
+                .update(builder -> {
+                    if (credentials != null) {
+                        builder.tls(createTls(credentials.getApiIdentity()));
+                    }
+                })
                 .backlog(ACCEPT_BACKLOG)
                 .maxTcpConnections(MAX_CONNECTION_COUNT)
                 .maxPayloadSize(MAX_DISCARDED_BYTES)
                 .connectionOptions(options -> options.tcpNoDelay(true))
                 .directHandlers(protocolErrorHandlers.build())
                 .shutdownHook(false)
+                .shutdownGracePeriod(SHUTDOWN_TIMEOUT)
                 .routing(routing -> routing.any(dispatcher))
                 .build();
         try {
@@ -71,11 +95,24 @@ public final class HttpServer implements AutoCloseable {
         if (!server.isRunning()) {
             throw new IOException("Cannot listen on " + host + ":" + port + "; choose a free port");
         }
-        return new HttpServer(server);
+        return new HttpServer(server, dispatcher);
+    }
+
+    private static Tls createTls(TlsIdentity identity) {
+        return Tls.builder()
+                .privateKey(identity.privateKey())
+                .privateKeyCertChain(identity.chain())
+                .enabledProtocols(List.of("TLSv1.3", "TLSv1.2"))
+                .build();
     }
 
     public int getPort() {
         return server.port();
+    }
+
+    /** From now on {@code /readyz} fails, and each response closes its connection. */
+    public void startDraining() {
+        dispatcher.startDraining();
     }
 
     @Override

@@ -15,13 +15,13 @@ import io.helidon.webserver.http.ServerResponse;
 import io.micrometer.core.instrument.Timer;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.security.ApiKey;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,29 +32,46 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.exc.JacksonIOException;
 
-/** Finds a request's route, runs it, and turns every failure into a JSON error. */
+/** Finds a request's endpoint, checks its API key, runs it, and turns every failure into a JSON error. */
 final class RequestDispatcher implements Handler {
     static final Header JSON_CONTENT_TYPE = HeaderValues.createCached(HeaderNames.CONTENT_TYPE, "application/json");
     private static final Header RETRY_AFTER = HeaderValues.createCached(HeaderNames.RETRY_AFTER, 1);
+    private static final Header BEARER_CHALLENGE = HeaderValues.createCached(HeaderNames.WWW_AUTHENTICATE, "Bearer");
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
     private static final List<String> PARAMETER_PREFIXES = List.of("/v1/collections/", "/v1/pins/");
-    private static final String METRICS_PATH = "/metrics";
     private static final String UNROUTED_OPERATION = "none";
 
     private final Map<String, Map<Method, TimedRoute>> routesByPath = new HashMap<>();
+    private final Authenticator authenticator;
     private final BrowserGuard guard;
     private final MemoryBudget memoryBudget;
     private final BrokerMetrics metrics;
+    private volatile boolean isDraining;
 
-    RequestDispatcher(List<Route> routes, BrowserGuard guard, MemoryBudget memoryBudget, BrokerMetrics metrics) {
+    RequestDispatcher(
+            List<Endpoint> endpoints,
+            Authenticator authenticator,
+            BrowserGuard guard,
+            MemoryBudget memoryBudget,
+            BrokerMetrics metrics) {
+        this.authenticator = authenticator;
         this.guard = guard;
         this.memoryBudget = memoryBudget;
         this.metrics = metrics;
-        for (Route route : routes) {
+        for (Endpoint route : endpoints) {
             routesByPath
                     .computeIfAbsent(route.path(), path -> new LinkedHashMap<>())
-                    .put(route.method(), new TimedRoute(route, metrics.createRequestTimer(route.operation())));
+                    .put(
+                            route.method(),
+                            new TimedRoute(
+                                    route,
+                                    AccessPolicy.forOperation(route.operation()),
+                                    metrics.createRequestTimer(route.operation())));
         }
+    }
+
+    void startDraining() {
+        isDraining = true;
     }
 
     @Override
@@ -65,10 +82,11 @@ final class RequestDispatcher implements Handler {
             guard.checkHeaders(request.headers());
             Method method = request.prologue().method();
             String path = request.prologue().uriPath().rawPath();
-            if (path.equals(METRICS_PATH) && method.equals(Method.GET)) {
-                response.header(HeaderNames.CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")
-                        .send(metrics.scrapeText().getBytes(StandardCharsets.UTF_8));
-                return;
+            if (isDraining) {
+                response.header(HeaderValues.CONNECTION_CLOSE);
+                if (path.equals("/readyz")) {
+                    throw new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is stopping; use another");
+                }
             }
             ParsedPath parsedPath = parsePath(path);
             Map<Method, TimedRoute> routes = routesByPath.getOrDefault(parsedPath.pattern(), Map.of());
@@ -77,13 +95,16 @@ final class RequestDispatcher implements Handler {
                 refuseRoute(request, response, routes);
                 return;
             }
-            Route route = timedRoute.route();
-            operation = route.operation();
-            checkParameters(request, route);
-            sendJson(
-                    request,
-                    response,
-                    route.handler().apply(new Exchange(request, parsedPath.parameter(), arrivalNanos, memory)));
+            operation = timedRoute.endpoint().operation();
+            ApiKey key = authorizeRequest(request, timedRoute.policy(), parsedPath.parameter());
+            switch (timedRoute.endpoint()) {
+                case Route route -> {
+                    checkParameters(request, route);
+                    Exchange exchange = new Exchange(request, parsedPath.parameter(), key, arrivalNanos, memory);
+                    sendJson(request, response, route.handler().apply(exchange));
+                }
+                case ContentRoute route -> sendContent(request, response, route);
+            }
             timedRoute.timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
         } catch (TidemarkException e) {
             sendError(request, response, operation, Status.create(e.getCode().getHttpStatus()), e);
@@ -105,11 +126,19 @@ final class RequestDispatcher implements Handler {
         }
     }
 
+    private ApiKey authorizeRequest(ServerRequest request, AccessPolicy policy, String pathParameter) {
+        if (policy.scope() == AccessPolicy.Scope.PUBLIC) {
+            return Authenticator.ANONYMOUS_KEY;
+        }
+        BrowserGuard.checkFetchSite(request.headers());
+        ApiKey key = authenticator.authenticateRequest(request.headers());
+        policy.checkKey(key, pathParameter);
+        return key;
+    }
+
     private void refuseRoute(ServerRequest request, ServerResponse response, Map<Method, TimedRoute> routes) {
         String path = request.prologue().uriPath().rawPath();
-        String allowedMethods = path.equals(METRICS_PATH)
-                ? Method.GET.text()
-                : routes.keySet().stream().map(Method::text).collect(Collectors.joining(", "));
+        String allowedMethods = routes.keySet().stream().map(Method::text).collect(Collectors.joining(", "));
         Status status = Status.NOT_FOUND_404;
         String message = "Unknown path " + path + "; the API is under /v1/collections/{name}, /v1/pins and /v1/status";
         if (!allowedMethods.isEmpty()) {
@@ -130,6 +159,8 @@ final class RequestDispatcher implements Handler {
         metrics.countError(operation, error.getCode());
         if (error.getCode() == ErrorCode.OVERLOADED) {
             response.header(RETRY_AFTER);
+        } else if (error.getCode() == ErrorCode.UNAUTHORIZED) {
+            response.header(BEARER_CHALLENGE);
         }
         // Helidon discards an unread body after the response, which lets a client that is still sending read the
         // error. A client that waits for 100 Continue will send none.
@@ -138,6 +169,16 @@ final class RequestDispatcher implements Handler {
         }
         response.status(status);
         sendJson(request, response, Responses.describeError(error));
+    }
+
+    private static void sendContent(ServerRequest request, ServerResponse response, ContentRoute route) {
+        BrowserGuard.CONTENT_HEADERS.forEach(response::header);
+        response.header(HeaderNames.CONTENT_TYPE, route.contentType());
+        if (request.prologue().method().equals(Method.HEAD)) {
+            response.send();
+        } else {
+            response.send(route.content().get());
+        }
     }
 
     private static void sendJson(ServerRequest request, ServerResponse response, JsonBody body) {
@@ -182,5 +223,5 @@ final class RequestDispatcher implements Handler {
 
     private record ParsedPath(String pattern, String parameter) {}
 
-    private record TimedRoute(Route route, Timer timer) {}
+    private record TimedRoute(Endpoint endpoint, AccessPolicy policy, Timer timer) {}
 }

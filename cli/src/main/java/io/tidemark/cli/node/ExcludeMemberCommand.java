@@ -4,10 +4,12 @@ import io.grpc.ManagedChannel;
 import io.tidemark.api.node.NodeContext;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tidemark exclude-member}. */
@@ -32,9 +34,12 @@ public final class ExcludeMemberCommand implements Callable<Integer> {
             description = "The lost node's RPC address.")
     private String lostAddress = "";
 
+    @Mixin
+    private CredentialsOption credentialsOption = new CredentialsOption();
+
     @Override
-    public Integer call() {
-        ManagedChannel channel = NodeContext.openChannel(nodeAddress);
+    public Integer call() throws IOException {
+        ManagedChannel channel = NodeContext.openChannel(nodeAddress, credentialsOption.loadCredentials());
         try {
             List<String> groupNames = RaftServiceGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(Duration.ofSeconds(10))

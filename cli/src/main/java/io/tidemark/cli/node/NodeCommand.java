@@ -3,10 +3,12 @@ package io.tidemark.cli.node;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.node.BackgroundThreads;
+import io.tidemark.api.node.ListenAddress;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.NodeContext;
 import io.tidemark.api.node.Role;
 import io.tidemark.api.node.Settings;
+import io.tidemark.api.security.NodeCredentials;
 import io.tidemark.broker.Broker;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
@@ -16,8 +18,6 @@ import io.tidemark.log.RemoteLogClient;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.reader.ReaderServer;
 import io.tidemark.storage.ObjectStore;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tidemark node}. */
@@ -85,15 +86,15 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; see docs/configuration.md.")
     private Map<String, String> settings = new HashMap<>();
 
-    @Option(
-            names = "--trust-network",
-            description =
-                    "Allows a --host other than loopback. Whoever can reach the node can then read and change all data.")
-    private boolean isNetworkTrusted;
+    @Mixin
+    private CredentialsOption credentialsOption = new CredentialsOption();
 
     @Override
     public Integer call() throws Exception {
         NodeConfig config = createConfig();
+        NodeCredentials credentials = credentialsOption.loadCredentials();
+        // A refused start must not leave a data directory behind.
+        ListenAddress.resolveHost(host, credentials != null);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         if (Files.exists(config.dataDirectory()) && !config.roles().contains(Role.LOG)) {
             // A restarted node compiles for a minute beside nodes that carry its load. A new cluster has no such
@@ -105,24 +106,20 @@ public final class NodeCommand implements Callable<Integer> {
                     "Starting {} with pid {}",
                     config.name(),
                     ProcessHandle.current().pid());
-            startRoles(new NodeContext(config));
+            startRoles(new NodeContext(config, credentials));
             LOG.info("{} is running as {} at {}", config.name(), roleNames, config.getAddress());
             Thread.currentThread().join();
         }
         return 0;
     }
 
-    private NodeConfig createConfig() throws UnknownHostException {
+    private NodeConfig createConfig() {
         Set<Role> roles = roleNames.stream().map(Role::parseWireName).collect(Collectors.toUnmodifiableSet());
         if (roles.containsAll(Set.of(Role.KEYWORD_READER, Role.VECTOR_READER))) {
             throw new IllegalArgumentException("--roles has both reader roles; run one process for each lane");
         }
         if (objectStore.isEmpty() && (isReader(roles) || roles.contains(Role.INDEXER))) {
             throw new IllegalArgumentException("--object-store is required for --roles " + String.join(",", roleNames));
-        }
-        if (!isNetworkTrusted && !InetAddress.getByName(host).isLoopbackAddress()) {
-            throw new IllegalArgumentException("--host " + host + " is not a loopback address, and nodes have no"
-                    + " authentication; pass --trust-network if only trusted machines can reach it");
         }
         return new NodeConfig(
                 name.isEmpty() ? host + ":" + rpcPort : name,
@@ -165,7 +162,11 @@ public final class NodeCommand implements Callable<Integer> {
                     ObjectStore.open(context.getConfig().objectStore()));
         }
         if (roles.contains(Role.BROKER)) {
-            Broker.start(context, controller, log);
+            Broker broker = Broker.start(context, controller, log);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                broker.drainClients();
+                broker.close();
+            }));
         }
     }
 

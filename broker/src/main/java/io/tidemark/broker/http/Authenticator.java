@@ -1,0 +1,92 @@
+package io.tidemark.broker.http;
+
+import io.helidon.http.HeaderNames;
+import io.helidon.http.Headers;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.security.Access;
+import io.tidemark.api.security.ApiKey;
+import io.tidemark.api.security.ApiKeyFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the API key of a request. One thread reloads the keys while any number authenticate. */
+public final class Authenticator {
+    /** The caller of a broker that has no credentials. */
+    static final ApiKey LOOPBACK_KEY =
+            new ApiKey("loopback", Access.ADMIN, List.of(ApiKey.ALL_COLLECTIONS), "0".repeat(64));
+    /** The caller of a route that needs no key. */
+    static final ApiKey ANONYMOUS_KEY =
+            new ApiKey("anonymous", Access.MONITOR, List.of(ApiKey.ALL_COLLECTIONS), "0".repeat(64));
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
+    private static final String SCHEME = "Bearer ";
+    private static final ApiKeyFile NO_KEYS = new ApiKeyFile(List.of(), List.of());
+
+    private final @Nullable Path path;
+    private volatile Map<String, ApiKey> keysByHash = Map.of();
+    private ApiKeyFile appliedFile = NO_KEYS;
+    private ApiKeyFile lastReadFile = NO_KEYS;
+
+    /** @param path the API key file, or null to allow every request */
+    public Authenticator(@Nullable Path path) throws IOException {
+        this.path = path;
+        if (path != null) {
+            lastReadFile = new ApiKeyFile(ApiKeyFile.readFile(path).requireValidKeys(), List.of());
+            applyFile(lastReadFile);
+        }
+    }
+
+    /**
+     * Applies the file once two consecutive calls have read the same content, so that a copy in progress refuses no
+     * valid key. An unreadable file or line grants nothing: the previous keys might include a revoked one.
+     */
+    public void reloadKeys() {
+        if (path == null) {
+            return;
+        }
+        ApiKeyFile file;
+        try {
+            file = ApiKeyFile.readFile(path);
+        } catch (IOException e) {
+            file = new ApiKeyFile(List.of(), List.of(e.toString()));
+        }
+        if (file.equals(lastReadFile) && !file.equals(appliedFile)) {
+            applyFile(file);
+        }
+        lastReadFile = file;
+    }
+
+    ApiKey authenticateRequest(Headers headers) {
+        if (path == null) {
+            return LOOPBACK_KEY;
+        }
+        String authorization = headers.first(HeaderNames.AUTHORIZATION).orElse("");
+        if (!authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw new TidemarkException(
+                    ErrorCode.UNAUTHORIZED, "This cluster needs an API key; send 'Authorization: Bearer KEY'");
+        }
+        // The lookup's timing can reveal only part of a hash, which does not help to find a secret.
+        ApiKey key = keysByHash.get(
+                ApiKey.hashSecret(authorization.substring(SCHEME.length()).strip()));
+        if (key == null) {
+            throw new TidemarkException(ErrorCode.UNAUTHORIZED, "The API key is unknown or was revoked");
+        }
+        return key;
+    }
+
+    private void applyFile(ApiKeyFile file) {
+        Map<String, ApiKey> keys = new HashMap<>();
+        file.keys().forEach(key -> keys.put(key.secretHash(), key));
+        keysByHash = keys;
+        appliedFile = file;
+        file.errors().forEach(error -> LOGGER.error("Ignoring unreadable API keys: {}", error));
+        LOGGER.info("Loaded {} API keys from {}", keys.size(), path);
+    }
+}

@@ -1,0 +1,14 @@
+package io.tidemark.broker.http;
+
+import io.helidon.http.Method;
+
+/** A method and path that the broker serves. */
+public sealed interface Endpoint permits Route, ContentRoute {
+    Method method();
+
+    /** Has {@code *} for its third segment if that is a parameter. */
+    String path();
+
+    /** Labels the endpoint's metrics, and selects its {@link AccessPolicy}. */
+    String operation();
+}

@@ -1,0 +1,81 @@
+package io.tidemark.broker.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.helidon.http.HeaderNames;
+import io.helidon.http.WritableHeaders;
+import io.tidemark.api.security.Access;
+import io.tidemark.api.security.ClusterCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuthenticatorTest {
+    @TempDir
+    Path directory;
+
+    private Path path;
+    private String secret;
+    private Authenticator authenticator;
+
+    @BeforeEach
+    void createKeys() throws Exception {
+        ClusterCredentials credentials = ClusterCredentials.createDirectory(directory, List.of());
+        secret = credentials.addKey("agent", Access.READ, List.of("tickets"));
+        path = credentials.getApiKeyPath();
+        authenticator = new Authenticator(path);
+    }
+
+    @Test
+    void acceptsOnlyTheSecretAsABearerToken() throws IOException {
+        assertThat(getKeyName("bearer  " + secret)).isEqualTo("agent");
+        String storedHash = Files.readString(path).strip().replaceAll("(?s).* ", "");
+        for (String header : List.of(secret, "Bearer", "Bearer ", "Basic " + secret, "Bearer " + storedHash)) {
+            assertThatThrownBy(() -> getKeyName(header)).hasMessageContaining("API key");
+        }
+    }
+
+    @Test
+    void aCopyInProgressRefusesNoKey() throws IOException {
+        String content = Files.readString(path);
+        Files.writeString(path, "");
+        authenticator.reloadKeys();
+        assertThat(getKeyName("Bearer " + secret)).isEqualTo("agent");
+        Files.writeString(path, content);
+        authenticator.reloadKeys();
+        assertThat(getKeyName("Bearer " + secret)).isEqualTo("agent");
+    }
+
+    @Test
+    void aDamagedOrMissingFileKeepsNoEarlierKey() throws IOException {
+        String content = Files.readString(path);
+        Files.writeString(path, content.replace("agent read", "agent raed"));
+        reloadTwice();
+        assertThatThrownBy(() -> getKeyName("Bearer " + secret)).hasMessageContaining("revoked");
+        assertThatThrownBy(() -> new Authenticator(path)).hasMessageContaining("api-keys:3: ");
+
+        Files.writeString(path, "damaged\r\n" + content.replace("\n", "\r\n"));
+        reloadTwice();
+        assertThat(getKeyName("Bearer " + secret)).isEqualTo("agent");
+
+        Files.delete(path);
+        reloadTwice();
+        assertThatThrownBy(() -> getKeyName("Bearer " + secret)).hasMessageContaining("revoked");
+    }
+
+    private void reloadTwice() {
+        authenticator.reloadKeys();
+        authenticator.reloadKeys();
+    }
+
+    private String getKeyName(String authorization) {
+        return authenticator
+                .authenticateRequest(WritableHeaders.create().set(HeaderNames.AUTHORIZATION, authorization))
+                .name();
+    }
+}

@@ -24,12 +24,18 @@ public interface ClusterView {
     @Nullable
     Collection findCollection(String name);
 
+    /** Returns the live collections whose names follow {@code afterName}, in order of name, without copying them. */
+    default Iterable<Collection> listCollections(String afterName) {
+        throw new UnsupportedOperationException(getClass() + " cannot list collections");
+    }
+
     /** Returns true only if the collection was created and then dropped. */
     boolean isCollectionDropped(long collectionId);
 
     /** Returns the timestamp of a drop, or 0 if there was none within the log retention. */
     long getDroppedTs(long collectionId);
 
+    /** On a node that is neither a broker nor an indexer, only the manifests of assigned partitions are current. */
     PartitionManifest getManifest(int partition);
 
     /** Returns the oldest readable snapshot. A version whose end timestamp is at or below it may be discarded. */

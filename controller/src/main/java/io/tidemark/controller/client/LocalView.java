@@ -7,13 +7,18 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.ViewUpdate;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalView implements ClusterView {
     private final Genesis genesis;
-    private final Map<String, Collection> collectionsByName = new ConcurrentHashMap<>();
+    private final NavigableMap<String, Collection> collectionsByName = new ConcurrentSkipListMap<>();
     private final Map<Long, Collection> collectionsById = new ConcurrentHashMap<>();
     private final Map<Long, Long> droppedTsById = new ConcurrentHashMap<>();
     private final Map<Integer, PartitionManifest> manifests = new ConcurrentHashMap<>();
@@ -55,7 +60,7 @@ final class LocalView implements ClusterView {
         logTruncatedTs = update.getLogTruncatedTs();
         isIndexingPaused = update.getIsIndexingPaused();
         updateCatalog(update);
-        update.getManifestsList().forEach(manifest -> manifests.put(manifest.getPartition(), manifest));
+        update.getManifestsList().forEach(this::updateManifest);
         if (update.getLogShardsCount() > 0) {
             logShards = update.getLogShardsList();
         }
@@ -64,6 +69,19 @@ final class LocalView implements ClusterView {
         }
         latestCut = update.getCut();
         return true;
+    }
+
+    private void updateManifest(PartitionManifest difference) {
+        PartitionManifest previous =
+                manifests.getOrDefault(difference.getPartition(), PartitionManifest.getDefaultInstance());
+        Map<String, SegmentInfo> knownSegments = new HashMap<>();
+        previous.getSegmentsList().forEach(segment -> knownSegments.put(segment.getName(), segment));
+        PartitionManifest.Builder manifest = difference.toBuilder().clearSegments();
+        // A name identifies an immutable segment.
+        difference
+                .getSegmentsList()
+                .forEach(segment -> manifest.addSegments(knownSegments.getOrDefault(segment.getName(), segment)));
+        manifests.put(difference.getPartition(), manifest.build());
     }
 
     private void updateCatalog(ViewUpdate update) {
@@ -115,6 +133,12 @@ final class LocalView implements ClusterView {
     }
 
     @Override
+    public Iterable<Collection> listCollections(String afterName) {
+        return Collections.unmodifiableCollection(
+                collectionsByName.tailMap(afterName, false).values());
+    }
+
+    @Override
     public boolean isCollectionDropped(long collectionId) {
         return collectionId > 0 && collectionId < nextCollectionId && !collectionsById.containsKey(collectionId);
     }
@@ -126,7 +150,8 @@ final class LocalView implements ClusterView {
 
     @Override
     public PartitionManifest getManifest(int partition) {
-        return Objects.requireNonNull(manifests.get(Objects.checkIndex(partition, getPartitionCount())));
+        return Objects.requireNonNull(
+                manifests.get(partition), () -> "Partition " + partition + " is not assigned to this node");
     }
 
     @Override

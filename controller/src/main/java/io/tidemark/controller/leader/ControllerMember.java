@@ -7,6 +7,7 @@ import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
+import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
@@ -21,10 +22,8 @@ import io.tidemark.controller.state.StoredFormat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +37,8 @@ public final class ControllerMember {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerMember.class);
     private static final long LEADERSHIP_POLL_MICROS = 100_000;
     private static final long PLACEMENT_INTERVAL_MICROS = 500_000;
+    /** Nodes that start together share one placement, which every subscriber receives whole. */
+    private static final long REGISTRATION_DELAY_MICROS = 200_000;
     /** Three heartbeat intervals, in which a process that survived would have shown that the cluster was not down. */
     private static final long RESUME_DELAY_MICROS = 1_500_000;
 
@@ -49,8 +50,8 @@ public final class ControllerMember {
     private final ClusterClock clock;
     private final NodeRegistry registry;
     private final CutPacer pacer = new CutPacer();
-    /** The {@code known_ts} of each session that has sent a heartbeat. */
-    private final Map<Session, Long> sessions = new LinkedHashMap<>();
+    /** The latest heartbeat of each session. */
+    private final Map<Session, Heartbeat> sessions = new LinkedHashMap<>();
 
     private @Nullable ControllerState state;
     private @Nullable Leadership leadership;
@@ -61,7 +62,7 @@ public final class ControllerMember {
         final long startMicros;
         final PendingWork pending = new PendingWork();
         /** Sessions that were sent the full view and every cut since. The requests of other sessions are ignored. */
-        final Set<Session> subscribers = new LinkedHashSet<>();
+        final Map<Session, ViewFilter> subscribers = new LinkedHashMap<>();
 
         PendingWork.@Nullable Proposal proposal;
 
@@ -125,7 +126,7 @@ public final class ControllerMember {
     public void handleMessage(Session session, ClientMessage message) {
         if (message.hasHeartbeat()) {
             handleHeartbeat(session, message.getHeartbeat());
-        } else if (leadership != null && state != null && leadership.subscribers.contains(session)) {
+        } else if (leadership != null && state != null && leadership.subscribers.containsKey(session)) {
             if (message.hasRequest()) {
                 handleRequest(leadership.pending, state, session, message.getRequest());
             } else if (message.hasShardReport() && state.isUnsequenced(message.getShardReport())) {
@@ -176,16 +177,12 @@ public final class ControllerMember {
     }
 
     private void planPlacement(Leadership current, ControllerState committed) {
-        Placement placement = PlacementPlanner.planPlacement(
-                committed.getPlacement(),
-                committed.getPartitionCount(),
-                config.settings().replicaCount(),
-                registry);
+        Topology topology = committed.resolveTopology(config.settings());
+        Placement placement =
+                PlacementPlanner.planPlacement(committed.getPlacement(), committed.listManifests(), topology, registry);
         current.newPlacement = placement.equals(committed.getPlacement()) ? null : placement;
-        if (!committed.hasLogShards()) {
-            current.newLogShards = LogShardPlanner.planShards(
-                    registry.listSettledNodes(Role.LOG), config.settings().logShardCount());
-        }
+        current.newLogShards = LogShardPlanner.planShards(
+                registry.listSettledNodes(Role.LOG), committed.listLogShards(), topology.getLogShardCount());
     }
 
     private void proposeCut(Leadership current, long resumeTs) {
@@ -229,7 +226,7 @@ public final class ControllerMember {
                     committed.getLatestTs());
             current.isConfirmed = true;
             clock.markClusterRunning();
-            sessions.forEach((session, knownTs) -> subscribeSession(current, committed, session, knownTs));
+            sessions.forEach((session, heartbeat) -> subscribeSession(current, committed, session, heartbeat));
             return;
         }
         pacer.refundUnusedInterval(proposal.commands().size()
@@ -249,32 +246,34 @@ public final class ControllerMember {
                             .setFreshTs(committed.getLatestTs())
                             .build());
         }
-        for (Session session : current.subscribers) {
-            session.sendMessage(ServerMessage.newBuilder()
-                    .setUpdate(transition.changes())
-                    .addAllReplies(replies.getOrDefault(session, List.of()))
-                    .build());
-        }
+        current.subscribers.forEach((session, filter) -> session.sendMessage(ServerMessage.newBuilder()
+                .setUpdate(filter.filterChanges(transition.changes(), committed))
+                .addAllReplies(replies.getOrDefault(session, List.of()))
+                .build()));
     }
 
     private void handleHeartbeat(Session session, Heartbeat heartbeat) {
-        sessions.put(session, heartbeat.getKnownTs());
+        sessions.put(session, heartbeat);
         if (heartbeat.getKnownTs() != 0) {
             clock.markClusterRunning();
         }
         boolean isNewNode = registry.recordHeartbeat(heartbeat.getReport(), state == null ? 0 : state.getLatestTs());
         if (leadership != null && leadership.isConfirmed && state != null) {
-            subscribeSession(leadership, state, session, heartbeat.getKnownTs());
+            subscribeSession(leadership, state, session, heartbeat);
             if (isNewNode) {
-                leadership.nextPlacementMicros = Long.MIN_VALUE;
+                leadership.nextPlacementMicros = Math.min(
+                        leadership.nextPlacementMicros, environment.readMonotonicMicros() + REGISTRATION_DELAY_MICROS);
             }
         }
     }
 
-    private static void subscribeSession(Leadership current, ControllerState committed, Session session, long knownTs) {
-        if (current.subscribers.add(session)) {
+    private static void subscribeSession(
+            Leadership current, ControllerState committed, Session session, Heartbeat heartbeat) {
+        if (!current.subscribers.containsKey(session)) {
+            ViewFilter filter = new ViewFilter(heartbeat);
+            current.subscribers.put(session, filter);
             session.sendMessage(ServerMessage.newBuilder()
-                    .setUpdate(committed.buildFullView(knownTs))
+                    .setUpdate(filter.filterFullView(committed.buildFullView(heartbeat.getKnownTs())))
                     .build());
         }
     }
@@ -287,7 +286,9 @@ public final class ControllerMember {
                 case COMMAND -> pending.addCommand(session, request);
                 case READ_CUTS ->
                     reply.setCuts(committed.readCuts(request.getReadCuts().getAfterTs()));
-                case GET_STATUS -> reply.setStatus(committed.buildStatus(registry.listNodes(committed.getPlacement())));
+                case GET_STATUS ->
+                    reply.setStatus(
+                            committed.buildStatus(registry.listNodes(committed.getPlacement()), config.settings()));
                 case GET_GARBAGE -> reply.setGarbage(committed.listGarbage(request.getGetGarbage()));
                 case KIND_NOT_SET ->
                     throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The request's kind is missing or unknown");

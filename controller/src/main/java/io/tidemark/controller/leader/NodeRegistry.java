@@ -22,6 +22,7 @@ final class NodeRegistry {
     private static final long ALIVE_TIMEOUT_MICROS = 2_000_000;
     private static final long MAX_LAG_MICROS = 2_000_000;
     private static final long SETTLE_MICROS = 500_000;
+    private static final long RETIRED_NODE_RETENTION_MICROS = TimeUnit.HOURS.toMicros(1);
     /** Downloading a partition takes far longer than noticing a failure, and another replica would be no faster. */
     private static final int LOADING_TIMEOUT_FACTOR = 30;
 
@@ -96,8 +97,13 @@ final class NodeRegistry {
                 : List.of();
     }
 
-    /** Returns every node that has sent a heartbeat or has an assignment. */
+    /** Returns every node that has an assignment, or has sent a heartbeat and is not a stateless node that left long ago. */
     List<ClusterStatus.Node> listNodes(Placement placement) {
+        long expiryMicros = monotonicMicros.getAsLong() - RETIRED_NODE_RETENTION_MICROS;
+        nodes.values()
+                .removeIf(node -> node.heartbeatMicros < expiryMicros
+                        && !hasRole(node, Role.LOG)
+                        && !hasRole(node, Role.CONTROLLER));
         Map<String, ClusterStatus.Node> statuses = new TreeMap<>();
         for (Assignment assignment : placement.getAssignmentsList()) {
             statuses.put(
@@ -134,10 +140,22 @@ final class NodeRegistry {
                 replicaTimeoutMicros * (node.loadedReplicas.containsKey(replica) ? 1 : LOADING_TIMEOUT_FACTOR);
         long behindSinceMicros = node.behindSinceMicros.computeIfAbsent(replica, _ -> nowMicros);
         if (nowMicros - behindSinceMicros <= timeoutMicros) {
-            return ReplicaHealth.PENDING;
+            return node.loadedReplicas.containsKey(replica) ? ReplicaHealth.PENDING : ReplicaHealth.LOADING;
         }
         node.lagExpiryMicros = nowMicros + LAG_MEMORY_FACTOR * replicaTimeoutMicros;
         return ReplicaHealth.LAGGING;
+    }
+
+    /** Returns the calls a second to each partition, summed over its live replicas in {@code role}. */
+    double[] sumCallRates(Role role, int partitionCount) {
+        double[] rates = new double[partitionCount];
+        streamLiveNodes(role)
+                .forEach(node -> node.report.getCallRatesMap().forEach((partition, rate) -> {
+                    if (partition >= 0 && partition < partitionCount) {
+                        rates[partition] += rate;
+                    }
+                }));
+        return rates;
     }
 
     boolean hasLaggedRecently(String nodeName) {

@@ -1,205 +1,108 @@
 package io.tidemark.controller.leader;
 
 import io.tidemark.api.node.Role;
-import io.tidemark.api.proto.Assignment;
-import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.Topology;
+import io.tidemark.controller.leader.ReplicaLayout.Host;
+import io.tidemark.controller.leader.ReplicaLayout.Replica;
 import io.tidemark.controller.proto.Placement;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Computes the next placement of one role. A move has two steps: add a replica, then remove the surplus one when enough
- * replicas are caught up. Moves in progress are inferred from the placement, so a new leader continues them.
+ * Computes the next placement. A move has two steps: add a replica and mark the old one as leaving, then remove that one
+ * when enough others are caught up. The marks are part of the placement, so a new leader continues the moves.
  */
 final class PlacementPlanner {
     /** When every reader lags, more replicas only add load. */
     private static final int MAX_LIVE_REPLICA_FACTOR = 2;
 
-    private final Role role;
+    private final ReplicaLayout layout;
     private final int replicaCount;
-    private final NodeRegistry registry;
-    private final Map<String, Host> hostsByName = new TreeMap<>();
-    private final List<Host> liveHosts = new ArrayList<>();
-    private final List<Map<Host, ReplicaHealth>> replicasByPartition = new ArrayList<>();
 
-    private static final class Host {
-        NodeInfo node;
-        /** The number of partitions that remain here once the moves in progress are complete. */
-        int load;
-
-        boolean hasLaggedRecently;
-
-        Host(NodeInfo node) {
-            this.node = node;
-        }
-    }
-
-    static Placement planPlacement(Placement current, int partitionCount, int replicaCount, NodeRegistry registry) {
+    /** @param topology has a positive replica count for each lane */
+    static Placement planPlacement(
+            Placement current, List<PartitionManifest> manifests, Topology topology, NodeRegistry registry) {
         Placement.Builder placement = Placement.newBuilder();
         for (Role role : List.of(Role.INDEXER, Role.KEYWORD_READER, Role.VECTOR_READER)) {
-            PlacementPlanner planner = new PlacementPlanner(role, role == Role.INDEXER ? 1 : replicaCount, registry);
-            planner.loadPlacement(current, partitionCount);
-            placement.addAllAssignments(planner.planAssignments());
+            double[] weights = new double[manifests.size()];
+            int replicaCount = 1;
+            if (role == Role.INDEXER) {
+                // A move aborts the indexer's work on the partition, so indexers are balanced by count alone.
+                Arrays.fill(weights, 1);
+            } else {
+                weights = PartitionWeights.computeWeights(manifests, registry.sumCallRates(role, manifests.size()));
+                replicaCount = role == Role.KEYWORD_READER
+                        ? topology.getKeywordReplicaCount()
+                        : topology.getVectorReplicaCount();
+            }
+            ReplicaLayout layout = new ReplicaLayout(current, role, weights, topology.getDrainingNodesList(), registry);
+            new PlacementPlanner(layout, replicaCount).updateLayout();
+            placement.addAllAssignments(layout.listAssignments());
         }
         return placement.build();
     }
 
-    private PlacementPlanner(Role role, int replicaCount, NodeRegistry registry) {
-        this.role = role;
+    private PlacementPlanner(ReplicaLayout layout, int replicaCount) {
+        this.layout = layout;
         this.replicaCount = replicaCount;
-        this.registry = registry;
     }
 
-    private void loadPlacement(Placement current, int partitionCount) {
-        for (int partition = 0; partition < partitionCount; partition++) {
-            replicasByPartition.add(new LinkedHashMap<>());
-        }
-        for (Assignment assignment : current.getAssignmentsList()) {
-            if (assignment.getRole().equals(role.getWireName())) {
-                Host host = updateHost(assignment.getNode());
-                assignment.getPartitionsList().forEach(partition -> addReplica(partition, host));
-            }
-        }
-        registry.listLiveNodes(role).forEach(node -> liveHosts.add(updateHost(node)));
-    }
-
-    private List<Assignment> planAssignments() {
-        int partitionCount = replicasByPartition.size();
-        List<List<Host>> surplusByPartition = new ArrayList<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
+    private void updateLayout() {
+        List<Integer> partitions = layout.listPartitionsHeaviestFirst();
+        for (int partition : partitions) {
             addMissingReplicas(partition);
-            surplusByPartition.add(selectSurplusReplicas(partition));
+            retireSurplusReplicas(partition);
         }
-        Map<Host, Assignment.Builder> assignments = new HashMap<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            List<Host> surplus = surplusByPartition.get(partition);
-            startMove(partition).ifPresent(surplus::add);
-            removeReplacedReplicas(partition, surplus);
-            for (Host host : replicasByPartition.get(partition).keySet()) {
-                assignments
-                        .computeIfAbsent(
-                                host,
-                                _ -> Assignment.newBuilder().setNode(host.node).setRole(role.getWireName()))
-                        .addPartitions(partition);
-            }
-        }
-        return hostsByName.values().stream()
-                .map(assignments::get)
-                .filter(Objects::nonNull)
-                .map(Assignment.Builder::build)
-                .toList();
+        Rebalancer.startMoves(layout);
+        partitions.forEach(this::removeReplacedReplicas);
     }
 
     private void addMissingReplicas(int partition) {
-        while (listHosts(partition, health -> !health.isFailed()).size() < replicaCount
-                && listHosts(partition, health -> health != ReplicaHealth.DEAD).size()
-                        < MAX_LIVE_REPLICA_FACTOR * replicaCount) {
-            Optional<Host> spare = findSpareHost(partition, listHosts(partition, health -> !health.isFailed()));
-            if (spare.isEmpty()) {
+        while (listReplicas(partition, Replica::isStaying).size() < replicaCount) {
+            List<Replica> revocable = listReplicas(
+                    partition, replica -> replica.isLeaving && !replica.health.isFailed() && !replica.host.isDraining);
+            if (!revocable.isEmpty()) {
+                layout.setLeaving(revocable.getFirst(), false);
+                continue;
+            }
+            int liveCount = listReplicas(partition, replica -> replica.health != ReplicaHealth.DEAD)
+                    .size();
+            Host spare =
+                    liveCount < MAX_LIVE_REPLICA_FACTOR * replicaCount ? layout.findSpareHost(partition, null) : null;
+            if (spare == null) {
                 return;
             }
-            addReplica(partition, spare.get());
+            layout.addReplica(partition, spare);
         }
     }
 
-    /** Returns the working replicas beyond {@code replicaCount}. One that is not caught up is a move's destination. */
-    private List<Host> selectSurplusReplicas(int partition) {
-        List<Host> hosts = listHosts(partition, health -> !health.isFailed());
-        List<Host> candidates = listHosts(partition, health -> health == ReplicaHealth.CAUGHT_UP);
-        List<Host> surplus = new ArrayList<>();
-        while (hosts.size() > replicaCount && !candidates.isEmpty()) {
-            Host host = Collections.max(candidates, orderByCost(hosts));
-            hosts.remove(host);
-            candidates.remove(host);
-            host.load--;
-            surplus.add(host);
-        }
-        return surplus;
-    }
-
-    /** Adds a replica if that improves the zone spread or the balance, and returns the host that it will replace. */
-    private Optional<Host> startMove(int partition) {
-        List<Host> hosts = listHosts(partition, health -> health == ReplicaHealth.CAUGHT_UP);
-        if (hosts.size() != replicaCount || replicasByPartition.get(partition).size() != replicaCount) {
-            return Optional.empty();
-        }
-        Host source = Collections.max(hosts, orderByCost(hosts));
-        hosts.remove(source);
-        Host destination = findSpareHost(partition, hosts).orElse(source);
-        int zoneGain = countZonePeers(source, hosts) - countZonePeers(destination, hosts);
-        if (destination.hasLaggedRecently || zoneGain < 0 || (zoneGain == 0 && source.load - destination.load < 2)) {
-            return Optional.empty();
-        }
-        addReplica(partition, destination);
-        source.load--;
-        return Optional.of(source);
-    }
-
-    private void removeReplacedReplicas(int partition, List<Host> surplus) {
-        List<Host> remaining = listHosts(partition, health -> health == ReplicaHealth.CAUGHT_UP);
-        remaining.removeAll(surplus);
-        if (remaining.size() >= replicaCount) {
-            List<Host> replaced = listHosts(partition, ReplicaHealth::isFailed);
-            replaced.addAll(surplus);
-            for (Host host : replaced) {
-                replicasByPartition.get(partition).remove(host);
-                registry.removeReplica(host.node.getName(), role, partition);
-            }
+    /** There is a surplus when a failed replica recovers, or when the replica count is lowered. */
+    private void retireSurplusReplicas(int partition) {
+        for (List<Replica> staying = listReplicas(partition, Replica::isStaying);
+                staying.size() > replicaCount;
+                staying = listReplicas(partition, Replica::isStaying)) {
+            layout.retireReplica(Collections.max(
+                    staying,
+                    Comparator.<Replica, Boolean>comparing(replica -> replica.host.hasLaggedRecently)
+                            .thenComparing(replica -> replica.health != ReplicaHealth.CAUGHT_UP)
+                            .thenComparingInt(replica -> layout.countZonePeers(partition, replica.host, replica))
+                            .thenComparingDouble(replica -> replica.host.load)));
         }
     }
 
-    private Optional<Host> findSpareHost(int partition, List<Host> peers) {
-        return liveHosts.stream()
-                .filter(host -> !replicasByPartition.get(partition).containsKey(host))
-                .min(orderByCost(peers));
-    }
-
-    private static Comparator<Host> orderByCost(List<Host> peers) {
-        return Comparator.<Host, Boolean>comparing(host -> host.hasLaggedRecently)
-                .thenComparingInt(host -> countZonePeers(host, peers))
-                .thenComparingInt(host -> host.load);
-    }
-
-    private static int countZonePeers(Host host, List<Host> peers) {
-        int count = 0;
-        for (Host peer : peers) {
-            if (!peer.equals(host) && peer.node.getZone().equals(host.node.getZone())) {
-                count++;
-            }
+    private void removeReplacedReplicas(int partition) {
+        if (listReplicas(partition, replica -> replica.isStaying() && replica.health == ReplicaHealth.CAUGHT_UP)
+                        .size()
+                >= replicaCount) {
+            listReplicas(partition, replica -> !replica.isStaying()).forEach(layout::removeReplica);
         }
-        return count;
     }
 
-    private List<Host> listHosts(int partition, Predicate<ReplicaHealth> condition) {
-        List<Host> hosts = new ArrayList<>();
-        replicasByPartition.get(partition).forEach((host, health) -> {
-            if (condition.test(health)) {
-                hosts.add(host);
-            }
-        });
-        return hosts;
-    }
-
-    private void addReplica(int partition, Host host) {
-        ReplicaHealth health = registry.assessReplica(host.node.getName(), role, partition);
-        replicasByPartition.get(partition).put(host, health);
-
-        host.load++;
-    }
-
-    private Host updateHost(NodeInfo node) {
-        Host host = hostsByName.computeIfAbsent(node.getName(), _ -> new Host(node));
-        host.node = node;
-        host.hasLaggedRecently = registry.hasLaggedRecently(node.getName());
-        return host;
+    private List<Replica> listReplicas(int partition, Predicate<Replica> condition) {
+        return layout.getReplicas(partition).stream().filter(condition).toList();
     }
 }

@@ -3,7 +3,9 @@ package io.tidemark.controller.leader;
 /** The condition of one partition on one node. */
 enum ReplicaHealth {
     CAUGHT_UP,
-    /** Loading, silent or lagging, but still within its timeout. */
+    /** Not yet served by a live node, and still within its timeout. */
+    LOADING,
+    /** Silent or lagging, but still within its timeout. */
     PENDING,
     /** Alive, but behind for longer than its timeout. */
     LAGGING,

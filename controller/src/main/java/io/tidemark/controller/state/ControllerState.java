@@ -3,6 +3,7 @@ package io.tidemark.controller.state;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.node.Role;
+import io.tidemark.api.node.Settings;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
@@ -11,6 +12,7 @@ import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ShardReport;
+import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.IdentifiedCommand;
@@ -37,6 +39,7 @@ public final class ControllerState {
     private long term;
     private Cut latestCut;
     private Placement placement;
+    private Topology topology;
     private boolean isIndexingPaused;
 
     /** The effect of one entry. {@code replies} has one element for each of its commands. */
@@ -54,6 +57,7 @@ public final class ControllerState {
         term = view.getTerm();
         latestCut = view.getCut();
         placement = view.getPlacement();
+        topology = snapshot.getTopology();
         isIndexingPaused = view.getIsIndexingPaused();
     }
 
@@ -107,6 +111,7 @@ public final class ControllerState {
         StateSnapshot.Builder snapshot = StateSnapshot.newBuilder()
                 .setFormatVersion(StoredFormat.VERSION)
                 .setView(buildFullView(0))
+                .setTopology(topology)
                 .setMergeCount(manifests.getMergeCount());
         catalog.writeSnapshot(snapshot);
         cutLog.writeSnapshot(snapshot);
@@ -130,7 +135,7 @@ public final class ControllerState {
         return garbage.build();
     }
 
-    public ClusterStatus buildStatus(List<ClusterStatus.Node> nodes) {
+    public ClusterStatus buildStatus(List<ClusterStatus.Node> nodes, Settings settings) {
         return ClusterStatus.newBuilder()
                 .setLatestTs(latestCut.getTs())
                 .setManifestVersion(manifests.getVersion())
@@ -138,6 +143,7 @@ public final class ControllerState {
                 .setMergeCount(manifests.getMergeCount())
                 .setDeletedFileCount(ledger.getDeletedFileCount())
                 .addAllNodes(nodes)
+                .setTopology(resolveTopology(settings))
                 .addAllPins(retention.listPins())
                 .build();
     }
@@ -146,16 +152,30 @@ public final class ControllerState {
         return latestCut.getTs();
     }
 
-    public int getPartitionCount() {
-        return genesis.getPartitionCount();
+    public PartitionManifest getManifest(int partition) {
+        return manifests.getManifest(partition);
+    }
+
+    public List<PartitionManifest> listManifests() {
+        return manifests.listManifests();
+    }
+
+    /** Returns the topology with {@code settings} in place of the counts that no operator has set. */
+    public Topology resolveTopology(Settings settings) {
+        return Topology.newBuilder()
+                .setKeywordReplicaCount(settings.replicaCount())
+                .setVectorReplicaCount(settings.replicaCount())
+                .setLogShardCount(settings.logShardCount())
+                .mergeFrom(topology)
+                .build();
     }
 
     public Placement getPlacement() {
         return placement;
     }
 
-    public boolean hasLogShards() {
-        return !cutLog.listShards().isEmpty();
+    public List<LogShard> listLogShards() {
+        return cutLog.listShards();
     }
 
     public boolean isUnsequenced(ShardReport report) {
@@ -208,6 +228,11 @@ public final class ControllerState {
             case CONFIRM_DELETION ->
                 ledger.confirmDeletion(command.getConfirmDeletion().getObjectKeysList());
             case SET_PIN -> result.setPin(retention.setPin(command.getSetPin(), ts));
+            case CHANGE_TOPOLOGY ->
+                topology = TopologyChanges.applyChange(
+                        topology,
+                        command.getChangeTopology(),
+                        cutLog.listShards().size());
             case KIND_NOT_SET ->
                 throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The command's kind is missing or unknown");
         }

@@ -107,6 +107,10 @@ final class Manifests {
                 .orElse(0);
     }
 
+    PartitionManifest getManifest(int partition) {
+        return manifests.get(partition);
+    }
+
     List<PartitionManifest> listManifests() {
         return List.copyOf(manifests);
     }
@@ -128,7 +132,16 @@ final class Manifests {
                 .filter(segment -> !edited.getSegmentsList().contains(segment))
                 .forEach(segment -> ledger.retireSegment(segment, ts));
         manifests.set(manifest.getPartition(), manifest);
-        changes.addManifests(manifest);
+        PartitionManifest.Builder difference = manifest.toBuilder().clearSegments();
+        for (SegmentInfo segment : manifest.getSegmentsList()) {
+            difference.addSegments(
+                    previousSegments.contains(segment)
+                            ? SegmentInfo.newBuilder()
+                                    .setName(segment.getName())
+                                    .build()
+                            : segment);
+        }
+        changes.addManifests(difference);
     }
 
     private void trackExpiry(SegmentInfo segment) {

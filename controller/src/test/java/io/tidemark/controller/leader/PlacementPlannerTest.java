@@ -2,16 +2,21 @@ package io.tidemark.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.proto.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +35,10 @@ class PlacementPlannerTest {
     private final Map<String, NodeInfo> liveNodes = new TreeMap<>();
     private final Set<String> loadingNodes = new HashSet<>();
     private final Set<String> laggingNodes = new HashSet<>();
+    private final Topology.Builder topology =
+            Topology.newBuilder().setKeywordReplicaCount(REPLICA_COUNT).setVectorReplicaCount(1);
+    private final Map<Integer, Float> callRates = new TreeMap<>();
+    private int[] rowCounts = new int[PARTITION_COUNT];
     private long nowMicros;
     private NodeRegistry registry = createRegistry();
     private Placement placement = Placement.getDefaultInstance();
@@ -124,6 +133,120 @@ class PlacementPlannerTest {
                 .containsExactly(Set.of("0-0", "1-2", "2-4"), Set.of("0-1", "1-3", "2-5"));
     }
 
+    @Test
+    void drainedReaderServesUntilASpareHasCaughtUp() {
+        startReaders("a", "b");
+        topology.addDrainingNodes("a");
+        runSeconds(30);
+        assertThat(countPartitions()).as("without a spare").isEqualTo(Map.of("a", 24, "b", 24));
+        loadingNodes.add("c");
+        startReaders("c");
+        registry = createRegistry();
+        runSeconds(5);
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", 24));
+        loadingNodes.clear();
+        runSeconds(5);
+        assertThat(countPartitions()).isEqualTo(Map.of("b", 24, "c", 24));
+        topology.clearDrainingNodes();
+        runSeconds(5);
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 16, "b", 16, "c", 16));
+    }
+
+    @Test
+    void moveIsCancelledWhenItsDestinationDies() {
+        startReaders("a", "b");
+        Placement original = placement;
+        loadingNodes.add("c");
+        startReaders("c");
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", 4));
+        liveNodes.remove("c");
+        runSeconds(12);
+        assertThat(placement).isEqualTo(original);
+    }
+
+    @Test
+    void eachLaneFollowsItsOwnReplicaCount() {
+        addNode("v", "vector-reader", "");
+        addNode("w", "vector-reader", "");
+        startReaders("a", "b", "c");
+        topology.setKeywordReplicaCount(3);
+        runSeconds(5);
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", 24, "v", 12, "w", 12));
+        topology.setKeywordReplicaCount(1);
+        runSeconds(5);
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 8, "b", 8, "c", 8, "v", 12, "w", 12));
+    }
+
+    @Test
+    void firstReaderToRegisterDoesNotHaveToLoadEveryPartition() {
+        for (int index = 0; index < 24; index++) {
+            loadingNodes.add("reader-" + index);
+            addNode("reader-" + index, READER, "zone-" + index % 2);
+            runSeconds(1);
+        }
+        assertThat(countPartitions().values()).hasSize(24).containsOnly(2);
+    }
+
+    @Test
+    void largeAndBusyPartitionsGetReadersOfTheirOwn() {
+        startReaders("a", "b", "c", "d", "e", "f", "g", "h");
+        rowCounts[0] = 10_000_000;
+        callRates.put(1, 5_000f);
+        runSeconds(20);
+        assertThat(placement.getAssignmentsList())
+                .filteredOn(assignment -> assignment.getPartitions(0) <= 1)
+                .extracting(Assignment::getPartitionsList)
+                .containsExactlyInAnyOrder(List.of(0), List.of(0), List.of(1), List.of(1));
+    }
+
+    @Test
+    void randomChangesKeepEveryPartitionReplicatedAndEndInBalance() {
+        for (int seed = 0; seed < 30; seed++) {
+            Random random = new Random(seed);
+            liveNodes.clear();
+            topology.clearDrainingNodes();
+            registry = createRegistry();
+            placement = Placement.getDefaultInstance();
+            rowCounts = new int[40];
+            IntStream.range(0, 20).forEach(index -> addNode("reader-" + index, READER, "zone-" + index % 2));
+            runSeconds(2);
+            for (int step = 0; step < 40; step++) {
+                if (step < 20) {
+                    addNode("added-" + step, READER, "zone-" + step % 2);
+                    rowCounts = random.ints(40, 100_000, 1_000_000).toArray();
+                }
+                if (step < 2) {
+                    topology.addDrainingNodes("reader-" + step);
+                }
+                Placement previous = placement;
+                placement = planRound();
+                for (int partition = 0; partition < rowCounts.length; partition++) {
+                    assertThat(Sets.intersection(findHosts(previous, partition), findHosts(placement, partition)))
+                            .as("serving replicas of partition %d for seed %d", partition, seed)
+                            .hasSizeGreaterThanOrEqualTo(REPLICA_COUNT);
+                }
+            }
+            assertThat(planRound()).as("placement for seed %d", seed).isEqualTo(placement);
+            // Half of a weight is the call rate, which is equal here and counts as much as the mean size.
+            DoubleSummaryStatistics rowsByReader = placement.getAssignmentsList().stream()
+                    .mapToDouble(assignment -> assignment.getPartitionsList().stream()
+                            .mapToInt(partition -> rowCounts[partition] + 600_000)
+                            .sum())
+                    .summaryStatistics();
+            assertThat(rowsByReader.getCount()).isEqualTo(38);
+            assertThat(rowsByReader.getMax() / rowsByReader.getAverage())
+                    .as("imbalance for seed %d", seed)
+                    .isLessThan(1.3);
+        }
+    }
+
+    private static Set<String> findHosts(Placement placement, int partition) {
+        return placement.getAssignmentsList().stream()
+                .filter(assignment -> assignment.getPartitionsList().contains(partition))
+                .map(assignment -> assignment.getNode().getName())
+                .collect(Collectors.toSet());
+    }
+
     private NodeRegistry createRegistry() {
         NodeRegistry created = new NodeRegistry(Duration.ofSeconds(10), () -> nowMicros);
         created.startGracePeriod();
@@ -158,15 +281,27 @@ class PlacementPlannerTest {
             NodeReport.Builder report = NodeReport.newBuilder().setNode(node);
             for (Assignment assignment : placement.getAssignmentsList()) {
                 if (assignment.getNode().equals(node) && !loadingNodes.contains(name)) {
+                    assignment
+                            .getPartitionsList()
+                            .forEach(
+                                    partition -> report.putCallRates(partition, callRates.getOrDefault(partition, 0f)));
                     report.addProgress(PartitionProgress.newBuilder()
-                            .setLane(Lane.KEYWORD)
+                            .setLane(node.getRoles(0).equals(READER) ? Lane.KEYWORD : Lane.VECTOR)
                             .addAllPartitions(assignment.getPartitionsList())
                             .setAppliedTs(laggingNodes.contains(name) ? 0 : nowMicros));
                 }
             }
             registry.recordHeartbeat(report.build(), nowMicros);
         });
-        return PlacementPlanner.planPlacement(placement, PARTITION_COUNT, REPLICA_COUNT, registry);
+        return PlacementPlanner.planPlacement(
+                placement,
+                IntStream.range(0, rowCounts.length)
+                        .mapToObj(partition -> PartitionManifest.newBuilder()
+                                .addSegments(SegmentInfo.newBuilder().setRowCount(rowCounts[partition]))
+                                .build())
+                        .toList(),
+                topology.build(),
+                registry);
     }
 
     private Map<String, Integer> countPartitions() {

@@ -54,7 +54,8 @@ class ControllerSimulationTest {
         Invariants invariants = new Invariants(scheduler);
         SimulatedGroup group = new SimulatedGroup(scheduler, invariants);
         List<SimulatedNode> nodes = IntStream.range(0, 3)
-                .mapToObj(index -> new SimulatedNode("node-" + index, scheduler, group, invariants))
+                .mapToObj(index ->
+                        new SimulatedNode("node-" + index, List.of("log", "indexer"), scheduler, group, invariants))
                 .toList();
         List<Workload> workloads = nodes.stream()
                 .map(node -> new Workload(node, scheduler, invariants))
@@ -72,7 +73,14 @@ class ControllerSimulationTest {
                 injectFault(random, group, nodes.get(random.nextInt(3)));
             }
         });
-        scheduler.runFor(6_000_000);
+        // Each new reader takes partitions from the others, so the manifests that they follow change.
+        for (int index = 0; index < 4; index++) {
+            SimulatedNode reader =
+                    new SimulatedNode("reader-" + index, List.of("keyword-reader"), scheduler, group, invariants);
+            scheduler.runFor(750_000);
+            injectFault(random, group, reader);
+            scheduler.runFor(750_000);
+        }
 
         isFaultPhase.set(false);
         group.processes.forEach(process -> process.hasAmbiguousProposals = false);

@@ -99,7 +99,7 @@ final class Invariants {
                 state.equals(history.get(state.getView().getCut().getTs())));
     }
 
-    void checkView(ClusterView view) {
+    void checkView(ClusterView view, BitSet followedPartitions) {
         ViewUpdate expected = history.get(view.getLatestCut().getTs()).getView();
         Map<String, Collection> collections = expected.getCollectionsList().stream()
                 .collect(Collectors.toMap(Collection::getName, collection -> collection));
@@ -111,6 +111,7 @@ final class Invariants {
                         && view.getLogShards().equals(expected.getLogShardsList())
                         && view.getAssignments().equals(expected.getPlacement().getAssignmentsList())
                         && expected.getManifestsList().stream()
+                                .filter(manifest -> followedPartitions.get(manifest.getPartition()))
                                 .allMatch(manifest -> manifest.equals(view.getManifest(manifest.getPartition())))
                         && COLLECTION_NAMES.stream()
                                 .allMatch(name -> Objects.equals(view.findCollection(name), collections.get(name)))

@@ -1,6 +1,8 @@
 package io.tidemark.controller.simulation;
 
+import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
@@ -16,6 +18,8 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -30,18 +34,14 @@ final class SimulatedNode {
     private final Connection[] connections = new Connection[3];
     private long latestTs;
 
-    SimulatedNode(String name, Scheduler scheduler, SimulatedGroup group, Invariants invariants) {
+    SimulatedNode(String name, List<String> roles, Scheduler scheduler, SimulatedGroup group, Invariants invariants) {
         this.name = name;
         this.scheduler = scheduler;
         this.group = group;
         this.invariants = invariants;
         protocol = new ClientProtocol(scheduler.getRandom().nextLong(), scheduler::getNowMicros, this::handleCut);
         report = NodeReport.newBuilder()
-                .setNode(NodeInfo.newBuilder()
-                        .setName(name)
-                        .setAddress(name)
-                        .addRoles("log")
-                        .addRoles("indexer"))
+                .setNode(NodeInfo.newBuilder().setName(name).setAddress(name).addAllRoles(roles))
                 .build();
         maintainConnections();
         scheduler.repeatAction(() -> 200_000, this::maintainConnections);
@@ -95,7 +95,11 @@ final class SimulatedNode {
     private void handleCut(Cut cut) {
         Invariants.checkInvariant("MonotonicView", cut.getTs() > latestTs);
         latestTs = cut.getTs();
-        invariants.checkView(getView());
+        BitSet followedPartitions = Assignments.getPartitions(getView(), name, Role.KEYWORD_READER);
+        if (report.getNode().getRolesList().contains("indexer")) {
+            followedPartitions.set(0, getView().getPartitionCount());
+        }
+        invariants.checkView(getView(), followedPartitions);
     }
 
     private void maintainConnections() {

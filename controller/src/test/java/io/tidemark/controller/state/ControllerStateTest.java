@@ -3,13 +3,16 @@ package io.tidemark.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.node.Settings;
 import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.ChangeTopology;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.ShardReport;
+import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.CommandId;
 import io.tidemark.controller.proto.Entry;
@@ -19,6 +22,7 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ViewUpdate;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +92,29 @@ class ControllerStateTest {
                         .getFailure()
                         .getCode())
                 .isEqualTo("collection_exists");
+    }
+
+    @Test
+    void topologyOverridesSettingsAndSurvivesASnapshot() {
+        changeTopology(ChangeTopology.newBuilder()
+                .setVectorReplicaCount(3)
+                .setNodeName("a")
+                .setIsDraining(true));
+        changeTopology(
+                ChangeTopology.newBuilder().setLogShardCount(4).setNodeName("b").setIsDraining(true));
+        changeTopology(ChangeTopology.newBuilder().setNodeName("a"));
+        assertThat(new ControllerState(state.buildSnapshot()).resolveTopology(Settings.parseOverrides(Map.of())))
+                .isEqualTo(Topology.newBuilder()
+                        .setKeywordReplicaCount(2)
+                        .setVectorReplicaCount(3)
+                        .setLogShardCount(4)
+                        .addDrainingNodes("b")
+                        .build());
+        assertThatThrownBy(() -> TopologyChanges.applyChange(
+                        Topology.getDefaultInstance(),
+                        ChangeTopology.newBuilder().setLogShardCount(1).build(),
+                        2))
+                .hasMessageContaining("shards cannot be removed");
     }
 
     @Test
@@ -258,5 +285,11 @@ class ControllerStateTest {
 
     private Reply createCollection(CreateCollection create) {
         return executeCommand(Command.newBuilder().setCreateCollection(create).build());
+    }
+
+    private void changeTopology(ChangeTopology.Builder change) {
+        assertThat(executeCommand(Command.newBuilder().setChangeTopology(change).build())
+                        .hasFailure())
+                .isFalse();
     }
 }

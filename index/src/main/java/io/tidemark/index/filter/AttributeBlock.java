@@ -3,6 +3,7 @@ package io.tidemark.index.filter;
 import static io.tidemark.index.io.Columns.SHORT;
 import static io.tidemark.index.io.Columns.getInt;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.index.io.Columns;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
@@ -75,6 +76,42 @@ final class AttributeBlock {
         if (firstTerm < endTerm) {
             addRows(firstTerm, endTerm, startRow, endRow, bits, bitOffset);
         }
+    }
+
+    /** Visits each row whose bit {@code row + bitOffset} is set, for each term in [minimum, maximum]. */
+    void visitPostings(
+            byte[] minimum,
+            byte[] maximum,
+            boolean isAscending,
+            FixedBitSet bits,
+            int bitOffset,
+            PostingVisitor visitor) {
+        int firstTerm = findRangeStart(minimum);
+        int endTerm = findRangeEnd(firstTerm, maximum);
+        for (int step = 0; step < endTerm - firstTerm; step++) {
+            int term = isAscending ? firstTerm + step : endTerm - 1 - step;
+            for (int index = getInt(postingStarts, term), end = getInt(postingStarts, term + 1L);
+                    index < end;
+                    index++) {
+                int bit = getPosting(index) + bitOffset;
+                if (bit >= 0 && bit < bits.length() && bits.get(bit) && !visitor.visitPosting(term, bit)) {
+                    return;
+                }
+            }
+        }
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    ByteString getTerm(int term) {
+        return Columns.copyByteString(termBytes, getInt(termOffsets, term), getInt(termOffsets, term + 1L));
+    }
+
+    /** Returns the value of an integer term. */
+    long getInteger(int term) {
+        return AttributeTerms.decodeInteger(termBytes, getInt(termOffsets, term + 1L));
     }
 
     /** Returns the term's ordinal, or -1. */

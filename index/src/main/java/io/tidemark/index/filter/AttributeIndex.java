@@ -12,6 +12,7 @@ import io.tidemark.index.spi.Rows.RowRange;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.FixedBitSet;
@@ -27,6 +28,9 @@ public final class AttributeIndex {
 
     /** The heap that a cache entry takes besides its bits and its filter, roughly. */
     private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    /** Reading and encoding one row's attributes takes about as long as testing this many postings. */
+    private static final int POSTINGS_PER_ROW_READ = 128;
 
     private static final AtomicLong NEXT_INDEX_ID = new AtomicLong();
     /** Shared by the process. Entries of closed segments reference no file, and age out. */
@@ -72,6 +76,37 @@ public final class AttributeIndex {
     /** Returns a filter that evaluates all of {@code range} on first use. */
     public RowFilter compileFilter(RowRange range, Filter filter) {
         return new BitmapFilter(range, filter);
+    }
+
+    /**
+     * Returns true if reading the postings of a field in the blocks that overlap {@code bits} is faster than reading the
+     * attributes of its rows. Bit 0 is {@code startRow}.
+     */
+    boolean isFasterThanRows(int startRow, FixedBitSet bits) {
+        int rowCount = 0;
+        for (int block = startRow / MAX_ROW_COUNT; block * MAX_ROW_COUNT < startRow + bits.length(); block++) {
+            rowCount += blocks[block].getRowCount();
+        }
+        return bits.cardinality() > rowCount / POSTINGS_PER_ROW_READ;
+    }
+
+    /** Calls {@link AttributeBlock#visitPostings} on each block that overlaps {@code bits}. Bit 0 is {@code startRow}. */
+    void visitPostings(
+            byte[] minimum,
+            byte[] maximum,
+            boolean isAscending,
+            int startRow,
+            FixedBitSet bits,
+            Function<AttributeBlock, PostingVisitor> visitors) {
+        for (int block = startRow / MAX_ROW_COUNT; block * MAX_ROW_COUNT < startRow + bits.length(); block++) {
+            blocks[block].visitPostings(
+                    minimum,
+                    maximum,
+                    isAscending,
+                    bits,
+                    block * MAX_ROW_COUNT - startRow,
+                    visitors.apply(blocks[block]));
+        }
     }
 
     private Matches findMatches(RowRange range, Filter filter) {

@@ -8,11 +8,14 @@ import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
+import io.tidemark.index.io.Columns;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes an attribute value as a term: field, type, value. Unsigned byte order keeps the terms of one field and type
@@ -61,6 +64,54 @@ public final class AttributeTerms {
                 .build()
                 .toByteString());
         return Arrays.copyOfRange(sizedTerm, 1, sizedTerm.length);
+    }
+
+    static byte[] encodeInteger(String field, long value) {
+        return encodeTerm(field, Value.newBuilder().setIntegerValue(value).build());
+    }
+
+    /** Returns the value of the integer term that ends at {@code termEnd}. */
+    static long decodeInteger(MemorySegment terms, long termEnd) {
+        return Long.reverseBytes(terms.get(Columns.LONG, termEnd - Long.BYTES)) ^ Long.MIN_VALUE;
+    }
+
+    /** Returns the bytes that start every term of {@code field} and no other. */
+    static byte[] encodeField(String field) {
+        byte[] term = encodeInteger(field, 0);
+        return Arrays.copyOf(term, term.length - 1 - Long.BYTES);
+    }
+
+    /** Returns null for a string that the term holds only as a digest. */
+    static @Nullable Value decodeValue(byte[] term) {
+        int start = getPrefixLength(new BytesRef(term));
+        Value.Builder value = Value.newBuilder();
+        return switch (term[start - 1]) {
+            case INTEGER ->
+                value.setIntegerValue(decodeInteger(MemorySegment.ofArray(term), term.length))
+                        .build();
+            case BOOLEAN -> value.setBooleanValue(term[start] != 0).build();
+            default ->
+                term[start] == DIGEST_THRESHOLD
+                        ? null
+                        : value.setStringValueBytes(ByteString.copyFrom(term, start + 1, term[start]))
+                                .build();
+        };
+    }
+
+    /** Returns the index of the first term at or after {@code start} in {@code terms} that has {@code prefix}, or -1. */
+    static int findTerm(byte[] terms, int start, byte[] prefix) {
+        for (int index = start; index < terms.length; index = findTermEnd(terms, index)) {
+            int prefixEnd = Math.min(index + 1 + prefix.length, findTermEnd(terms, index));
+            if (Arrays.equals(terms, index + 1, prefixEnd, prefix, 0, prefix.length)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the end of the term whose length byte is at {@code start}. */
+    static int findTermEnd(byte[] terms, int start) {
+        return start + 1 + Byte.toUnsignedInt(terms[start]);
     }
 
     /** Returns the length of the field and type that start {@code term}. */

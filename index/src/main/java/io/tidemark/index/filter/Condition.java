@@ -1,7 +1,6 @@
 package io.tidemark.index.filter;
 
 import io.tidemark.api.proto.Filter;
-import io.tidemark.api.proto.Value;
 import java.util.Arrays;
 import java.util.List;
 
@@ -39,13 +38,8 @@ public sealed interface Condition {
             return new Or(List.of());
         }
         return new TermRanges(
-                new byte[][] {encodeInteger(range.getField(), range.getMinimum())},
-                new byte[][] {encodeInteger(range.getField(), range.getMaximum())});
-    }
-
-    private static byte[] encodeInteger(String field, long value) {
-        return AttributeTerms.encodeTerm(
-                field, Value.newBuilder().setIntegerValue(value).build());
+                new byte[][] {AttributeTerms.encodeInteger(range.getField(), range.getMinimum())},
+                new byte[][] {AttributeTerms.encodeInteger(range.getField(), range.getMaximum())});
     }
 
     /** Matches a row with a term in any of the ascending, inclusive ranges. Each stays within one field and type. */
@@ -54,7 +48,7 @@ public sealed interface Condition {
         @Override
         public boolean matchesTerms(byte[] terms) {
             for (int start = 0; start < terms.length; ) {
-                int end = start + 1 + Byte.toUnsignedInt(terms[start]);
+                int end = AttributeTerms.findTermEnd(terms, start);
                 if (containsTerm(terms, start + 1, end)) {
                     return true;
                 }

@@ -2,6 +2,7 @@ package io.tidemark.index.keyword;
 
 import io.tidemark.index.spi.Rows;
 import java.util.function.IntConsumer;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * A self-contained index of some rows of one collection. Its methods number rows from 0 within the block; a <i>source
@@ -67,6 +68,12 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
 
     /** Adds the weighted impacts of a query term that is present and not dense to the sums in {@code buffers}. */
     abstract void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers);
+
+    /** Sets the bits of the rows below {@code bits.length()} that have the term with {@code ordinal}. */
+    abstract void addTermRows(int ordinal, FixedBitSet bits);
+
+    /** Returns the {@link PrefixExpansion#createKey key} of each term, by ordinal. */
+    abstract int[] listPrefixKeys();
 
     /** Adds {@code corrections} to {@code counts}. */
     void applyCorrections(BlockTerms terms, RowCorrections corrections, CollectionCounts counts) {

@@ -2,9 +2,14 @@ package io.tidemark.index.keyword;
 
 import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
 
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.index.spi.TopHits;
+import io.tidemark.text.Bm25Formula;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * Finds the rows whose upper bound reaches the collector's threshold, one block at a time. It adds all sparse terms to
@@ -45,7 +50,7 @@ final class BlockScanner {
     private double boundPerSum;
     private double scorePerSum;
 
-    BlockScanner(List<QueryBlock> blocks, Bm25 scorer, HitCollector collector) {
+    private BlockScanner(List<QueryBlock> blocks, Bm25 scorer, HitCollector collector) {
         this.blocks = blocks;
         this.scorer = scorer;
         this.collector = collector;
@@ -55,7 +60,21 @@ final class BlockScanner {
         remainingSums = new int[termsByIdf.length + 1];
     }
 
-    void scanBlocks() {
+    /** Sorts {@code blocks}, largest first, and returns the best of their rows that have a query term. */
+    static TopHits findTopHits(List<QueryBlock> blocks, Bm25 scorer, KeywordRequest request) {
+        blocks.sort(Comparator.comparingInt(block -> -block.terms().rowCount));
+        HitCollector firstPass = new HitCollector(blocks, scorer, request);
+        new BlockScanner(blocks, scorer, firstPass).scanBlocks();
+        if (firstPass.isExact()) {
+            return firstPass.getTopHits();
+        }
+        HitCollector secondPass = new HitCollector(blocks, scorer, request);
+        secondPass.disablePrediction(firstPass);
+        new BlockScanner(blocks, scorer, secondPass).scanBlocks();
+        return secondPass.getTopHits();
+    }
+
+    private void scanBlocks() {
         for (QueryBlock block : blocks) {
             totalRows += block.estimateRows(block.terms().rowCount);
         }
@@ -78,18 +97,24 @@ final class BlockScanner {
         for (int term = 0; term < termsByIdf.length; term++) {
             maxScore += scorer.getIdf(term) * terms.maxImpacts[term];
         }
-        maxScore /= Bm25.MAX_IMPACT;
+        FixedBitSet prefixRows = block.selection().getPrefixRows();
+        maxScore = maxScore / Bm25.MAX_IMPACT + (prefixRows == null ? 0 : Bm25Formula.PREFIX_SCORE);
         // An average length above the reference raises the frequency factor by at most their ratio.
         double lengthRatio = scorer.getAverageLength() / terms.block.getReferenceLength(scorer.getAverageLength());
         double boundFactor = ROUNDING_MARGIN * Math.max(1, lengthRatio);
         if (maxScore == 0 || maxScore * boundFactor < collector.getThreshold()) {
             return;
         }
-        double sumPerScore = (MAX_SUM - 2 * termsByIdf.length) / (1.01 * maxScore);
+        double sumPerScore = (MAX_SUM - 2 * termsByIdf.length - 1) / (1.01 * maxScore);
         boundPerSum = boundFactor / sumPerScore;
         scorePerSum = Math.min(1, Math.sqrt(lengthRatio)) / sumPerScore;
         int postingCount = addSparseTerms(terms, sumPerScore);
+        if (prefixRows != null) {
+            ImpactKernels.addConstant(
+                    prefixRows.getBits(), (int) Math.ceil(Bm25Formula.PREFIX_SCORE * sumPerScore), buffers.sums);
+        }
         if (terms.block instanceof SegmentBlock
+                && prefixRows == null
                 && computeCutoff(0) > 0
                 && postingCount * (long) ROWS_PER_POSTING < terms.rowCount
                 && (postingCount < FIRST_RANGE_ROWS || collector.getThreshold() > 0)) {
@@ -157,7 +182,7 @@ final class BlockScanner {
 
     private void collectFromSums(QueryBlock block) {
         int rowCount = block.terms().rowCount;
-        block.filter().fillRowMask(block.terms(), buffers.rowMask);
+        block.selection().fillRowMask(block.terms(), buffers.rowMask);
         int sampleRows = Math.min(rowCount, SAMPLE_ROWS);
         int dense = 0;
         while (dense < denseCount

@@ -1,16 +1,16 @@
 package io.tidemark.index.keyword;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.tidemark.text.Bm25Formula.B;
+import static io.tidemark.text.Bm25Formula.K1;
 
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.text.Bm25Formula;
 import java.util.Arrays;
 
 /** The scoring formula of docs/scoring.md for one query, and its quantized upper bound. Not thread-safe. */
 final class Bm25 {
     static final int MAX_IMPACT = 255;
-
-    private static final double K1 = 1.2;
-    private static final double B = 0.75;
 
     private final double[] idfs;
     private final double averageLength;
@@ -19,7 +19,7 @@ final class Bm25 {
 
     Bm25(Statistics statistics) {
         long documentCount = statistics.getDocumentCount();
-        averageLength = (double) statistics.getTotalLength() / (double) documentCount;
+        averageLength = Bm25Formula.computeAverageLength(statistics);
         idfs = new double[statistics.getDocumentFrequenciesCount()];
         frequencies = new int[idfs.length];
         for (int term = 0; term < idfs.length; term++) {
@@ -29,7 +29,7 @@ final class Bm25 {
                     "Document frequency %s is outside [0, document_count = %s]",
                     frequency,
                     documentCount);
-            idfs[term] = StrictMath.log(1 + ((double) (documentCount - frequency) + 0.5) / ((double) frequency + 0.5));
+            idfs[term] = Bm25Formula.computeIdf(documentCount, frequency);
         }
     }
 
@@ -61,18 +61,18 @@ final class Bm25 {
     }
 
     /** Returns the exact score. The order of the operations is part of the public contract. */
-    float scoreRow(BlockTerms terms, int row) {
+    float scoreRow(BlockTerms terms, int row, double prefixScore) {
         terms.block.readTermVector(row, vector);
         terms.findFrequencies(vector, frequencies);
         int length = vector.computeLength();
-        double lengthNorm = K1 * ((1 - B) + B * length / averageLength);
+        double lengthNorm = Bm25Formula.computeLengthNorm(length, averageLength);
         double score = 0;
         for (int term = 0; term < idfs.length; term++) {
             int frequency = frequencies[term];
             if (frequency != 0) {
-                score += idfs[term] * frequency / (frequency + lengthNorm);
+                score += Bm25Formula.computeTermScore(idfs[term], frequency, lengthNorm);
             }
         }
-        return (float) score;
+        return (float) (score + prefixScore);
     }
 }

@@ -1,10 +1,12 @@
 package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Analyzer;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.apache.lucene.util.FixedBitSet;
 
 /** An append-only block on the heap, in commit order. Its monitor is held for one row or one term at a time. */
 final class HeadBlock extends Block {
@@ -50,10 +52,10 @@ final class HeadBlock extends Block {
         return rowCount == MAX_ROW_COUNT || entryCount + dictionary.getSizeInWords() >= MAX_SIZE;
     }
 
-    synchronized void appendRow(int sourceRow, ByteString text) {
+    synchronized void appendRow(int sourceRow, AnalyzerKind analyzer, ByteString text) {
         TermBatch tokens = TOKENS.get();
         tokens.count = 0;
-        Analyzer.tokenizeText(text, (buffer, offset, byteCount) -> {
+        Analyzer.tokenizeText(analyzer, text, (buffer, offset, byteCount) -> {
             tokens.keys[tokens.count++].setBytes(buffer, offset, byteCount);
             if (tokens.count == TermBatch.CAPACITY) {
                 countTokens(tokens);
@@ -244,5 +246,21 @@ final class HeadBlock extends Block {
                     : Bm25.computeImpact((float) frequency, Bm25.computeLengthNorm(lengths[row], inverseAverageLength));
             sums[row] = (short) (sums[row] + ImpactKernels.weighImpact(impact, weight));
         }
+    }
+
+    @Override
+    synchronized void addTermRows(int ordinal, FixedBitSet bits) {
+        int start = termStates[STATE_INTS * ordinal + POSTINGS_START];
+        int end = start + termStates[STATE_INTS * ordinal + POSTING_COUNT];
+        for (int i = start; i < end && postings[i] >>> Character.SIZE < bits.length(); i++) {
+            bits.set(postings[i] >>> Character.SIZE);
+        }
+    }
+
+    @Override
+    synchronized int[] listPrefixKeys() {
+        int[] keys = new int[dictionary.getTermCount()];
+        Arrays.setAll(keys, ordinal -> PrefixExpansion.createKey(dictionary.getWord(ordinal, 0)));
+        return keys;
     }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.index.keyword;
 
 import com.google.common.collect.ImmutableList;
-import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
     }
 
     @Override
-    public void appendRow(long collectionId, ByteString text) {
+    public void appendRow(long collectionId, Operation upsert) {
         List<HeadBlock> blocks = listBlocks(collectionId);
         if (blocks.isEmpty() || blocks.getLast().isFull()) {
             blocks = ImmutableList.<HeadBlock>builder()
@@ -34,7 +34,7 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
         }
         HeadBlock block = blocks.getLast();
         termCount -= block.getTermCount();
-        block.appendRow(assignRow(block), text);
+        block.appendRow(assignRow(block), upsert.getAnalyzer(), upsert.getText());
         termCount += block.getTermCount();
     }
 

@@ -3,11 +3,11 @@ package io.tidemark.index.keyword;
 import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
 import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
 
-import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.TopHits;
+import io.tidemark.text.Bm25Formula;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ final class HitCollector {
         this.scorer = scorer;
         after = request.hasAfter() ? request.getAfter() : null;
         topHits = new TopHits(request.getHitCount(), after);
-        double maxScore = 0;
+        double maxScore = request.getConditions().getPrefix().isEmpty() ? 0 : Bm25Formula.PREFIX_SCORE;
         for (int term = 0; term < request.getTermsCount(); term++) {
             maxScore += scorer.getIdf(term);
         }
@@ -73,6 +73,9 @@ final class HitCollector {
         deferred = new long[4 * request.getHitCount() + 512];
         prefetchResults = new int[Math.max(BATCH_SIZE, request.getHitCount())];
         isDeferring = blocks.size() <= MAX_DEFERRED_BLOCKS;
+        for (QueryBlock block : blocks) {
+            isDeferring &= !block.selection().readsText();
+        }
     }
 
     /** Replaces predictions by the k-th score that {@code firstPass} found, which is a true lower bound. */
@@ -108,7 +111,7 @@ final class HitCollector {
             int sum = candidates[index] & MAX_SUM;
             int row = candidates[index] >>> SUM_BITS;
             float upperBound = (float) (sum * boundPerSum);
-            if (upperBound >= assumedThreshold && isEligible(block, row)) {
+            if (upperBound >= assumedThreshold && block.isEligible(row)) {
                 deferCandidate(blockIndex, row, upperBound, (float) (sum * scorePerSum));
             }
         }
@@ -152,8 +155,8 @@ final class HitCollector {
         return assumedThreshold == 0 || assumedThreshold <= topHits.getMinimumScore();
     }
 
-    Hits toHits() {
-        return topHits.toHits();
+    TopHits getTopHits() {
+        return topHits;
     }
 
     private void deferCandidate(int blockIndex, int row, float upperBound, float approximateScore) {
@@ -207,7 +210,7 @@ final class HitCollector {
             if (score >= topHits.getMinimumScore()
                     && !isRejected(blockIndex, rows[i], score)
                     && isAfterCursor(score, block.rows, block.toSourceRow(rows[i]))
-                    && isEligible(queryBlock, rows[i])) {
+                    && queryBlock.isEligible(rows[i])) {
                 offerRow(block, blockIndex, rows[i], vectorKeys[i], score);
             }
         }
@@ -235,18 +238,13 @@ final class HitCollector {
                 || (score == after.getScore() && rows.compareId(sourceRow, after.getId()) > 0);
     }
 
-    private static boolean isEligible(QueryBlock block, int row) {
-        BlockTerms terms = block.terms();
-        int sourceRow = terms.block.toSourceRow(row);
-        return block.filter().testRow(sourceRow) && terms.block.rows.isVisible(sourceRow, terms.snapshotTs);
-    }
-
     private float scoreRow(BlockTerms terms, int blockIndex, int row, int vectorKey) {
         long key = ~(((long) blockIndex << Integer.SIZE) | vectorKey);
         int slot = (vectorKey + blockIndex) & (SCORE_CACHE_SIZE - 1);
         if (cachedKeys[slot] != key) {
             cachedKeys[slot] = key;
-            cachedScores[slot] = scorer.scoreRow(terms, row);
+            cachedScores[slot] =
+                    scorer.scoreRow(terms, row, blocks.get(blockIndex).getPrefixScore(row));
         }
         return cachedScores[slot];
     }

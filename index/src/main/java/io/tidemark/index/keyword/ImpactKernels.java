@@ -7,6 +7,7 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -96,6 +97,36 @@ final class ImpactKernels {
                         .add(ShortVector.fromArray(SHORTS, sums, high))
                         .intoArray(sums, high);
             }
+        }
+    }
+
+    /** Adds {@code addend} to the sum of each row that is set in {@code words}. */
+    static void addConstant(long[] words, int addend, short[] sums) {
+        for (int index = 0; index < words.length; index++) {
+            for (long word = words[index]; word != 0; word &= word - 1) {
+                int row = GROUP_ROWS * index + Long.numberOfTrailingZeros(word);
+                sums[row] = (short) (sums[row] + addend);
+            }
+        }
+    }
+
+    /** Sets the bits of a dense term's rows, one word for each group. */
+    static void addDenseRows(MemorySegment data, long offset, long[] words) {
+        for (int word = 0; word < words.length; word++) {
+            long bits = 0;
+            for (int lane = 0; lane < HALF_GROUP_ROWS; lane += LANES) {
+                ShortVector pairs = ShortVector.fromMemorySegment(
+                        SHORTS, data, offset + (long) GROUP_ROWS * word + 2L * lane, LITTLE_ENDIAN);
+                bits |= pairs.and((short) 0xFF)
+                                .compare(VectorOperators.NE, (short) 0)
+                                .toLong()
+                        << lane;
+                bits |= pairs.and((short) 0xFF00)
+                                .compare(VectorOperators.NE, (short) 0)
+                                .toLong()
+                        << (HALF_GROUP_ROWS + lane);
+            }
+            words[word] |= bits;
         }
     }
 

@@ -11,7 +11,6 @@ import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /** Exact BM25 statistics and top-k over any number of partitions. Both methods run on the calling thread. */
@@ -24,7 +23,7 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             List<ByteString> terms) {
-        return countVisibleRows(findTerms(partitions, collectionId, snapshotTs, terms), snapshotTs, terms.size());
+        return countVisibleRows(findTerms(partitions, collectionId, snapshotTs, terms), terms.size());
     }
 
     /** Returns the best hits of all partitions, scored with the request's statistics or else with their own. */
@@ -41,34 +40,26 @@ public final class KeywordSearch {
                 Limits.MAX_QUERY_TOKEN_COUNT);
         List<SourceTerms> sources = findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
         Statistics statistics =
-                request.hasStatistics() ? request.getStatistics() : countVisibleRows(sources, snapshotTs, termCount);
+                request.hasStatistics() ? request.getStatistics() : countVisibleRows(sources, termCount);
         checkArgument(
                 statistics.getDocumentFrequenciesCount() == termCount,
                 "The request has %s terms but %s document frequencies",
                 termCount,
                 statistics.getDocumentFrequenciesCount());
-        if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
+        Hits hits;
+        if (ConditionalSearch.isRequired(request)) {
+            hits = ConditionalSearch.searchHits(sources, collectionId, new Bm25(statistics), request);
+        } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
             return Hits.getDefaultInstance();
+        } else {
+            hits = BlockScanner.findTopHits(
+                            listQueryBlocks(sources, collectionId, request), new Bm25(statistics), request)
+                    .toHits();
         }
-        Hits hits = collectHits(listQueryBlocks(sources, collectionId, request), new Bm25(statistics), request);
         return request.getReturnsStatistics()
                 ? hits.toBuilder().setStatistics(statistics).build()
                 : hits;
     }
-
-    private static Hits collectHits(List<QueryBlock> blocks, Bm25 scorer, KeywordRequest request) {
-        HitCollector firstPass = new HitCollector(blocks, scorer, request);
-        new BlockScanner(blocks, scorer, firstPass).scanBlocks();
-        if (firstPass.isExact()) {
-            return firstPass.toHits();
-        }
-        HitCollector secondPass = new HitCollector(blocks, scorer, request);
-        secondPass.disablePrediction(firstPass);
-        new BlockScanner(blocks, scorer, secondPass).scanBlocks();
-        return secondPass.toHits();
-    }
-
-    private record SourceTerms(KeywordIndex index, List<BlockTerms> blocks) {}
 
     private static List<SourceTerms> findTerms(
             List<PartitionSources<KeywordIndex>> partitions,
@@ -87,7 +78,7 @@ public final class KeywordSearch {
                     allBlocks.add(blocks.getLast());
                 }
                 if (!blocks.isEmpty()) {
-                    sources.add(new SourceTerms(source.index(), blocks));
+                    sources.add(new SourceTerms(source, blocks));
                 }
             }
         }
@@ -99,34 +90,26 @@ public final class KeywordSearch {
         return sources;
     }
 
-    private static Statistics countVisibleRows(List<SourceTerms> sources, long snapshotTs, int termCount) {
+    private static Statistics countVisibleRows(List<SourceTerms> sources, int termCount) {
         CollectionCounts counts = new CollectionCounts(termCount);
         for (SourceTerms source : sources) {
-            int endedCount = source.index().rows.countEndedRows(snapshotTs);
-            source.index().distributeEndedRows(endedCount);
-            for (BlockTerms terms : source.blocks()) {
-                synchronized (terms.block) {
-                    terms.block.liveCounts.countVisibleRows(terms, endedCount, counts);
-                }
-            }
+            source.countVisibleRows(counts);
         }
         return counts.toStatistics();
     }
 
-    /** Returns the blocks that can have a hit, largest first. */
+    /** Returns the blocks that can have a hit. */
     private static List<QueryBlock> listQueryBlocks(
             List<SourceTerms> sources, long collectionId, KeywordRequest request) {
         List<QueryBlock> blocks = new ArrayList<>();
         for (SourceTerms source : sources) {
-            SourceFilter filter = new SourceFilter(
-                    source.index().rows, collectionId, request.hasFilter() ? request.getFilter() : null);
+            SourceFilter filter = source.createFilter(collectionId, request);
             for (BlockTerms terms : source.blocks()) {
                 if (terms.rowCount > 0 && !filter.isEmpty()) {
                     blocks.add(new QueryBlock(terms, filter));
                 }
             }
         }
-        blocks.sort(Comparator.comparingInt(block -> -block.terms().rowCount));
         return blocks;
     }
 }

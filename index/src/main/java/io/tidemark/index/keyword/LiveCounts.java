@@ -1,7 +1,7 @@
 package io.tidemark.index.keyword;
 
 import java.util.Arrays;
-import java.util.BitSet;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * Exact statistics of one block at any snapshot. Each ended row is subtracted once, through its term vector, when the
@@ -16,7 +16,9 @@ final class LiveCounts {
     /** The fields below sum this many entries of endLog. */
     private int subtractedCount;
 
-    private final BitSet subtractedRows = new BitSet(0);
+    /** One bit for each row. */
+    private long[] subtractedRows = {};
+
     private char[] subtractedFrequencies = {};
     private long subtractedLength;
 
@@ -33,11 +35,12 @@ final class LiveCounts {
         if (subtractedFrequencies.length < block.getTermCount()) {
             subtractedFrequencies = Arrays.copyOf(subtractedFrequencies, block.getTermCount());
         }
+        subtractedRows = Buffers.ensureCapacity(subtractedRows, FixedBitSet.bits2words(block.getRowCount()));
         TermVector vector = new TermVector();
         for (; hasEntryBelow(subtractedCount, endedCount); subtractedCount++) {
             int row = (int) endLog[subtractedCount];
             block.readTermVector(row, vector);
-            subtractedRows.set(row);
+            subtractedRows[row >>> 6] |= 1L << row;
             subtractedLength += vector.computeLength();
             for (int i = 0; i < vector.entryCount; i++) {
                 if (TermVector.isFinal(vector.entries[i])) {
@@ -69,6 +72,28 @@ final class LiveCounts {
         }
     }
 
+    /** Returns the rows that {@link #countVisibleRows} counts. */
+    FixedBitSet findVisibleRows(BlockTerms terms, int endedCount) {
+        subtractEndedRows(terms.block, endedCount);
+        FixedBitSet bits = new FixedBitSet(terms.rowCount);
+        bits.set(0, terms.rowCount);
+        long[] words = bits.getBits();
+        for (int i = 0; i < Math.min(words.length, subtractedRows.length); i++) {
+            words[i] &= ~subtractedRows[i];
+        }
+        RowCorrections corrections = listCorrections(terms, endedCount);
+        for (int i = 0; i < corrections.getCount(); i++) {
+            if (corrections.getRow(i) < terms.rowCount) {
+                bits.flip(corrections.getRow(i));
+            }
+        }
+        return bits;
+    }
+
+    private boolean isSubtracted(int row) {
+        return row >>> 6 < subtractedRows.length && (subtractedRows[row >>> 6] & (1L << row)) != 0;
+    }
+
     private RowCorrections listCorrections(BlockTerms terms, int endedCount) {
         Block block = terms.block;
         RowCorrections corrections = new RowCorrections();
@@ -79,7 +104,7 @@ final class LiveCounts {
             }
         }
         block.visitUncommittedRows(terms, row -> {
-            if (!subtractedRows.get(row)) {
+            if (!isSubtracted(row)) {
                 corrections.addRow(row, -1);
             }
         });

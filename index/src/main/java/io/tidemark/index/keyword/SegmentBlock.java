@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * An immutable off-heap block of consecutive rows, in id order. {@link BlockWriter} writes it, little-endian:
@@ -102,7 +103,7 @@ final class SegmentBlock extends Block {
     void readTerms(TermBatch batch) {
         int[] records = batch.ordinals;
         for (int term = 0; term < batch.count; term++) {
-            records[term] = data.get(INT, recordOffsetsStart + (long) Integer.BYTES * records[term]);
+            records[term] = getRecord(records[term]);
         }
         for (int term = 0; term < batch.count; term++) {
             batch.keys[term].byteCount = data.get(INT, records[term]);
@@ -265,5 +266,34 @@ final class SegmentBlock extends Block {
     @Override
     void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers) {
         ImpactKernels.addSparseImpacts(data, terms.postingOffsets[term], terms.postingCounts[term], weight, buffers);
+    }
+
+    @Override
+    void addTermRows(int ordinal, FixedBitSet bits) {
+        long record = getRecord(ordinal);
+        int postingCount = data.get(INT, record + Integer.BYTES) & 0xFFFF;
+        long offset = record + RECORD_HEADER_BYTES + (long) Long.BYTES * TermKey.countWords(data.get(INT, record));
+        long[] words = bits.getBits();
+        if (isDense(postingCount, rowCount)) {
+            ImpactKernels.addDenseRows(data, offset, words);
+            return;
+        }
+        for (int i = 0; i < postingCount; i++) {
+            int row = ImpactKernels.readPosting(data, offset, i) & 0xFFFF;
+            words[row >>> 6] |= 1L << row;
+        }
+    }
+
+    @Override
+    int[] listPrefixKeys() {
+        int[] keys = new int[termCount];
+        for (int ordinal = 0; ordinal < termCount; ordinal++) {
+            keys[ordinal] = PrefixExpansion.createKey(data.get(LONG, getRecord(ordinal) + RECORD_HEADER_BYTES));
+        }
+        return keys;
+    }
+
+    private int getRecord(int ordinal) {
+        return data.get(INT, recordOffsetsStart + (long) Integer.BYTES * ordinal);
     }
 }

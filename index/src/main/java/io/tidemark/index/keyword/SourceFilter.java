@@ -1,13 +1,14 @@
 package io.tidemark.index.keyword;
 
 import io.tidemark.api.proto.Filter;
+import io.tidemark.index.filter.RowSet;
 import io.tidemark.index.spi.Rows;
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** One query's filter on one source. A segment masks rows with a bit set, and a head tests its candidates. */
-final class SourceFilter {
+final class SourceFilter implements RowSelection {
     private final Rows.@Nullable RowFilter filter;
     private final @Nullable FixedBitSet bits;
     private final int startRow;
@@ -36,16 +37,23 @@ final class SourceFilter {
      * Returns the estimated share of rows that match. It is 0 for a filtered head, where it is unknown: heads are
      * scanned last, and expecting too many matches in them would make the predicted threshold too high.
      */
-    double getMatchingShare() {
+    @Override
+    public double getMatchingShare() {
         return matchingShare;
     }
 
-    boolean testRow(int sourceRow) {
+    @Override
+    public boolean isEligible(BlockTerms terms, int row) {
+        int sourceRow = terms.block.toSourceRow(row);
+        return testRow(sourceRow) && terms.block.rows.isVisible(sourceRow, terms.snapshotTs);
+    }
+
+    private boolean testRow(int sourceRow) {
         return filter == null || filter.test(sourceRow);
     }
 
-    /** Sets one bit for each row of the block that may match, and clears the rest of the last word. */
-    void fillRowMask(BlockTerms terms, long[] rowMask) {
+    @Override
+    public void fillRowMask(BlockTerms terms, long[] rowMask) {
         int wordCount = FixedBitSet.bits2words(terms.rowCount);
         if (bits == null) {
             Arrays.fill(rowMask, 0, wordCount, -1L);
@@ -58,5 +66,21 @@ final class SourceFilter {
             }
         }
         rowMask[wordCount - 1] &= -1L >>> -terms.rowCount;
+    }
+
+    /** Clears the bits of the block's rows that do not match. */
+    void retainMatches(BlockTerms terms, FixedBitSet rows) {
+        if (bits != null) {
+            FixedBitSet mask = new FixedBitSet(terms.rowCount);
+            fillRowMask(terms, mask.getBits());
+            rows.and(mask);
+        } else if (filter != null) {
+            RowSet.visitBits(rows, row -> {
+                if (!testRow(terms.block.toSourceRow(row))) {
+                    rows.clear(row);
+                }
+                return true;
+            });
+        }
     }
 }

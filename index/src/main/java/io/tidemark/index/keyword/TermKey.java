@@ -50,6 +50,15 @@ final class TermKey {
         return wordCount;
     }
 
+    boolean startsWith(TermKey prefix) {
+        boolean isMatch = byteCount >= prefix.byteCount;
+        for (int i = 0; isMatch && i < countWords(prefix.byteCount); i++) {
+            int unusedBytes = Math.max(0, (i + 1) * Long.BYTES - prefix.byteCount);
+            isMatch = (words[i] & (-1L >>> (Byte.SIZE * unusedBytes))) == prefix.words[i];
+        }
+        return isMatch;
+    }
+
     void updateHash() {
         long state = 0;
         for (int i = 0, wordCount = countWords(byteCount); i < wordCount; i++) {

@@ -31,17 +31,22 @@ public final class TopHits {
         return minimumScore;
     }
 
+    /** Returns true if {@link #offerHit} would keep the hit. */
+    public boolean isCompetitive(float score, Rows rows, int row) {
+        return score >= minimumScore
+                && !isOnEarlierPage(score, rows, row)
+                && (score > minimumScore || size < heap.length || rows.compareId(row, heap[0].getId()) < 0);
+    }
+
     /** Returns true if the hit was kept. The caller has checked visibility and the filter. */
     public boolean offerHit(float score, Rows rows, int row) {
-        if (score < minimumScore || isOnEarlierPage(score, rows, row)) {
+        if (!isCompetitive(score, rows, row)) {
             return false;
         }
         if (size < heap.length) {
             siftUp(new Hit(score, rows, row));
-        } else if (score > minimumScore || rows.compareId(row, heap[0].getId()) < 0) {
-            siftDown(new Hit(score, rows, row));
         } else {
-            return false;
+            siftDown(new Hit(score, rows, row));
         }
         if (size == heap.length) {
             minimumScore = heap[0].score;

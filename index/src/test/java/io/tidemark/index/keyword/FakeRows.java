@@ -2,9 +2,12 @@ package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;
+import io.tidemark.index.spi.Rows.RowFilter;
+import io.tidemark.index.spi.Rows.RowRange;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -45,8 +48,11 @@ final class FakeRows implements Rows {
                         .toList(),
                 true);
         IndexComponent.Head<KeywordIndex> head = KeywordComponent.INSTANCE.createHead(rows);
-        rows.versions.forEach(
-                version -> head.appendRow(version.collectionId(), ByteString.copyFromUtf8(version.text())));
+        rows.versions.forEach(version -> head.appendRow(
+                version.collectionId(),
+                Operation.newBuilder()
+                        .setText(ByteString.copyFromUtf8(version.text()))
+                        .build()));
         return new Source<>(rows, head.getIndex());
     }
 
@@ -109,6 +115,11 @@ final class FakeRows implements Rows {
     @Override
     public long getCommitTs(int row) {
         return versions.get(row).commitTs();
+    }
+
+    @Override
+    public ByteString getAttributes(int row) {
+        return ByteString.EMPTY;
     }
 
     @Override

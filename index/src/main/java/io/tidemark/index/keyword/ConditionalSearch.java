@@ -1,0 +1,124 @@
+package io.tidemark.index.keyword;
+
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.TextConditions;
+import io.tidemark.index.filter.FacetCounter;
+import io.tidemark.index.spi.Rows;
+import io.tidemark.index.spi.TopHits;
+import io.tidemark.text.Bm25Formula;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
+
+/**
+ * Answers a request with text conditions, a sort, a match count or facets. It computes the set of matches in each block,
+ * which a plain request never needs.
+ */
+final class ConditionalSearch {
+    private ConditionalSearch() {}
+
+    static boolean isRequired(KeywordRequest request) {
+        TextConditions conditions = request.getConditions();
+        return conditions.getMatch() != TextConditions.Match.ANY
+                || conditions.getRequiredPhrasesCount() + conditions.getExcludedPhrasesCount() > 0
+                || !conditions.getPrefix().isEmpty()
+                || request.hasSort()
+                || isAggregated(request);
+    }
+
+    static Hits searchHits(List<SourceTerms> sources, long collectionId, Bm25 scorer, KeywordRequest request) {
+        List<BlockMatches> blocks = matchBlocks(sources, collectionId, request);
+        Hits.Builder hits = Hits.newBuilder();
+        if (isAggregated(request)) {
+            blocks.forEach(BlockMatches::verifyAllRows);
+            aggregateMatches(blocks, request, hits);
+        }
+        if (request.getHitCount() > 0) {
+            hits.mergeFrom(
+                    request.hasSort()
+                            ? new SortedHits(request).collectHits(blocks, scorer)
+                            : rankMatches(blocks, scorer, request));
+        }
+        return hits.build();
+    }
+
+    private static boolean isAggregated(KeywordRequest request) {
+        return request.getReturnsMatchCount() || request.getFacetFieldsCount() > 0;
+    }
+
+    private static List<BlockMatches> matchBlocks(
+            List<SourceTerms> sources, long collectionId, KeywordRequest request) {
+        ConditionMatcher matcher = new ConditionMatcher(request.getConditions(), request.getTermsCount());
+        List<BlockMatches> blocks = new ArrayList<>();
+        for (SourceTerms source : sources) {
+            SourceFilter filter = source.createFilter(collectionId, request);
+            for (BlockTerms terms : source.blocks()) {
+                if (terms.rowCount > 0 && !filter.isEmpty()) {
+                    BlockMatches block = matcher.matchRows(
+                            terms,
+                            source.findVisibleRows(terms),
+                            filter,
+                            source.source().textReader());
+                    if (!block.rows.scanIsEmpty()) {
+                        blocks.add(block);
+                    }
+                }
+            }
+        }
+        return blocks;
+    }
+
+    private static void aggregateMatches(List<BlockMatches> blocks, KeywordRequest request, Hits.Builder hits) {
+        if (request.getReturnsMatchCount()) {
+            hits.setMatchCount(
+                    blocks.stream().mapToLong(block -> block.rows.cardinality()).sum());
+        }
+        for (String field : request.getFacetFieldsList()) {
+            FacetCounter counter = new FacetCounter(field);
+            blocks.forEach(block -> counter.countRows(block.toRowSet()));
+            hits.addFacets(counter.toFacet());
+        }
+    }
+
+    /** Only the matches that have a query term are scanned. The others tie at the prefix score or at 0. */
+    private static Hits rankMatches(List<BlockMatches> blocks, Bm25 scorer, KeywordRequest request) {
+        List<QueryBlock> scannedBlocks = new ArrayList<>();
+        for (BlockMatches block : blocks) {
+            if (block.rows.intersects(block.termRows)) {
+                scannedBlocks.add(new QueryBlock(block.terms, new MatchSelection(block)));
+            }
+        }
+        TopHits topHits = BlockScanner.findTopHits(scannedBlocks, scorer, request);
+        for (boolean hasPrefix : new boolean[] {true, false}) {
+            for (BlockMatches block : blocks) {
+                offerRowsWithoutTerms(block, hasPrefix, request, topHits);
+            }
+        }
+        return topHits.toHits();
+    }
+
+    private static void offerRowsWithoutTerms(
+            BlockMatches block, boolean hasPrefix, KeywordRequest request, TopHits topHits) {
+        float score = hasPrefix ? (float) Bm25Formula.PREFIX_SCORE : 0;
+        float afterScore = request.hasAfter() ? request.getAfter().getScore() : Float.POSITIVE_INFINITY;
+        if (score < topHits.getMinimumScore() || score > afterScore) {
+            return;
+        }
+        FixedBitSet candidates = block.rows.clone();
+        candidates.andNot(block.termRows);
+        if (hasPrefix) {
+            candidates.and(block.prefixRows);
+        } else {
+            candidates.andNot(block.prefixRows);
+        }
+        Rows rows = block.terms.block.rows;
+        block.visitById(candidates, score == afterScore ? request.getAfter().getId() : null, row -> {
+            int sourceRow = block.terms.block.toSourceRow(row);
+            if (!topHits.isCompetitive(score, rows, sourceRow)) {
+                return false;
+            }
+            return !block.verifyRow(row) || topHits.offerHit(score, rows, sourceRow);
+        });
+    }
+}

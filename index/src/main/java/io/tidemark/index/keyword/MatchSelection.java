@@ -1,0 +1,47 @@
+package io.tidemark.index.keyword;
+
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the matches of one block that have a query term. */
+final class MatchSelection implements RowSelection {
+    private final BlockMatches matches;
+    private final FixedBitSet rows;
+    private final @Nullable FixedBitSet prefixRows;
+    private final double matchingShare;
+
+    MatchSelection(BlockMatches matches) {
+        this.matches = matches;
+        rows = matches.rows.clone();
+        rows.and(matches.termRows);
+        FixedBitSet selectedPrefixRows = rows.clone();
+        selectedPrefixRows.and(matches.prefixRows);
+        prefixRows = selectedPrefixRows.scanIsEmpty() ? null : selectedPrefixRows;
+        matchingShare = (double) rows.cardinality() / rows.length();
+    }
+
+    @Override
+    public double getMatchingShare() {
+        return matchingShare;
+    }
+
+    @Override
+    public void fillRowMask(BlockTerms terms, long[] rowMask) {
+        System.arraycopy(rows.getBits(), 0, rowMask, 0, rows.getBits().length);
+    }
+
+    @Override
+    public boolean isEligible(BlockTerms terms, int row) {
+        return matches.verifyRow(row);
+    }
+
+    @Override
+    public boolean readsText() {
+        return matches.hasUnverifiedRows();
+    }
+
+    @Override
+    public @Nullable FixedBitSet getPrefixRows() {
+        return prefixRows;
+    }
+}

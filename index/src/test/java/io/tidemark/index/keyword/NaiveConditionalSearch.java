@@ -1,0 +1,192 @@
+package io.tidemark.index.keyword;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.Facet;
+import io.tidemark.api.proto.Filter;
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.TextConditions;
+import io.tidemark.api.proto.Value;
+import io.tidemark.text.Bm25Formula;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The brute-force answer to one request with conditions, a sort, a count or facets. */
+final class NaiveConditionalSearch {
+    record Document(long collectionId, ByteString id, long commitTs, List<ByteString> tokens, Attributes attributes) {
+        Stream<Value> listValues(String field) {
+            return attributes.getEntriesList().stream()
+                    .filter(attribute -> attribute.getName().equals(field))
+                    .map(Attribute::getValue);
+        }
+
+        Optional<Long> findInteger(String field) {
+            return listValues(field)
+                    .filter(Value::hasIntegerValue)
+                    .map(Value::getIntegerValue)
+                    .findFirst();
+        }
+    }
+
+    private record Hit(Document document, float score, Optional<Long> sortValue) {}
+
+    private final KeywordRequest request;
+    private final TextConditions conditions;
+    private final List<Hit> ranking;
+    private final Hits aggregates;
+
+    /** {@code history} is in commit order. */
+    NaiveConditionalSearch(List<Document> history, long collectionId, long snapshotTs, KeywordRequest request) {
+        this.request = request;
+        conditions = request.getConditions();
+        Map<ByteString, Document> live = new HashMap<>();
+        history.stream()
+                .filter(document -> document.collectionId() == collectionId && document.commitTs() <= snapshotTs)
+                .forEach(document -> live.put(document.id(), document));
+        double averageLength = (double) live.values().stream()
+                        .mapToLong(document -> document.tokens().size())
+                        .sum()
+                / live.size();
+        double[] idfs = request.getTermsList().stream()
+                .mapToLong(term -> live.values().stream()
+                        .filter(document -> document.tokens().contains(term))
+                        .count())
+                .mapToDouble(frequency -> Bm25Formula.computeIdf(live.size(), frequency))
+                .toArray();
+        Comparator<Long> valueOrder =
+                request.getSort().getIsAscending() ? Comparator.naturalOrder() : Comparator.reverseOrder();
+        Comparator<Hit> order = request.hasSort()
+                ? Comparator.comparing((Hit hit) -> hit.sortValue().isEmpty())
+                        .thenComparing(hit -> hit.sortValue().orElse(0L), valueOrder)
+                : Comparator.comparing((Hit hit) -> hit.score(), Comparator.reverseOrder());
+        ranking = live.values().stream()
+                .filter(this::isMatch)
+                .map(document -> new Hit(
+                        document,
+                        scoreDocument(document, idfs, averageLength),
+                        document.findInteger(request.getSort().getField())))
+                .sorted(order.thenComparing(hit -> hit.document().id(), ByteString.unsignedLexicographicalComparator()))
+                .toList();
+        aggregates = sortFacets(Hits.newBuilder()
+                .setMatchCount(request.getReturnsMatchCount() ? ranking.size() : 0)
+                .addAllFacets(request.getFacetFieldsList().stream()
+                        .map(this::countFacet)
+                        .toList())
+                .build());
+    }
+
+    /** Puts the values of each facet in a canonical order. */
+    static Hits sortFacets(Hits hits) {
+        Hits.Builder sorted = hits.toBuilder().clearFacets();
+        for (Facet facet : hits.getFacetsList()) {
+            Facet.Builder builder = sorted.addFacetsBuilder();
+            IntStream.range(0, facet.getValuesCount())
+                    .boxed()
+                    .sorted(Comparator.comparing(
+                            index -> facet.getValues(index).toByteString(),
+                            ByteString.unsignedLexicographicalComparator()))
+                    .forEach(index -> builder.addValues(facet.getValues(index)).addCounts(facet.getCounts(index)));
+        }
+        return sorted.build();
+    }
+
+    int getMatchCount() {
+        return ranking.size();
+    }
+
+    SearchAfter createCursor(int index) {
+        Hit hit = ranking.get(index);
+        SearchAfter.Builder after = SearchAfter.newBuilder()
+                .setScore(hit.score())
+                .setId(hit.document().id());
+        hit.sortValue().ifPresent(after::setSortValue);
+        return after.build();
+    }
+
+    Hits createPage(int start) {
+        Hits.Builder hits = aggregates.toBuilder();
+        for (Hit hit : ranking.subList(start, Math.min(ranking.size(), start + request.getHitCount()))) {
+            hits.addIds(hit.document().id())
+                    .addScores(hit.score())
+                    .addCommitTimestamps(hit.document().commitTs());
+            hit.sortValue().ifPresent(hits::addSortValues);
+        }
+        return hits.build();
+    }
+
+    private boolean isMatch(Document document) {
+        Filter.Range range = request.getFilter().getRange();
+        long bucket = document.findInteger("bucket").orElseThrow();
+        Predicate<TextConditions.Phrase> hasPhrase =
+                phrase -> Collections.indexOfSubList(document.tokens(), phrase.getTokensList()) >= 0;
+        return (!request.hasFilter() || (bucket >= range.getMinimum() && bucket <= range.getMaximum()))
+                && conditions.getRequiredPhrasesList().stream().allMatch(hasPhrase)
+                && conditions.getExcludedPhrasesList().stream().noneMatch(hasPhrase)
+                && hasTerms(document);
+    }
+
+    private boolean hasTerms(Document document) {
+        List<ByteString> terms = new ArrayList<>(request.getTermsList());
+        List<Boolean> clauses = new ArrayList<>();
+        if (!conditions.getPrefix().isEmpty()) {
+            clauses.add(hasPrefix(document));
+            if (!conditions.getIsPrefixTermRequired()) {
+                terms.remove(conditions.getPrefixTermIndex());
+            }
+        }
+        terms.forEach(term -> clauses.add(document.tokens().contains(term)));
+        return switch (conditions.getMatch()) {
+            case ANY -> clauses.contains(true);
+            case ALL -> !clauses.isEmpty() && !clauses.contains(false);
+            default -> true;
+        };
+    }
+
+    private boolean hasPrefix(Document document) {
+        return !conditions.getPrefix().isEmpty()
+                && (document.tokens().contains(request.getTerms(conditions.getPrefixTermIndex()))
+                        || document.tokens().stream().anyMatch(token -> token.startsWith(conditions.getPrefix())));
+    }
+
+    private float scoreDocument(Document document, double[] idfs, double averageLength) {
+        double score = 0;
+        for (int term = 0; term < idfs.length; term++) {
+            int frequency = Collections.frequency(document.tokens(), request.getTerms(term));
+            if (frequency > 0) {
+                score += Bm25Formula.computeTermScore(
+                        idfs[term],
+                        frequency,
+                        Bm25Formula.computeLengthNorm(document.tokens().size(), averageLength));
+            }
+        }
+        return (float) (score + (hasPrefix(document) ? 1 : 0));
+    }
+
+    private Facet countFacet(String field) {
+        Facet.Builder facet = Facet.newBuilder();
+        ranking.stream()
+                .flatMap(hit -> hit.document().listValues(field))
+                .flatMap(value -> value.hasStringList()
+                        ? value.getStringList().getValuesList().stream()
+                                .distinct()
+                                .map(element -> Value.newBuilder()
+                                        .setStringValue(element)
+                                        .build())
+                        : Stream.of(value))
+                .collect(Collectors.groupingBy(value -> value, Collectors.counting()))
+                .forEach((value, count) -> facet.addValues(value).addCounts(count));
+        return facet.build();
+    }
+}

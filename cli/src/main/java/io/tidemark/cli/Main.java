@@ -28,6 +28,9 @@ public final class Main {
             ImportCommand.class,
             SearchCommand.class,
             StatusCommand.class,
+            DrainCommand.class,
+            SetReplicasCommand.class,
+            SetLogShardsCommand.class,
             ExcludeMemberCommand.class,
             BenchCommand.class,
             VerifyCommand.class);

@@ -11,6 +11,7 @@ import io.tidemark.api.node.BackgroundThreads;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
@@ -128,16 +129,24 @@ final class Coordinator {
     }
 
     private void startFlush(LogBuffer source, LogBuffer.Slice slice) {
+        PartitionManifest manifest = view.getManifest(slice.partition());
+        if (manifest.getFlushedTs() < slice.afterTs()) {
+            // The view lacks the previous flush. If it is ahead instead, the controller rejects this one.
+            return;
+        }
+        List<SegmentInfo> olderSegments = slice.hasConditionalMutations()
+                ? MergePolicy.listOrdinarySegments(manifest.getSegmentsList()).reversed()
+                : List.of();
         schedule.setDue(slice.partition(), false);
         String name = createSegmentName(slice.partition());
         ManifestEdit.Builder edit = createEdit(slice.partition(), List.of())
                 .setExpectedFlushedTs(slice.afterTs())
                 .setFlushedTs(slice.throughTs());
-        Task task = addTask(new Task(Task.Kind.FLUSH, name, edit, () -> source.removeSlice(slice)));
+        Task task = addTask(new Task(Task.Kind.FLUSH, name, edit, olderSegments, () -> source.removeSlice(slice)));
         if (slice.mutations().isEmpty()) {
             committer.addTask(task);
         } else {
-            runTask(task, () -> builder.flushSlice(name, slice));
+            runTask(task, () -> builder.flushSlice(name, slice, olderSegments));
         }
     }
 
@@ -158,7 +167,7 @@ final class Coordinator {
         Task.Kind kind = size >= LARGE_MERGE_SIZE ? Task.Kind.LARGE_MERGE : Task.Kind.SMALL_MERGE;
         if (canStart(partition, kind, nowNanos)) {
             String name = createSegmentName(partition);
-            Task task = addTask(new Task(kind, name, createEdit(partition, merge.inputs()), () -> {}));
+            Task task = addTask(new Task(kind, name, createEdit(partition, merge.inputs()), merge.inputs(), () -> {}));
             runTask(task, () -> builder.mergeSegments(name, partition, merge));
         }
     }
@@ -222,7 +231,7 @@ final class Coordinator {
 
     private void finishTask(Task task) {
         states.get(task.getPartition()).removeTask(task);
-        if (task.getEdit().getAddedSegmentsCount() + task.getInputNames().size() > 0) {
+        if (task.hasFiles()) {
             staleCachePartitions.set(task.getPartition());
         }
     }
@@ -254,5 +263,6 @@ final class Coordinator {
         closeBuffer();
         taskExecutor.shutdownNow();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(taskExecutor, CLOSE_TIMEOUT);
+        builder.closeSegments();
     }
 }

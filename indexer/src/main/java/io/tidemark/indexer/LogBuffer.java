@@ -5,6 +5,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.segment.ResolvedMutation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -39,7 +40,11 @@ final class LogBuffer implements LogClient.LogConsumer {
     private boolean isEnded;
 
     /** All mutations of a partition in (afterTs, throughTs]. */
-    record Slice(int partition, List<Mutation> mutations, long afterTs, long throughTs, long sizeBytes) {}
+    record Slice(int partition, List<Mutation> mutations, long afterTs, long throughTs, long sizeBytes) {
+        boolean hasConditionalMutations() {
+            return mutations.stream().map(Mutation::operation).anyMatch(ResolvedMutation::isConditional);
+        }
+    }
 
     record Backlog(int partition, long sizeBytes) {}
 

@@ -6,6 +6,7 @@ import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.stored.StoredTextComponent;
@@ -15,10 +16,14 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.lucene.util.IOSupplier;
 
 /** Writes and uploads segments, and keeps them in a local cache for later merges. Thread-safe; every method blocks. */
 final class SegmentBuilder {
@@ -29,6 +34,7 @@ final class SegmentBuilder {
     private final ClusterView view;
     private final ObjectStore store;
     private final Consumer<List<String>> failedUploadConsumer;
+    private final Map<Integer, OpenSegments> openSegments = new ConcurrentHashMap<>();
 
     SegmentBuilder(Path directory, ClusterView view, ObjectStore store, Consumer<List<String>> failedUploadConsumer) {
         this.directory = directory;
@@ -37,28 +43,71 @@ final class SegmentBuilder {
         this.failedUploadConsumer = failedUploadConsumer;
     }
 
-    List<SegmentInfo> flushSlice(String name, LogBuffer.Slice slice) throws IOException {
-        List<SegmentInfo> segments = createWriter(slice.partition())
-                .flushMutations(name, slice.mutations(), slice.afterTs(), slice.throughTs(), getRetention());
-        return uploadSegments(slice.partition(), segments);
+    /** @param olderSegments newest first; what the slice's conditional mutations are resolved against */
+    List<SegmentInfo> flushSlice(String name, LogBuffer.Slice slice, List<SegmentInfo> olderSegments)
+            throws IOException {
+        int partition = slice.partition();
+        List<Segment> olderSources = new ArrayList<>();
+        try {
+            for (SegmentInfo info : olderSegments) {
+                olderSources.add(openSegments
+                        .computeIfAbsent(partition, _ -> new OpenSegments())
+                        .acquireSegment(
+                                info,
+                                () -> readSegments(
+                                        partition,
+                                        List.of(info),
+                                        () -> Segment.openSegment(getDirectory(partition), info, COMPONENTS))));
+            }
+            return uploadSegments(
+                    partition,
+                    createWriter(partition)
+                            .flushMutations(
+                                    name,
+                                    slice.mutations(),
+                                    slice.afterTs(),
+                                    slice.throughTs(),
+                                    getRetention(),
+                                    olderSources));
+        } finally {
+            olderSources.forEach(Segment::close);
+        }
     }
 
     List<SegmentInfo> mergeSegments(String name, int partition, MergePolicy.Merge merge) throws IOException {
+        return uploadSegments(
+                partition,
+                readSegments(
+                        partition,
+                        merge.inputs(),
+                        () -> createWriter(partition).mergeSegments(name, merge, getRetention())));
+    }
+
+    /** Runs {@code reader} once the files of {@code segments} are in the local cache. */
+    private <T> T readSegments(int partition, List<SegmentInfo> segments, IOSupplier<T> reader) throws IOException {
         ObjectCache cache = getCache(partition);
-        for (String key : ObjectKeys.listKeys(merge.inputs())) {
+        for (String key : ObjectKeys.listKeys(segments)) {
             cache.fetchObject(key);
         }
         try {
-            return uploadSegments(partition, createWriter(partition).mergeSegments(name, merge, getRetention()));
+            return reader.get();
         } catch (CorruptSegmentException e) {
-            // The retry of the merge downloads it again.
+            // The retry of the task downloads it again.
             Files.deleteIfExists(e.getFile());
             throw e;
         }
     }
 
     void retainFiles(int partition, Predicate<String> isKeyRetained) throws IOException {
+        OpenSegments segments = openSegments.get(partition);
+        if (segments != null) {
+            segments.retainSegments(isKeyRetained);
+        }
         getCache(partition).retainObjects(isKeyRetained);
+    }
+
+    void closeSegments() {
+        openSegments.values().forEach(segments -> segments.retainSegments(_ -> false));
     }
 
     private List<SegmentInfo> uploadSegments(int partition, List<SegmentInfo> segments) throws IOException {

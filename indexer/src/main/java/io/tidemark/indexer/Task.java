@@ -1,6 +1,7 @@
 package io.tidemark.indexer;
 
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.SegmentInfo;
 import java.util.List;
 
 /** One flush or merge, from its start until the outcome of its edit is known. Confined to the coordinator thread. */
@@ -27,9 +28,16 @@ final class Task {
     private final Kind kind;
     private final String segmentName;
     private final ManifestEdit.Builder edit;
+    private final List<SegmentInfo> readSegments;
     private final Runnable commitListener;
 
-    Task(Kind kind, String segmentName, ManifestEdit.Builder edit, Runnable commitListener) {
+    Task(
+            Kind kind,
+            String segmentName,
+            ManifestEdit.Builder edit,
+            List<SegmentInfo> readSegments,
+            Runnable commitListener) {
+        this.readSegments = readSegments;
         this.kind = kind;
         this.segmentName = segmentName;
         this.edit = edit;
@@ -52,9 +60,14 @@ final class Task {
         return edit.getRemovedSegmentsList();
     }
 
+    boolean hasFiles() {
+        return edit.getAddedSegmentsCount() > 0 || !readSegments.isEmpty();
+    }
+
     /** Returns true if the task reads or writes the local file with this name. */
     boolean usesFile(String key) {
-        return ObjectKeys.isOutputOf(key, segmentName) || getInputNames().contains(ObjectKeys.getSegmentName(key));
+        return ObjectKeys.isOutputOf(key, segmentName)
+                || readSegments.stream().map(SegmentInfo::getName).anyMatch(ObjectKeys.getSegmentName(key)::equals);
     }
 
     void handleCommit() {

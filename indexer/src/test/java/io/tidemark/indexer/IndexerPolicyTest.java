@@ -45,7 +45,7 @@ class IndexerPolicyTest {
 
         ManifestEdit.Builder edit =
                 ManifestEdit.newBuilder().addRemovedSegments("s0").addRemovedSegments("s1");
-        state.addTask(new Task(Task.Kind.LARGE_MERGE, "output", edit, () -> {}));
+        state.addTask(new Task(Task.Kind.LARGE_MERGE, "output", edit, List.of(), () -> {}));
         assertThat(state.selectMerge(segments, Retention.KEEP_ALL))
                 .contains(new MergePolicy.Merge(segments.subList(2, 4), false));
     }

@@ -56,6 +56,20 @@ class IndexerTest {
     }
 
     @Test
+    void resolvesPatchesAndVersionsAlsoAfterLosingItsDisk() throws Exception {
+        cluster.isWorkloadConditional = true;
+        startIndexer("indexer", LARGE_BUFFER_BYTES);
+        writeRounds(8);
+        verifySteadyState("indexer");
+        assertThat(cluster.store.downloadCount).hasValue(0);
+
+        closeIndexers();
+        startIndexer("replacement", LARGE_BUFFER_BYTES);
+        writeRounds(4);
+        verifySteadyState("replacement");
+    }
+
+    @Test
     void advancesIdlePartitionsInOneCommand() throws Exception {
         cluster = new FakeCluster(directory, 200);
         startIndexer("indexer", LARGE_BUFFER_BYTES);

@@ -3,6 +3,7 @@ package io.tidemark.reader;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionSnapshot;
 import io.tidemark.index.spi.IndexComponent;
@@ -48,6 +49,16 @@ final class SnapshotScope implements AutoCloseable {
             sources.add(getSnapshot(request.getPartitions(i), request).getSources(component));
         }
         return sources;
+    }
+
+    /** Answers a scan call. */
+    StoredDocuments scanDocuments(ReaderRequest request) {
+        if (request.getPartitionsCount() != 1) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST, "A scan needs one partition, but has " + request.getPartitionsCount());
+        }
+        return getSnapshot(request.getPartitions(0), request)
+                .scanDocuments(request.getCollectionId(), request.getScan());
     }
 
     private PartitionSnapshot acquireSnapshot(Key key) {

@@ -1,5 +1,6 @@
 package io.tidemark.index.partition;
 
+import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.MergePolicy;
@@ -71,6 +72,25 @@ final class DeltaCompactor {
     /** Writes the heads that are frozen now as one run. */
     synchronized void sealFrozenHeads() throws IOException {
         writeRun(List.of(), state.listFrozenHeads());
+    }
+
+    /** Applies the next write request as a run of its own, without holding it on the heap. Requires no active head. */
+    void writeRequestRun(List<Mutation> request) throws IOException {
+        sealFrozenHeads();
+        long commitTs = request.getFirst().commitTs();
+        try (SourceList sources = state.acquireSources()) {
+            // The keys of a request are distinct, so a flush records every operation, as a run must.
+            installer.replaceRuns(
+                    List.of(),
+                    writer.flushMutations(
+                            PartitionState.createSourceName(),
+                            request,
+                            commitTs - 1,
+                            commitTs,
+                            options.retention().get(),
+                            sources.newestFirst));
+        }
+        state.applyMutations(List.of(), 0, commitTs);
     }
 
     /** Seals the frozen heads together with the runs of the small merge that would follow, which saves one write. */

@@ -28,6 +28,9 @@ public final class PartitionIndex implements AutoCloseable {
     private final PartitionState state;
     private final SourceInstaller installer;
     private final DeltaCompactor compactor;
+    /** Taken before {@link #manifestLock}. */
+    private final Object applyLock = new Object();
+
     private final Object manifestLock = new Object();
 
     /**
@@ -66,19 +69,37 @@ public final class PartitionIndex implements AutoCloseable {
      * calling thread seals, which is the backpressure. After an exception, the call can be repeated.
      */
     public void applyMutations(List<Mutation> mutations, long throughTs) throws IOException {
-        int index = state.applyMutations(mutations, 0, throughTs);
-        while (index < mutations.size()) {
-            if (state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT || exceedsHeapLimit()) {
-                compactor.compactDelta();
-            } else {
-                compactor.scheduleCompaction();
+        synchronized (applyLock) {
+            int index = state.applyMutations(mutations, 0, throughTs);
+            while (index < mutations.size()) {
+                boolean hasWrittenRun =
+                        applyLargeRequest(mutations.subList(index, PartitionState.findRequestEnd(mutations, index)));
+                if (hasWrittenRun || state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT || exceedsHeapLimit()) {
+                    compactor.compactDelta();
+                } else {
+                    compactor.scheduleCompaction();
+                }
+                index = state.applyMutations(mutations, index, throughTs);
             }
-            index = state.applyMutations(mutations, index, throughTs);
+            if (!mutations.isEmpty() && exceedsHeapLimit()) {
+                state.freezeHead();
+                compactor.compactDelta();
+            }
         }
-        if (!mutations.isEmpty() && exceedsHeapLimit()) {
-            state.freezeHead();
-            compactor.compactDelta();
+    }
+
+    /** Returns false, and does nothing, if the request fits into a head. */
+    private boolean applyLargeRequest(List<Mutation> request) throws IOException {
+        if (!state.isLargeRequest(request)) {
+            return false;
         }
+        // A manifest must not overtake the request while it is resolved.
+        synchronized (manifestLock) {
+            if (request.getFirst().commitTs() > getAppliedTs()) {
+                compactor.writeRequestRun(request);
+            }
+        }
+        return true;
     }
 
     private boolean exceedsHeapLimit() {

@@ -1,13 +1,19 @@
 package io.tidemark.index.partition;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.stored.StoredText;
 import io.tidemark.index.stored.StoredTextComponent;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -37,21 +43,58 @@ public final class PartitionSnapshot implements AutoCloseable {
         return new PartitionSources<>(result);
     }
 
-    /** Returns the live version, or null. Requires {@code StoredTextComponent}. */
+    /** Returns the live document, or null. Requires {@code StoredTextComponent}. */
     public @Nullable StoredDocument fetchDocument(long collectionId, ByteString id) {
-        DocumentKey key = new DocumentKey(collectionId, id);
+        StoredDocument document = readDocument(new DocumentKey(collectionId, id));
+        return document == null || document.getIsDeleted() ? null : document;
+    }
+
+    /**
+     * Returns the live documents and the deleted ids that have a version, by id ascending. It stops after the document
+     * that exceeds a positive {@code max_bytes}, so it is empty only at the end. Requires {@code StoredTextComponent}.
+     */
+    public StoredDocuments scanDocuments(long collectionId, ScanRequest request) {
+        DocumentKey after = new DocumentKey(collectionId, request.getAfterId());
+        List<Iterator<DocumentKey>> sourceKeys = sources.newestFirst.stream()
+                .filter(source -> source.hasVersions() || source.mayHaveVisibleRows(snapshotTs))
+                .map(source -> source.iterateKeysAfter(after))
+                .toList();
+        Iterator<DocumentKey> keys = Iterators.mergeSorted(sourceKeys, Comparator.naturalOrder());
+        StoredDocuments.Builder page = StoredDocuments.newBuilder();
+        int maxDocumentCount = Math.max(1, request.getMaxDocumentCount());
+        long remainingBytes = request.getMaxBytes() > 0 ? request.getMaxBytes() : Long.MAX_VALUE;
+        DocumentKey previous = after;
+        while (page.getDocumentsCount() < maxDocumentCount && remainingBytes >= 0 && keys.hasNext()) {
+            DocumentKey key = keys.next();
+            StoredDocument document = key.equals(previous) ? null : readDocument(key);
+            previous = key;
+            if (document != null) {
+                page.addDocuments(document);
+                remainingBytes -= document.getSerializedSize();
+            }
+        }
+        return page.build();
+    }
+
+    /** Returns null if the key has neither a live row nor a version. */
+    private @Nullable StoredDocument readDocument(DocumentKey key) {
+        StoredDocument.Builder document = StoredDocument.newBuilder().setId(key.getId());
+        long version = RowSource.findVersion(sources.newestFirst, key, snapshotTs);
+        if (version != RowSource.NO_VERSION) {
+            document.setVersion(version);
+        }
         for (RowSource source : sources.largestFirst) {
             int row = source.mayHaveVisibleRows(snapshotTs) ? source.findVisibleRow(key, snapshotTs) : -1;
             if (row >= 0) {
-                return StoredDocument.newBuilder()
-                        .setId(id)
-                        .setCommitTs(source.getRows().getCommitTs(row))
-                        .setText(source.getIndex(StoredTextComponent.INSTANCE).getText(row))
+                StoredText stored = source.getIndex(StoredTextComponent.INSTANCE);
+                return document.setCommitTs(source.getRows().getCommitTs(row))
+                        .setText(stored.getText(row))
+                        .setVector(stored.getVector(row))
                         .setAttributes(source.getAttributes(row))
                         .build();
             }
         }
-        return null;
+        return document.hasVersion() ? document.setIsDeleted(true).build() : null;
     }
 
     @Override

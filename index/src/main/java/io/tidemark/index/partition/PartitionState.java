@@ -3,8 +3,8 @@ package io.tidemark.index.partition;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.HeadSource;
+import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import java.util.ArrayList;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class PartitionState {
     /** Unique in the process, so that a closed partition's merge cannot overwrite a file of its successor. */
     private static final AtomicLong NEXT_SOURCE_ID = new AtomicLong();
+
+    /** 1 MiB with the default head: text of distinct tokens takes up to 32 times its size there. */
+    private static final int REQUEST_BYTES_PER_HEAD_OPERATION = 1024;
 
     private final PartitionOptions options;
     private volatile SourceList sources = new SourceList(0, List.of(), List.of(), List.of());
@@ -64,39 +68,65 @@ final class PartitionState {
     }
 
     /**
-     * Applies mutations from index {@code start} until a head is frozen, and returns the next index. At the end of the
-     * list, it advances the applied timestamp to {@code throughTs}.
+     * Applies mutations from index {@code start} until a head is frozen or a {@linkplain #isLargeRequest large request}
+     * follows, and returns the next index. At the end of the list, it advances the applied timestamp to {@code throughTs}.
      */
     synchronized int applyMutations(List<Mutation> mutations, int start, long throughTs) {
         checkOpen();
-        for (int index = start; index < mutations.size(); index++) {
-            Mutation mutation = mutations.get(index);
-            long commitTs = mutation.commitTs();
+        for (int index = start, end; index < mutations.size(); index = end) {
+            end = findRequestEnd(mutations, index);
+            long commitTs = mutations.get(index).commitTs();
             if (commitTs <= appliedTs) {
                 continue;
             }
-            HeadSource head = activeHead == null ? addHead(commitTs - 1) : activeHead;
-            if (head.isFull(commitTs, options.headOperationLimit())
-                    || (head.getAfterTs() < boundaryTs && commitTs > boundaryTs)) {
+            HeadSource head = activeHead;
+            if (isLargeRequest(mutations.subList(index, end))
+                    || (head != null
+                            && (head.isFull(options.headOperationLimit())
+                                    || (head.getAfterTs() < boundaryTs && commitTs > boundaryTs)))) {
                 activeHead = null;
-                appliedTs = Math.max(appliedTs, head.getThroughTs());
+                appliedTs = commitTs - 1;
                 return index;
             }
-            applyMutation(head, mutation);
+            for (int position = index; position < end; position++) {
+                applyMutation(mutations.get(position));
+            }
         }
         appliedTs = Math.max(appliedTs, throughTs);
         return mutations.size();
     }
 
-    private void applyMutation(HeadSource head, Mutation mutation) {
-        DocumentKey key =
-                new DocumentKey(mutation.collectionId(), mutation.operation().getId());
-        if (head.appendMutation(key, mutation)) {
+    /** Returns the index after the last mutation of the write request that has the mutation at {@code start}. */
+    static int findRequestEnd(List<Mutation> mutations, int start) {
+        int end = start + 1;
+        while (end < mutations.size()
+                && mutations.get(end).commitTs() == mutations.get(start).commitTs()) {
+            end++;
+        }
+        return end;
+    }
+
+    /** Returns true if the next write request could make a head too large. A head takes only whole requests. */
+    synchronized boolean isLargeRequest(List<Mutation> request) {
+        long sizeBytes = 0;
+        for (Mutation mutation : request) {
+            sizeBytes += ResolvedMutation.measureContentBytes(mutation, sources.newestFirst);
+        }
+        return sizeBytes > (long) REQUEST_BYTES_PER_HEAD_OPERATION * options.headOperationLimit();
+    }
+
+    private void applyMutation(Mutation mutation) {
+        ResolvedMutation resolved = ResolvedMutation.resolveMutation(mutation, sources.newestFirst);
+        if (resolved == null) {
+            return;
+        }
+        HeadSource head = activeHead == null ? addHead(mutation.commitTs() - 1) : activeHead;
+        if (head.appendMutation(resolved)) {
             return;
         }
         List<RowSource> newestFirst = sources.newestFirst;
         for (int index = 1; index < newestFirst.size(); index++) {
-            if (newestFirst.get(index).endLiveRow(key, mutation.commitTs())) {
+            if (newestFirst.get(index).endLiveRow(resolved.key(), mutation.commitTs())) {
                 return;
             }
         }
@@ -136,7 +166,7 @@ final class PartitionState {
 
     /**
      * Publishes new segments and runs, and removes the heads through {@code flushedTs} and those in {@code
-     * removedNames}.
+     * removedNames}. The applied timestamp advances to their end, which requires that no head remains.
      *
      * @param opened those that are not published yet; they have the ends from every newer segment and run
      */
@@ -147,10 +177,12 @@ final class PartitionState {
             List<Segment> opened,
             Set<String> removedNames) {
         checkOpen();
-        if (flushedTs > appliedTs) {
-            // The skipped operations can have ended rows of the segments that stay.
-            List<Segment> ordered = SourceList.sortByTimestamp(segments);
-            for (Segment segment : segments) {
+        long throughTs = runs.stream().mapToLong(Segment::getThroughTs).reduce(flushedTs, Math::max);
+        if (throughTs > appliedTs) {
+            // Operations that bypassed the heads can have ended rows of the segments and runs that stay.
+            List<Segment> ordered = SourceList.sortByTimestamp(
+                    Stream.concat(segments.stream(), runs.stream()).toList());
+            for (Segment segment : ordered) {
                 segment.markResolved(appliedTs);
                 segment.resolveEnds(ordered);
             }
@@ -163,7 +195,7 @@ final class PartitionState {
             activeHead = null;
         }
         swapSources(new SourceList(flushedTs, segments, runs, heads));
-        appliedTs = Math.max(appliedTs, flushedTs);
+        appliedTs = Math.max(appliedTs, throughTs);
     }
 
     synchronized void close() {

@@ -79,8 +79,6 @@ final class SourceInstaller {
             }
             replaceSources(current, flushedTs, List.of(), movedRuns, Set.of());
         } finally {
-            // Also after a failure of the listener: the log must never be applied on top of published runs.
-            state.peekSources().runs.forEach(run -> state.applyMutations(List.of(), 0, run.getThroughTs()));
             deleteUnusedRuns(movedRuns);
         }
     }

@@ -2,6 +2,7 @@ package io.tidemark.index.segment;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 
 /** A collection and an id, in the order of a segment's rows. */
@@ -21,6 +22,10 @@ public final class DocumentKey implements Comparable<DocumentKey> {
         this.collectionId = collectionId;
         this.id = id;
         this.hash = Hashing.farmHashFingerprint64().hashBytes(id).asLong() + collectionId * GOLDEN_RATIO;
+    }
+
+    public ByteString getId() {
+        return UnsafeByteOperations.unsafeWrap(id);
     }
 
     @Override

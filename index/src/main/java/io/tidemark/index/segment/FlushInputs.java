@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Indexes a flush's mutations in heads, and spills those to temporary runs when they take too much heap. Closing deletes
- * the runs. See journal/large-documents.md.
+ * the runs. A write request may span several of them, because its keys are distinct. See journal/large-documents.md.
  */
 final class FlushInputs implements AutoCloseable {
     private static final int HEAD_OPERATION_LIMIT = 16_384;
@@ -23,9 +23,18 @@ final class FlushInputs implements AutoCloseable {
     private final List<SegmentInfo> spilledRuns = new ArrayList<>();
     private final List<Segment> openRuns = new ArrayList<>();
     private final List<HeadSource> heads = new ArrayList<>();
+    /** The heads, the runs and the sources before the flush. */
+    private final List<RowSource> newestFirst;
 
+    /** @param olderSources newest first */
     FlushInputs(
-            Path directory, String name, List<IndexComponent<?>> components, Retention retention, long maxHeapBytes) {
+            Path directory,
+            String name,
+            List<IndexComponent<?>> components,
+            Retention retention,
+            long maxHeapBytes,
+            List<? extends RowSource> olderSources) {
+        this.newestFirst = new ArrayList<>(olderSources);
         this.directory = directory;
         this.name = name;
         this.components = components;
@@ -34,34 +43,41 @@ final class FlushInputs implements AutoCloseable {
     }
 
     void appendMutation(Mutation mutation) throws IOException {
-        long commitTs = mutation.commitTs();
-        if (heads.isEmpty() || heads.getLast().isFull(commitTs, HEAD_OPERATION_LIMIT)) {
+        boolean isHeadFull = heads.isEmpty() || heads.getLast().isFull(HEAD_OPERATION_LIMIT);
+        if (isHeadFull) {
             spillLargeHeads();
-            heads.add(new HeadSource(name, commitTs - 1, components));
         }
-        heads.getLast()
-                .appendMutation(
-                        new DocumentKey(
-                                mutation.collectionId(), mutation.operation().getId()),
-                        mutation);
+        ResolvedMutation resolved = ResolvedMutation.resolveMutation(mutation, newestFirst);
+        if (resolved == null) {
+            return;
+        }
+        if (isHeadFull) {
+            heads.add(new HeadSource(name, mutation.commitTs() - 1, components));
+            newestFirst.addFirst(heads.getLast());
+        }
+        heads.getLast().appendMutation(resolved);
     }
 
     /** Returns the sources, oldest first. */
-    List<RowSource> finishSources() throws IOException {
-        for (SegmentInfo run : spilledRuns) {
-            openRuns.add(Segment.openSegment(directory, run, components));
-        }
+    List<RowSource> listSources() {
         List<RowSource> sources = new ArrayList<>(openRuns);
         sources.addAll(heads);
         return sources;
     }
 
     private void spillLargeHeads() throws IOException {
-        if (HeadSource.estimateHeapBytes(heads) >= maxHeapBytes) {
-            // A history run is not adjacent to the other inputs, so this writer never splits one off.
-            SegmentWriter writer = new SegmentWriter(directory, components, Integer.MAX_VALUE);
-            spilledRuns.addAll(writer.writeRun(name + "-spill-" + spilledRuns.size(), heads, 0, retention));
-            heads.clear();
+        if (HeadSource.estimateHeapBytes(heads) < maxHeapBytes) {
+            return;
+        }
+        // A history run is not adjacent to the other inputs, so this writer never splits one off.
+        SegmentWriter writer = new SegmentWriter(directory, components, Integer.MAX_VALUE);
+        List<SegmentInfo> runs = writer.writeRun(name + "-spill-" + spilledRuns.size(), heads, 0, retention);
+        spilledRuns.addAll(runs);
+        newestFirst.removeAll(heads);
+        heads.clear();
+        for (SegmentInfo run : runs) {
+            openRuns.add(Segment.openSegment(directory, run, components));
+            newestFirst.addFirst(openRuns.getLast());
         }
     }
 

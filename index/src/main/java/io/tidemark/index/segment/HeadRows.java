@@ -1,7 +1,6 @@
 package io.tidemark.index.segment;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.Condition;
@@ -29,11 +28,12 @@ final class HeadRows implements RowTable {
             new int[INITIAL_CAPACITY],
             new Content[INITIAL_CAPACITY]);
     private volatile boolean hasSeveralCollections;
+    private volatile boolean hasVersions;
     private volatile int rowCount;
     private volatile int endedCount;
 
     /** Returns true if the head had the key. */
-    boolean appendUpsert(DocumentKey key, long commitTs, ByteString attributes, byte[] terms) {
+    boolean appendUpsert(DocumentKey key, long commitTs, long clientVersion, ByteString attributes, byte[] terms) {
         int row = rowCount;
         if (row == storage.contents().length) {
             storage = storage.grow(2 * row);
@@ -42,22 +42,25 @@ final class HeadRows implements RowTable {
         current.collectionIds()[row] = key.collectionId;
         current.commitTimestamps()[row] = commitTs;
         current.endTimestamps()[row] = NOT_ENDED;
-        current.contents()[row] = new Content(UnsafeByteOperations.unsafeWrap(key.id), attributes, terms);
+        current.contents()[row] = new Content(key.getId(), attributes, terms);
         if (key.collectionId != current.collectionIds()[0]) {
             hasSeveralCollections = true;
         }
         rowCount = row + 1;
-        return appendVersion(key, commitTs, row);
+        return appendVersion(key, commitTs, clientVersion, row);
     }
 
     /** Returns true if the head had the key. */
-    boolean appendDelete(DocumentKey key, long commitTs) {
-        return appendVersion(key, commitTs, -1);
+    boolean appendDelete(DocumentKey key, long commitTs, long clientVersion) {
+        return appendVersion(key, commitTs, clientVersion, -1);
     }
 
-    private boolean appendVersion(DocumentKey key, long commitTs, int row) {
+    private boolean appendVersion(DocumentKey key, long commitTs, long clientVersion, int row) {
+        if (clientVersion != RowSource.NO_VERSION) {
+            hasVersions = true;
+        }
         Version previous = latestVersions.get(key);
-        latestVersions.put(key, new Version(commitTs, row, previous));
+        latestVersions.put(key, new Version(commitTs, clientVersion, row, previous));
         if (previous != null && previous.row >= 0) {
             endRow(previous.row, commitTs);
         }
@@ -200,6 +203,34 @@ final class HeadRows implements RowTable {
     }
 
     @Override
+    public boolean hasOperationAfter(DocumentKey key, long timestamp) {
+        Version latest = latestVersions.get(key);
+        return latest != null && latest.commitTs > timestamp;
+    }
+
+    @Override
+    public boolean hasVersions() {
+        return hasVersions;
+    }
+
+    @Override
+    public long findVersion(DocumentKey key, long timestamp) {
+        Version version = latestVersions.get(key);
+        while (version != null && (version.commitTs > timestamp || version.clientVersion == RowSource.NO_VERSION)) {
+            version = version.previous;
+        }
+        return version == null ? RowSource.NO_VERSION : version.clientVersion;
+    }
+
+    @Override
+    public Iterator<DocumentKey> iterateKeysAfter(DocumentKey after) {
+        return latestVersions.keySet().stream()
+                .filter(key -> key.collectionId == after.collectionId && key.compareTo(after) > 0)
+                .sorted()
+                .iterator();
+    }
+
+    @Override
     public Iterator<KeyEntry> iterateKeys() {
         return latestVersions.entrySet().stream()
                 .map(entry -> HeadKeyEntry.fromVersions(entry.getKey(), entry.getValue()))
@@ -210,10 +241,12 @@ final class HeadRows implements RowTable {
     /** One operation on a key; the row of a delete is -1. */
     private static final class Version {
         final long commitTs;
+        final long clientVersion;
         final int row;
         final @Nullable Version previous;
 
-        Version(long commitTs, int row, @Nullable Version previous) {
+        Version(long commitTs, long clientVersion, int row, @Nullable Version previous) {
+            this.clientVersion = clientVersion;
             this.commitTs = commitTs;
             this.row = row;
             this.previous = previous;
@@ -236,18 +269,27 @@ final class HeadRows implements RowTable {
         }
     }
 
+    /** @param clientVersions pairs of commit timestamp and client version */
     @SuppressWarnings("ArrayRecordComponent")
-    private record HeadKeyEntry(DocumentKey key, int[] rows, long[] timestamps) implements KeyEntry {
+    private record HeadKeyEntry(DocumentKey key, int[] rows, long[] timestamps, long[] clientVersions)
+            implements KeyEntry {
         static KeyEntry fromVersions(DocumentKey key, Version latest) {
             int rowIndex = 0;
             int operationIndex = 0;
+            int versionIndex = 0;
             for (Version version = latest; version != null; version = version.previous) {
                 rowIndex += version.row >= 0 ? 1 : 0;
                 operationIndex++;
+                versionIndex += version.clientVersion == RowSource.NO_VERSION ? 0 : 2;
             }
-            HeadKeyEntry entry = new HeadKeyEntry(key, new int[rowIndex], new long[operationIndex]);
+            HeadKeyEntry entry =
+                    new HeadKeyEntry(key, new int[rowIndex], new long[operationIndex], new long[versionIndex]);
             for (Version version = latest; version != null; version = version.previous) {
                 entry.timestamps[--operationIndex] = version.commitTs;
+                if (version.clientVersion != RowSource.NO_VERSION) {
+                    entry.clientVersions[--versionIndex] = version.clientVersion;
+                    entry.clientVersions[--versionIndex] = version.commitTs;
+                }
                 if (version.row >= 0) {
                     entry.rows[--rowIndex] = version.row;
                 }
@@ -278,6 +320,21 @@ final class HeadRows implements RowTable {
         @Override
         public long getOperationTs(int index) {
             return timestamps[index];
+        }
+
+        @Override
+        public int getVersionCount() {
+            return clientVersions.length / 2;
+        }
+
+        @Override
+        public long getVersionTs(int index) {
+            return clientVersions[2 * index];
+        }
+
+        @Override
+        public long getVersion(int index) {
+            return clientVersions[2 * index + 1];
         }
     }
 }

@@ -6,6 +6,7 @@ import io.tidemark.index.filter.AttributeTerms;
 import io.tidemark.index.spi.IndexComponent;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An append-only source on the Java heap. One thread at a time appends; any thread reads. */
 public final class HeadSource extends RowSource {
@@ -17,7 +18,7 @@ public final class HeadSource extends RowSource {
     private final String name;
     private final long afterTs;
     private final HeadRows rows = new HeadRows();
-    private final List<IndexComponent.Head<?>> componentHeads = new ArrayList<>();
+    private final List<ComponentHead<?>> componentHeads = new ArrayList<>();
     private volatile long throughTs;
     private volatile long operationCount;
     private long sizeBytes;
@@ -28,38 +29,45 @@ public final class HeadSource extends RowSource {
         this.afterTs = afterTs;
         this.throughTs = afterTs;
         for (IndexComponent<?> component : components) {
-            IndexComponent.Head<?> head = component.createHead(rows);
-            componentHeads.add(head);
-            indexes.put(component, head.getIndex());
+            addComponent(component);
         }
     }
 
-    /** Appends an operation on {@code key}. Returns true if this head had the key, so that no older row is live. */
+    private <I> void addComponent(IndexComponent<I> component) {
+        IndexComponent.Head<I> head = component.createHead(rows);
+        componentHeads.add(new ComponentHead<>(component, head));
+        indexes.put(component, head.getIndex());
+    }
+
+    /** Returns true if this head had the mutation's key, so that no older row is live. */
     @SuppressWarnings("NonAtomicVolatileUpdate")
-    public boolean appendMutation(DocumentKey key, Mutation mutation) {
-        Operation operation = mutation.operation();
-        throughTs = mutation.commitTs();
+    public boolean appendMutation(ResolvedMutation resolved) {
+        Operation operation = resolved.expandOperation();
+        long commitTs = resolved.mutation().commitTs();
+        throughTs = commitTs;
         operationCount++;
         sizeBytes += (long) operation.getId().size()
                 + operation.getText().size()
+                + operation.getVector().size()
                 + operation.getAttributes().size();
         if (operation.getIsDelete()) {
-            return rows.appendDelete(key, mutation.commitTs());
+            return rows.appendDelete(resolved.key(), commitTs, resolved.getClientVersion());
         }
         byte[] terms = AttributeTerms.encodeTerms(operation.getAttributes());
         attributeTermBytes += terms.length;
-        for (IndexComponent.Head<?> head : componentHeads) {
-            head.appendRow(mutation.collectionId(), operation);
+        for (ComponentHead<?> componentHead : componentHeads) {
+            componentHead.appendRow(resolved.mutation().collectionId(), operation, resolved.patchedRow());
         }
-        return rows.appendUpsert(key, mutation.commitTs(), operation.getAttributes(), terms);
+        return rows.appendUpsert(
+                resolved.key(), commitTs, resolved.getClientVersion(), operation.getAttributes(), terms);
     }
 
-    /** Returns true if an operation at {@code commitTs} belongs in a new head. A write request is never split. */
-    public boolean isFull(long commitTs, int operationLimit) {
-        return commitTs > throughTs
-                && (operationCount >= operationLimit
-                        || sizeBytes >= MAX_SIZE_BYTES
-                        || estimateHeapBytes() >= MAX_HEAP_BYTES);
+    public boolean appendMutation(DocumentKey key, Mutation mutation) {
+        return appendMutation(new ResolvedMutation(key, mutation, null));
+    }
+
+    public boolean isFull(int operationLimit) {
+        return operationCount >= operationLimit || sizeBytes >= MAX_SIZE_BYTES || estimateHeapBytes() >= MAX_HEAP_BYTES;
     }
 
     /** Called by the thread that appends to {@code heads}. */
@@ -73,8 +81,8 @@ public final class HeadSource extends RowSource {
 
     private long estimateHeapBytes() {
         long heapBytes = sizeBytes + attributeTermBytes;
-        for (IndexComponent.Head<?> head : componentHeads) {
-            heapBytes += head.estimateHeapBytes();
+        for (ComponentHead<?> componentHead : componentHeads) {
+            heapBytes += componentHead.head().estimateHeapBytes();
         }
         return heapBytes;
     }
@@ -105,7 +113,22 @@ public final class HeadSource extends RowSource {
     }
 
     @Override
+    public long getHiddenThroughTs() {
+        return 0;
+    }
+
+    @Override
     public long getOperationCount() {
         return operationCount;
+    }
+
+    private record ComponentHead<I>(IndexComponent<I> component, IndexComponent.Head<I> head) {
+        void appendRow(long collectionId, Operation upsert, ResolvedMutation.@Nullable SourceRow patchedRow) {
+            if (patchedRow == null) {
+                head.appendRow(collectionId, upsert);
+            } else {
+                head.appendCopy(collectionId, upsert, patchedRow.source().getIndex(component), patchedRow.row());
+            }
+        }
     }
 }

@@ -15,6 +15,13 @@ interface KeyEntry {
 
     long getOperationTs(int index);
 
+    /** Returns the number of client versions that were recorded for the key. They never decrease. */
+    int getVersionCount();
+
+    long getVersionTs(int index);
+
+    long getVersion(int index);
+
     /** Returns the index of the first operation above {@code afterTs}, or the operation count. */
     default int findOperationAfter(long afterTs) {
         return Columns.findFirst(0, getOperationCount(), index -> getOperationTs(index) > afterTs);

@@ -7,6 +7,7 @@ import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.NativeLongList;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.stream.IntStream;
 
@@ -24,8 +25,14 @@ final class KeyTable {
     private final MemorySegment operationTimestamps;
     private final MemorySegment slots;
     private final int slotCount;
+    private final MemorySegment firstVersions;
+    /** Pairs of commit timestamp and client version. */
+    private final MemorySegment versions;
 
-    KeyTable(MemorySegment body) {
+    KeyTable(MemorySegment body, int formatVersion) {
+        boolean hasVersionSections = formatVersion > RowsSection.MIN_FORMAT_VERSION;
+        firstVersions = hasVersionSections ? RowsSection.KEY_FIRST_VERSIONS.sliceBody(body) : body.asSlice(0, 0);
+        versions = hasVersionSections ? RowsSection.VERSIONS.sliceBody(body) : body.asSlice(0, 0);
         collectionIds = RowsSection.COLLECTION_IDS.sliceBody(body);
         collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
@@ -68,8 +75,7 @@ final class KeyTable {
     }
 
     private boolean isKeyAt(int index, DocumentKey key) {
-        return Columns.compareBytes(idBytes, getLong(idOffsets, index), getLong(idOffsets, index + 1L), key.id) == 0
-                && getKeyCollectionId(index) == key.collectionId;
+        return compareId(index, key.id) == 0 && getKeyCollectionId(index) == key.collectionId;
     }
 
     int getCollectionCount() {
@@ -104,6 +110,47 @@ final class KeyTable {
         return count;
     }
 
+    boolean hasOperationAfter(int key, long timestamp) {
+        int end = getInt(firstOperations, key + 1L);
+        return end > getInt(firstOperations, key) && getLong(operationTimestamps, end - 1L) > timestamp;
+    }
+
+    boolean hasVersions() {
+        return versions.byteSize() > 0;
+    }
+
+    private int getFirstVersion(int key) {
+        return hasVersions() ? getInt(firstVersions, key) : 0;
+    }
+
+    long findVersion(int key, long timestamp) {
+        int start = getFirstVersion(key);
+        int end =
+                Columns.findFirst(start, getFirstVersion(key + 1), index -> getLong(versions, 2L * index) > timestamp);
+        return end == start ? RowSource.NO_VERSION : getLong(versions, 2L * end - 1);
+    }
+
+    Iterator<DocumentKey> iterateKeysAfter(DocumentKey after) {
+        int collection = findCollection(after.collectionId);
+        if (collection < 0) {
+            return Collections.emptyIterator();
+        }
+        int end = getInt(collectionFirstKeys, collection + 1L);
+        int start =
+                Columns.findFirst(getInt(collectionFirstKeys, collection), end, key -> compareId(key, after.id) > 0);
+        return IntStream.range(start, end)
+                .mapToObj(key -> new DocumentKey(after.collectionId, copyId(key)))
+                .iterator();
+    }
+
+    private int compareId(int key, byte[] id) {
+        return Columns.compareBytes(idBytes, getLong(idOffsets, key), getLong(idOffsets, key + 1L), id);
+    }
+
+    private byte[] copyId(int key) {
+        return Columns.copyBytes(idBytes, getLong(idOffsets, key), getLong(idOffsets, key + 1L));
+    }
+
     Iterator<KeyEntry> iterateKeys() {
         return IntStream.range(0, Columns.countLongs(idOffsets) - 1)
                 .<KeyEntry>mapToObj(StoredKeyEntry::new)
@@ -116,11 +163,13 @@ final class KeyTable {
         private final int rowCount;
         private final int firstOperation;
         private final int operationCount;
+        private final int firstVersion;
+        private final int versionCount;
 
         StoredKeyEntry(int index) {
-            key = new DocumentKey(
-                    getKeyCollectionId(index),
-                    Columns.copyBytes(idBytes, getLong(idOffsets, index), getLong(idOffsets, index + 1L)));
+            key = new DocumentKey(getKeyCollectionId(index), copyId(index));
+            firstVersion = getFirstVersion(index);
+            versionCount = getFirstVersion(index + 1) - firstVersion;
             firstRow = getFirstRow(index);
             rowCount = getFirstRow(index + 1) - firstRow;
             firstOperation = getInt(firstOperations, index);
@@ -150,6 +199,21 @@ final class KeyTable {
         @Override
         public long getOperationTs(int index) {
             return getLong(operationTimestamps, (long) firstOperation + index);
+        }
+
+        @Override
+        public int getVersionCount() {
+            return versionCount;
+        }
+
+        @Override
+        public long getVersionTs(int index) {
+            return getLong(versions, 2L * (firstVersion + index));
+        }
+
+        @Override
+        public long getVersion(int index) {
+            return getLong(versions, 2L * (firstVersion + index) + 1);
         }
     }
 }

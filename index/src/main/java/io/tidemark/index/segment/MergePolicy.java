@@ -98,7 +98,8 @@ public final class MergePolicy {
         return Optional.empty();
     }
 
-    private static List<SegmentInfo> listOrdinarySegments(List<SegmentInfo> segments) {
+    /** Returns the segments that are not history segments, oldest first. */
+    public static List<SegmentInfo> listOrdinarySegments(List<SegmentInfo> segments) {
         return segments.stream()
                 .filter(segment -> segment.getExpiresTs() == 0)
                 .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))

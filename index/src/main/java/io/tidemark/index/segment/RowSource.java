@@ -3,10 +3,18 @@ package io.tidemark.index.segment;
 import com.google.protobuf.ByteString;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
+import io.tidemark.index.stored.StoredText;
+import io.tidemark.index.stored.StoredTextComponent;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A head or a segment: one partition's operations in (afterTs, throughTs], with their rows and components. */
 public abstract sealed class RowSource permits HeadSource, Segment {
+    /** Below every client version. */
+    public static final long NO_VERSION = -1;
+
     /** Filled before the source is published to readers. */
     final IdentityHashMap<IndexComponent<?>, Object> indexes = new IdentityHashMap<>(4);
 
@@ -27,6 +35,9 @@ public abstract sealed class RowSource permits HeadSource, Segment {
     /** Returns the number of recorded operations above the timestamp through which rows are hidden. */
     public abstract long getOperationCount();
 
+    /** Returns the timestamp through which an older source has this source's operations, or 0. */
+    public abstract long getHiddenThroughTs();
+
     public final Rows getRows() {
         return getRowTable();
     }
@@ -40,6 +51,32 @@ public abstract sealed class RowSource permits HeadSource, Segment {
                     "Source " + getName() + " has no component " + component.getFileExtension());
         }
         return (I) index;
+    }
+
+    /** Returns null in a lane that loads no stored text. */
+    final @Nullable StoredText findStoredText() {
+        return (StoredText) indexes.get(StoredTextComponent.INSTANCE);
+    }
+
+    /** Returns false only if no key has a client version here. */
+    public final boolean hasVersions() {
+        return getRowTable().hasVersions();
+    }
+
+    /** Returns the client version that the key has at {@code snapshotTs}, or {@link #NO_VERSION}. */
+    public static long findVersion(List<? extends RowSource> newestFirst, DocumentKey key, long snapshotTs) {
+        for (RowSource source : newestFirst) {
+            long version = source.hasVersions() ? source.getRowTable().findVersion(key, snapshotTs) : NO_VERSION;
+            if (version != NO_VERSION) {
+                return version;
+            }
+        }
+        return NO_VERSION;
+    }
+
+    /** Returns the ascending keys above {@code after} in its collection, whether or not they are live. */
+    public final Iterator<DocumentKey> iterateKeysAfter(DocumentKey after) {
+        return getRowTable().iterateKeysAfter(after);
     }
 
     /** Returns false only if no row is visible at {@code snapshotTs}. */

@@ -13,6 +13,18 @@ sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
     /** Returns the key's newest row that committed at or below {@code timestamp}, or -1. */
     int findRow(DocumentKey key, long timestamp);
 
+    /** Returns true if the key has a recorded operation above {@code timestamp}. */
+    boolean hasOperationAfter(DocumentKey key, long timestamp);
+
+    /** Returns false only if no key has a client version. */
+    boolean hasVersions();
+
+    /** Returns the last client version recorded here at or below {@code timestamp}, or {@link RowSource#NO_VERSION}. */
+    long findVersion(DocumentKey key, long timestamp);
+
+    /** Returns the ascending keys above {@code after} in its collection. Rows may be appended meanwhile. */
+    Iterator<DocumentKey> iterateKeysAfter(DocumentKey after);
+
     /** Requires a row that is not ended, and an {@code endTs} at or above every earlier one. */
     void endRow(int row, long endTs);
 

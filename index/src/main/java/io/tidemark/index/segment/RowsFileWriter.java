@@ -35,6 +35,11 @@ final class RowsFileWriter {
     private final NativeLongList keyFirstRows;
     private final NativeLongList keyFirstOperations;
     private final NativeLongList operationTimestamps;
+    /** Filled only from the first key that has a version. */
+    private final NativeLongList keyFirstVersions;
+    /** Pairs of commit timestamp and client version. */
+    private final NativeLongList versions;
+
     private final NativeLongList commitTimestamps;
     /** For each row, its input in the high half and its row there in the low half. */
     private final NativeLongList rowOrigins;
@@ -60,6 +65,8 @@ final class RowsFileWriter {
         keyFirstRows = new NativeLongList(arena);
         keyFirstOperations = new NativeLongList(arena);
         operationTimestamps = new NativeLongList(arena);
+        keyFirstVersions = new NativeLongList(arena);
+        versions = new NativeLongList(arena);
         commitTimestamps = new NativeLongList(arena);
         rowOrigins = new NativeLongList(arena);
         ends = new PendingEnds(arena);
@@ -83,10 +90,20 @@ final class RowsFileWriter {
         operationTimestamps.add(commitTs);
     }
 
-    /** Assigns the rows and operations since the previous call to {@code key}. A key with neither is left out. */
+    void appendClientVersion(long commitTs, long version) {
+        while (keyFirstVersions.size() <= getKeyCount()) {
+            keyFirstVersions.add(0);
+        }
+        versions.add(commitTs);
+        versions.add(version);
+    }
+
+    /** Assigns everything appended since the previous call to {@code key}. A key without anything is left out. */
     void finishKey(DocumentKey key) throws IOException {
         int index = getKeyCount();
-        if (keyFirstRows.get(index) == getRowCount() && keyFirstOperations.get(index) == operationTimestamps.size()) {
+        if (keyFirstRows.get(index) == getRowCount()
+                && keyFirstOperations.get(index) == operationTimestamps.size()
+                && (versions.size() == 0 || keyFirstVersions.get(index) == versions.size() / 2)) {
             return;
         }
         if (index == 0 || collectionIds.get(collectionIds.size() - 1) != key.collectionId) {
@@ -100,6 +117,9 @@ final class RowsFileWriter {
         keyHashes.add(key.hash);
         keyFirstRows.add(getRowCount());
         keyFirstOperations.add(operationTimestamps.size());
+        if (versions.size() > 0) {
+            keyFirstVersions.add(versions.size() / 2);
+        }
     }
 
     void finishFile() throws IOException {
@@ -136,6 +156,8 @@ final class RowsFileWriter {
         writeInts(RowsSection.KEY_FIRST_ROWS, keyFirstRows);
         writeInts(RowsSection.KEY_FIRST_OPERATIONS, keyFirstOperations);
         writeLongs(RowsSection.OPERATION_TIMESTAMPS, operationTimestamps);
+        writeInts(RowsSection.KEY_FIRST_VERSIONS, keyFirstVersions);
+        writeLongs(RowsSection.VERSIONS, versions);
         writeSection(RowsSection.KEY_SLOTS, () -> {
             MemorySegment slots = KeyTable.buildSlots(keyHashes, arena);
             for (int slot = 0; slot < Columns.countLongs(slots); slot++) {

@@ -8,6 +8,9 @@ import java.lang.foreign.MemorySegment;
  * or first indexes has one more element than it has items. docs/storage-format.md describes the contents.
  */
 enum RowsSection {
+    /** These two are empty if no key has a version, and absent from format version 2. */
+    KEY_FIRST_VERSIONS,
+    VERSIONS,
     COLLECTION_IDS,
     COLLECTION_FIRST_KEYS,
     COLLECTION_FIRST_ROWS,
@@ -24,7 +27,8 @@ enum RowsSection {
     ATTRIBUTE_OFFSETS,
     ATTRIBUTE_INDEX;
 
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
+    static final int MIN_FORMAT_VERSION = 2;
     static final int COUNT = values().length;
 
     @SuppressWarnings("EnumOrdinal")

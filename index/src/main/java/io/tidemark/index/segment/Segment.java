@@ -4,7 +4,6 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -56,14 +55,7 @@ public final class Segment extends RowSource implements AutoCloseable {
             throws IOException {
         Arena arena = Arena.ofShared();
         try {
-            MemorySegment rowsBody = SegmentFiles.mapBody(
-                            directory,
-                            info,
-                            SegmentFiles.ROWS_EXTENSION,
-                            RowsSection.FORMAT_VERSION,
-                            RowsSection.FORMAT_VERSION,
-                            arena)
-                    .content();
+            SegmentFiles.Body rowsBody = SegmentFiles.mapRowsBody(directory, info, arena);
             Segment segment =
                     new Segment(info, arena, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
             segment.resolveEnds(newerSources);
@@ -128,6 +120,7 @@ public final class Segment extends RowSource implements AutoCloseable {
         return info;
     }
 
+    @Override
     public long getHiddenThroughTs() {
         return hiddenThroughTs;
     }

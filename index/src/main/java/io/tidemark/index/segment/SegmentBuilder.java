@@ -6,7 +6,6 @@ import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,15 +53,7 @@ final class SegmentBuilder implements AutoCloseable {
                 .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION));
         rowsOutput.close();
         if (info.getRowCount() > 0) {
-            MemorySegment body = SegmentFiles.mapBody(
-                            directory,
-                            info.build(),
-                            SegmentFiles.ROWS_EXTENSION,
-                            RowsSection.FORMAT_VERSION,
-                            RowsSection.FORMAT_VERSION,
-                            arena)
-                    .content();
-            Rows rows = new SegmentRows(body, 0, arena);
+            Rows rows = new SegmentRows(SegmentFiles.mapRowsBody(directory, info.build(), arena), 0, arena);
             for (int sample = 0; sample < COLLECTION_SAMPLE_COUNT; sample++) {
                 long row = (2L * sample + 1) * rows.getRowCount() / (2 * COLLECTION_SAMPLE_COUNT);
                 info.addSampledCollectionIds(rows.getCollectionId((int) row));

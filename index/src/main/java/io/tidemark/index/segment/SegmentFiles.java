@@ -118,6 +118,11 @@ public final class SegmentFiles {
                 formatVersion);
     }
 
+    static Body mapRowsBody(Path directory, SegmentInfo segment, Arena arena) throws IOException {
+        return mapBody(
+                directory, segment, ROWS_EXTENSION, RowsSection.MIN_FORMAT_VERSION, RowsSection.FORMAT_VERSION, arena);
+    }
+
     private static String getCodecName(String extension) {
         return "tidemark." + extension;
     }

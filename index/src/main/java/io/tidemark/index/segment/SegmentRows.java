@@ -28,8 +28,9 @@ final class SegmentRows implements RowTable {
     private final long maxCommitTs;
 
     /** Rows that committed at or below {@code hiddenThroughTs} end at their own commit timestamp: no snapshot has them. */
-    SegmentRows(MemorySegment body, long hiddenThroughTs, Arena arena) {
-        keys = new KeyTable(body);
+    SegmentRows(SegmentFiles.Body file, long hiddenThroughTs, Arena arena) {
+        MemorySegment body = file.content();
+        keys = new KeyTable(body, file.formatVersion());
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
         headers = new RowHeaders(body);
         sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.sliceBody(body);
@@ -179,6 +180,28 @@ final class SegmentRows implements RowTable {
             endRow = Columns.findFirst(firstRow, endRow, row -> getCommitTs(row) > timestamp);
         }
         return endRow > firstRow ? endRow - 1 : -1;
+    }
+
+    @Override
+    public boolean hasOperationAfter(DocumentKey key, long timestamp) {
+        int index = keys.findKey(key);
+        return index >= 0 && keys.hasOperationAfter(index, timestamp);
+    }
+
+    @Override
+    public boolean hasVersions() {
+        return keys.hasVersions();
+    }
+
+    @Override
+    public long findVersion(DocumentKey key, long timestamp) {
+        int index = keys.findKey(key);
+        return index < 0 ? RowSource.NO_VERSION : keys.findVersion(index, timestamp);
+    }
+
+    @Override
+    public Iterator<DocumentKey> iterateKeysAfter(DocumentKey after) {
+        return keys.iterateKeysAfter(after);
     }
 
     @Override

@@ -46,11 +46,29 @@ public final class SegmentWriter {
         this.minHistoryRowCount = minHistoryRowCount;
     }
 
-    /** Writes one partition's {@code mutations}, which are all of those in (afterTs, throughTs], in commit order. */
+    /** As the overload with older sources, for a partition's first mutations or for ones that are not conditional. */
     public List<SegmentInfo> flushMutations(
             String name, List<Mutation> mutations, long afterTs, long throughTs, Retention retention)
             throws IOException {
-        try (FlushInputs inputs = new FlushInputs(directory, name, components, retention, maxFlushHeapBytes)) {
+        return flushMutations(name, mutations, afterTs, throughTs, retention, List.of());
+    }
+
+    /**
+     * Writes one partition's {@code mutations}, which are all of those in (afterTs, throughTs], in commit order.
+     *
+     * @param olderSources the partition through {@code afterTs}, newest first; only read, and only for mutations that are
+     *     {@linkplain ResolvedMutation#isConditional conditional}
+     */
+    public List<SegmentInfo> flushMutations(
+            String name,
+            List<Mutation> mutations,
+            long afterTs,
+            long throughTs,
+            Retention retention,
+            List<? extends RowSource> olderSources)
+            throws IOException {
+        try (FlushInputs inputs =
+                new FlushInputs(directory, name, components, retention, maxFlushHeapBytes, olderSources)) {
             long previousTs = afterTs + 1;
             for (Mutation mutation : mutations) {
                 long commitTs = mutation.commitTs();
@@ -61,7 +79,7 @@ public final class SegmentWriter {
                 previousTs = commitTs;
                 inputs.appendMutation(mutation);
             }
-            List<RowSource> sources = inputs.finishSources();
+            List<RowSource> sources = inputs.listSources();
             return sources.isEmpty()
                     ? List.of()
                     : writeSegments(new Job(name, sources, afterTs, throughTs, 1, retention));
@@ -124,6 +142,7 @@ public final class SegmentWriter {
         for (VersionMerger merger = job.createMerger(); merger.advanceKey(); ) {
             merger.visitVersions(distributor);
             merger.visitOperations(job.afterTs(), job.operationsPerKey(), liveRows::appendOperation);
+            merger.visitClientVersions(job.afterTs(), liveRows::appendClientVersion);
             liveRows.finishKey(merger.getKey());
             endedRows.finishKey(merger.getKey());
         }

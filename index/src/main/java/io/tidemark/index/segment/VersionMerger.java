@@ -24,6 +24,10 @@ final class VersionMerger {
         void acceptVersion(int input, int row, long commitTs, long endTs);
     }
 
+    interface ClientVersionConsumer {
+        void acceptClientVersion(long commitTs, long version);
+    }
+
     /** {@code inputs} are adjacent and oldest first, or all history segments. The newest reaches {@code throughTs}. */
     VersionMerger(List<? extends RowSource> inputs, long throughTs, Retention retention) {
         this.retention = retention;
@@ -92,6 +96,28 @@ final class VersionMerger {
                     index++, remaining--) {
                 consumer.accept(entry.getOperationTs(index));
             }
+        }
+    }
+
+    /**
+     * Passes on the current key's client versions above {@code afterTs} that a snapshot at or above the GC horizon can
+     * see. That always includes the last one, even if the document is deleted.
+     */
+    void visitClientVersions(long afterTs, ClientVersionConsumer consumer) {
+        long pendingTs = 0;
+        long pendingVersion = RowSource.NO_VERSION;
+        for (Cursor cursor : group) {
+            for (int index = 0; index < cursor.entry.getVersionCount(); index++) {
+                long commitTs = cursor.entry.getVersionTs(index);
+                if (pendingTs > afterTs && commitTs > retention.gcHorizonTs()) {
+                    consumer.acceptClientVersion(pendingTs, pendingVersion);
+                }
+                pendingTs = commitTs;
+                pendingVersion = cursor.entry.getVersion(index);
+            }
+        }
+        if (pendingTs > afterTs) {
+            consumer.acceptClientVersion(pendingTs, pendingVersion);
         }
     }
 

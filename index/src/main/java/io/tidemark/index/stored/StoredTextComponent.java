@@ -1,6 +1,7 @@
 package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
@@ -11,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;
 
-/** Stores each row as a length and its bytes, in input order, followed by one offset for each row. */
+/** Stores one {@link SegmentText} record for each row, in input order, followed by one offset for each row. */
 public final class StoredTextComponent implements IndexComponent<StoredText> {
     public static final StoredTextComponent INSTANCE = new StoredTextComponent();
 
@@ -24,6 +25,12 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
 
     @Override
     public int getFormatVersion() {
+        return 2;
+    }
+
+    /** Version 1 is version 2 without vectors. */
+    @Override
+    public int getMinFormatVersion() {
         return 1;
     }
 
@@ -45,13 +52,15 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
                         continue;
                     }
                     ByteString text = input.index().getText(row);
-                    if (buffer.length < text.size()) {
-                        buffer = new byte[2 * text.size()];
+                    ByteString vector = input.index().getVector(row);
+                    if (buffer.length < Math.max(text.size(), vector.size())) {
+                        buffer = new byte[2 * Math.max(text.size(), vector.size())];
                     }
-                    text.copyTo(buffer, 0);
                     offsets.setAtIndex(Columns.LONG, rowMap[row], output.getFilePointer() - bodyStart);
-                    output.writeInt(text.size());
-                    output.writeBytes(buffer, text.size());
+                    writeField(text, vector.isEmpty() ? 0 : SegmentText.HAS_VECTOR, buffer, output);
+                    if (!vector.isEmpty()) {
+                        writeField(vector, 0, buffer, output);
+                    }
                 }
             }
             for (int row = 0; row < rows.getRowCount(); row++) {
@@ -60,28 +69,29 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
         }
     }
 
+    private static void writeField(ByteString field, int flags, byte[] buffer, IndexOutput output) throws IOException {
+        field.copyTo(buffer, 0);
+        output.writeInt(field.size() | flags);
+        output.writeBytes(buffer, field.size());
+    }
+
     @Override
     public StoredText openSegment(Rows rows, MemorySegment body) {
-        MemorySegment offsets = body.asSlice(body.byteSize() - (long) Long.BYTES * rows.getRowCount());
-        return row -> {
-            long offset = Columns.getLong(offsets, row);
-            long start = offset + Integer.BYTES;
-            return Columns.copyByteString(body, start, start + body.get(Columns.INT, offset));
-        };
+        return new SegmentText(body, rows.getRowCount());
     }
 
     private static final class HeadText implements Head<StoredText>, StoredText {
-        private volatile ByteString[] texts = new ByteString[8];
+        private volatile Operation[] upserts = new Operation[8];
         private int rowCount;
 
         @Override
-        public void appendRow(long collectionId, ByteString text) {
-            ByteString[] current = texts;
+        public void appendRow(long collectionId, Operation upsert) {
+            Operation[] current = upserts;
             if (rowCount == current.length) {
                 current = Arrays.copyOf(current, 2 * rowCount);
-                texts = current;
+                upserts = current;
             }
-            current[rowCount++] = text;
+            current[rowCount++] = upsert;
         }
 
         @Override
@@ -91,7 +101,17 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
 
         @Override
         public ByteString getText(int row) {
-            return texts[row];
+            return upserts[row].getText();
+        }
+
+        @Override
+        public ByteString getVector(int row) {
+            return upserts[row].getVector();
+        }
+
+        @Override
+        public int getSizeBytes(int row) {
+            return getText(row).size() + getVector(row).size();
         }
     }
 }

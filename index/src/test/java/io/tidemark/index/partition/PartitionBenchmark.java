@@ -15,9 +15,9 @@ import io.tidemark.api.proto.Value;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.KeywordSearch;
-import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.spi.IndexComponent;
@@ -97,7 +97,7 @@ final class PartitionBenchmark {
         }
         HeadSource head = new HeadSource("head", 0, components);
         for (Mutation mutation : createMutations(0, rowCount, this::createInsert)) {
-            head.appendMutation(new DocumentKey(1, mutation.operation().getId()), mutation);
+            head.appendMutation(ResolvedMutation.resolveMutation(mutation, List.of()));
         }
         measureQueries("one unsealed head", new SourceProvider() {
             @Override

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.stored.StoredTextComponent;
@@ -56,8 +57,18 @@ final class PartitionFixture {
     }
 
     void flushThrough(long throughTs) throws IOException {
+        List<Segment> olderSources = new ArrayList<>();
+        for (SegmentInfo info : MergePolicy.listOrdinarySegments(segments).reversed()) {
+            olderSources.add(Segment.openSegment(segmentDirectory, info, COMPONENTS));
+        }
         segments.addAll(writer.flushMutations(
-                "s" + segmentCount++, listMutations(flushedTs, throughTs), flushedTs, throughTs, getRetention()));
+                "s" + segmentCount++,
+                listMutations(flushedTs, throughTs),
+                flushedTs,
+                throughTs,
+                getRetention(),
+                olderSources));
+        olderSources.forEach(Segment::close);
         flushedTs = throughTs;
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.index.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.log.Mutation;
@@ -9,17 +10,20 @@ import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.Value;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.stored.StoredText;
 import io.tidemark.index.stored.StoredTextComponent;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Replays a log naively and compares a snapshot with the result. */
@@ -28,24 +32,16 @@ final class PartitionModel {
 
     static void verifySnapshot(
             PartitionSnapshot snapshot, List<Mutation> log, long collectionId, long snapshotTs, Filter filter) {
-        Map<ByteString, StoredDocument> expected = new HashMap<>();
+        Map<ByteString, StoredDocument> scanned = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
         Set<ByteString> ids = new HashSet<>();
         for (Mutation mutation : log) {
-            Operation operation = mutation.operation();
-            ids.add(operation.getId());
+            ids.add(mutation.operation().getId());
             if (mutation.collectionId() == collectionId && mutation.commitTs() <= snapshotTs) {
-                expected.compute(
-                        operation.getId(),
-                        (id, _) -> operation.getIsDelete()
-                                ? null
-                                : StoredDocument.newBuilder()
-                                        .setId(id)
-                                        .setCommitTs(mutation.commitTs())
-                                        .setText(operation.getText())
-                                        .setAttributes(operation.getAttributes())
-                                        .build());
+                applyMutation(scanned, mutation);
             }
         }
+        verifyScan(snapshot, collectionId, snapshotTs, List.copyOf(scanned.values()));
+        Map<ByteString, StoredDocument> expected = Maps.filterValues(scanned, document -> !document.getIsDeleted());
         Set<ByteString> visibleIds = new HashSet<>();
         for (PartitionSources.Source<StoredText> source :
                 snapshot.getSources(StoredTextComponent.INSTANCE).sources()) {
@@ -56,6 +52,85 @@ final class PartitionModel {
         for (ByteString id : ids) {
             assertThat(snapshot.fetchDocument(collectionId, id)).isEqualTo(expected.get(id));
         }
+    }
+
+    /** Returns the number of mutations in (afterTs, throughTs] that take effect. */
+    static int countEffectiveMutations(List<Mutation> log, long afterTs, long throughTs) {
+        Map<Long, Map<ByteString, StoredDocument>> collections = new HashMap<>();
+        int count = 0;
+        for (Mutation mutation : log) {
+            boolean isEffective =
+                    applyMutation(collections.computeIfAbsent(mutation.collectionId(), _ -> new HashMap<>()), mutation);
+            count += isEffective && mutation.commitTs() > afterTs && mutation.commitTs() <= throughTs ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** {@code documents} also has the deleted ids with a version. Returns true if the mutation takes effect. */
+    private static boolean applyMutation(Map<ByteString, StoredDocument> documents, Mutation mutation) {
+        Operation operation = mutation.operation();
+        StoredDocument previous = documents.get(operation.getId());
+        if (operation.getIsPatch()) {
+            if (previous == null || previous.getIsDeleted()) {
+                return false;
+            }
+            documents.put(
+                    operation.getId(),
+                    previous.toBuilder()
+                            .setCommitTs(mutation.commitTs())
+                            .setAttributes(patchAttributes(previous.getAttributes(), operation.getAttributes()))
+                            .build());
+            return true;
+        }
+        StoredDocument.Builder document = StoredDocument.newBuilder().setId(operation.getId());
+        if (previous != null && previous.hasVersion()) {
+            long order = Long.compare(operation.getVersion(), previous.getVersion());
+            if (operation.hasVersion() && (order < 0 || (order == 0 && !operation.getIsDelete()))) {
+                return false;
+            }
+            document.setVersion(previous.getVersion());
+        }
+        if (operation.hasVersion()) {
+            document.setVersion(operation.getVersion());
+        }
+        if (operation.getIsDelete()) {
+            document.setIsDeleted(true);
+        } else {
+            document.setCommitTs(mutation.commitTs())
+                    .setText(operation.getText())
+                    .setVector(operation.getVector())
+                    .setAttributes(operation.getAttributes());
+        }
+        documents.compute(
+                operation.getId(),
+                (_, _) -> document.getIsDeleted() && !document.hasVersion() ? null : document.build());
+        return true;
+    }
+
+    private static ByteString patchAttributes(ByteString attributes, ByteString patch) {
+        List<Attribute> entries = new ArrayList<>(parseAttributes(attributes).getEntriesList());
+        for (Attribute change : parseAttributes(patch).getEntriesList()) {
+            entries.replaceAll(entry -> entry.getName().equals(change.getName()) ? change : entry);
+            if (!entries.contains(change)) {
+                entries.add(change);
+            }
+        }
+        entries.removeIf(entry -> !entry.hasValue());
+        return Attributes.newBuilder().addAllEntries(entries).build().toByteString();
+    }
+
+    private static void verifyScan(
+            PartitionSnapshot snapshot, long collectionId, long snapshotTs, List<StoredDocument> expected) {
+        ScanRequest.Builder request = ScanRequest.newBuilder()
+                .setMaxDocumentCount(1 + (int) (snapshotTs % 20))
+                .setMaxBytes((int) (snapshotTs % 3) * 1000);
+        List<StoredDocument> scanned = new ArrayList<>();
+        while (scanned.addAll(
+                snapshot.scanDocuments(collectionId, request.build()).getDocumentsList())) {
+            assertThat(scanned).hasSizeLessThanOrEqualTo(expected.size());
+            request.setAfterId(scanned.getLast().getId());
+        }
+        assertThat(scanned).isEqualTo(expected);
     }
 
     private static void verifyRows(

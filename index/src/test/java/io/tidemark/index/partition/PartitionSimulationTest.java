@@ -2,7 +2,6 @@ package io.tidemark.index.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
@@ -39,7 +38,7 @@ class PartitionSimulationTest {
     private record OpenSnapshot(PartitionSnapshot snapshot, long snapshotTs) {}
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("tidemark.seedCount", 24));
+        return LongStream.range(0, Long.getLong("tidemark.seedCount", 48));
     }
 
     @ParameterizedTest
@@ -52,7 +51,7 @@ class PartitionSimulationTest {
         openIndex();
         for (int step = 0; step < 500; step++) {
             switch (random.nextInt(20)) {
-                case 0, 1, 2, 3, 4 -> appendWrites(idCount);
+                case 0, 1, 2, 3, 4 -> appendWrites(idCount, /* isConditional= */ seed % 2 == 1);
                 case 5, 6, 7 -> applyLog();
                 case 8, 9 -> runTask(sealTasks);
                 case 10 -> runTask(mergeTasks);
@@ -84,13 +83,17 @@ class PartitionSimulationTest {
         return random.nextInt(3) == 0 ? maximum : random.nextLong(minimum, maximum + 1);
     }
 
-    private void appendWrites(int idCount) {
+    private void appendWrites(int idCount, boolean isConditional) {
         for (int count = random.nextInt(1, 5); count > 0; count--) {
             latestTs += random.nextInt(1, 3);
             long collectionId = 1L + random.nextInt(random.nextInt(1, COLLECTION_COUNT + 1));
             Set<String> ids = new LinkedHashSet<>();
             random.ints(random.nextInt(1, 4), 0, idCount).forEach(id -> ids.add(createId(id)));
             for (String id : ids) {
+                if (isConditional) {
+                    fixture.log.add(RandomData.createConditionalMutation(random, latestTs, collectionId, id));
+                    continue;
+                }
                 fixture.log.add(
                         random.nextInt(4) == 0
                                 ? RandomData.createDelete(latestTs, collectionId, id)
@@ -110,8 +113,8 @@ class PartitionSimulationTest {
         index.applyMutations(fixture.listMutations(index.getAppliedTs() - random.nextInt(5), throughTs), throughTs);
         assertThat(index.getAppliedTs()).isEqualTo(throughTs);
         if (fixture.droppedCollections.isEmpty()) {
-            List<Mutation> delta = fixture.listMutations(index.getFlushedTs(), throughTs);
-            assertThat(index.countDeltaOperations()).isEqualTo(delta.size());
+            assertThat(index.countDeltaOperations())
+                    .isEqualTo(PartitionModel.countEffectiveMutations(fixture.log, index.getFlushedTs(), throughTs));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.index.partition;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Attribute;
@@ -8,6 +9,8 @@ import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 
@@ -48,6 +51,34 @@ final class RandomData {
                         .setId(ByteString.copyFromUtf8(id))
                         .setIsDelete(true)
                         .build());
+    }
+
+    /** Returns an upsert, a delete or a patch. Versions rise with {@code commitTs}, but are often out of order or equal. */
+    static Mutation createConditionalMutation(Random random, long commitTs, long collectionId, String id) {
+        Operation.Builder operation = createUpsert(random, commitTs, collectionId, id).operation().toBuilder();
+        switch (random.nextInt(4)) {
+            case 0 -> {
+                List<Attribute> entries = new ArrayList<>(PartitionModel.parseAttributes(operation.getAttributes())
+                        .getEntriesList());
+                Collections.shuffle(entries, random);
+                entries.replaceAll(entry ->
+                        random.nextInt(3) == 0 ? entry.toBuilder().clearValue().build() : entry);
+                operation
+                        .setIsPatch(true)
+                        .clearText()
+                        .setAttributes(Attributes.newBuilder()
+                                .addAllEntries(entries)
+                                .build()
+                                .toByteString());
+            }
+            case 1 -> operation = createDelete(commitTs, collectionId, id).operation().toBuilder();
+            case 2 -> operation.setVector(ByteString.copyFrom(Longs.toByteArray(random.nextLong())));
+            default -> {}
+        }
+        if (!operation.getIsPatch() && random.nextInt(3) > 0) {
+            operation.setVersion(random.nextLong(commitTs / 40 + 2));
+        }
+        return new Mutation(commitTs, collectionId, operation.build());
     }
 
     static Filter createFilter(Random random, int depth) {

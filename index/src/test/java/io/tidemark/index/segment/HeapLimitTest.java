@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
@@ -46,6 +47,34 @@ class HeapLimitTest {
             for (long snapshotTs = 1; snapshotTs <= 2; snapshotTs++) {
                 try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
                     assertThat(snapshot.fetchDocument(1, id).getCommitTs()).isEqualTo(snapshotTs);
+                }
+            }
+        }
+    }
+
+    @Test
+    void smallPatchesOfLargeDocumentsBypassTheHead() throws IOException {
+        String text = "refund ".repeat(50_000);
+        PartitionOptions options =
+                new PartitionOptions(COMPONENTS, () -> new Retention(0, _ -> false), _ -> {}, _ -> {}, 1024);
+        List<Mutation> patches = new ArrayList<>();
+
+        try (PartitionIndex index = new PartitionIndex(directory, directory.resolve("runs"), options)) {
+            for (int id = 1; id <= 4; id++) {
+                index.applyMutations(List.of(new Mutation(id, 1, createUpsert(id, text))), id);
+                patches.add(new Mutation(
+                        5, 1, createUpsert(id, "").toBuilder().setIsPatch(true).build()));
+            }
+            index.applyMutations(patches, 5);
+
+            for (long snapshotTs = 4; snapshotTs <= 5; snapshotTs++) {
+                try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
+                    assertThat(snapshot.getSources(KeywordComponent.INSTANCE).sources())
+                            .noneMatch(source -> source.rows() instanceof HeadRows);
+                    StoredDocument document =
+                            snapshot.fetchDocument(1, createUpsert(4, "").getId());
+                    assertThat(document.getCommitTs()).isEqualTo(snapshotTs);
+                    assertThat(document.getText().toStringUtf8()).isEqualTo(text);
                 }
             }
         }

@@ -16,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,6 +37,9 @@ public final class FakeCluster {
     public final FakeLog log = new FakeLog();
     public final FakeController controller;
     public final FaultyStore store;
+
+    /** Makes {@link #writeRecords} also write patches and versions. */
+    public boolean isWorkloadConditional;
 
     private final Path directory;
     private final Random random = new Random(1);
@@ -81,6 +86,13 @@ public final class FakeCluster {
             random.ints(0, DOCUMENT_COUNT).distinct().limit(2).forEach(document -> {
                 Operation.Builder operation =
                         record.addOperationsBuilder().setId(getId(document)).setPartition(getPartition(document));
+                if (isWorkloadConditional && random.nextInt(3) == 0) {
+                    operation.setIsPatch(true);
+                    return;
+                }
+                if (isWorkloadConditional && random.nextBoolean()) {
+                    operation.setVersion(random.nextLong(log.getLatestTs() / 100 + 2));
+                }
                 if (random.nextInt(5) == 0) {
                     operation.setIsDelete(true);
                 } else {
@@ -96,17 +108,32 @@ public final class FakeCluster {
     /** Returns the live documents by id ascending. */
     public List<StoredDocument> listDocuments(long snapshotTs) {
         Map<String, StoredDocument> documents = new TreeMap<>();
+        Map<String, Long> versions = new HashMap<>();
         for (Mutation mutation : log.listMutations(0, snapshotTs)) {
             Operation operation = mutation.operation();
-            documents.compute(
-                    operation.getId().toStringUtf8(),
-                    (_, _) -> operation.getIsDelete()
-                            ? null
-                            : StoredDocument.newBuilder()
-                                    .setId(operation.getId())
-                                    .setCommitTs(mutation.commitTs())
-                                    .setText(operation.getText())
-                                    .build());
+            String id = operation.getId().toStringUtf8();
+            if (operation.hasVersion()) {
+                if (operation.getVersion() < versions.getOrDefault(id, -1L) + (operation.getIsDelete() ? 0 : 1)) {
+                    continue;
+                }
+                versions.put(id, operation.getVersion());
+            }
+            if (operation.getIsDelete()) {
+                documents.remove(id);
+            } else if (operation.getIsPatch()) {
+                documents.computeIfPresent(
+                        id,
+                        (_, document) -> document.toBuilder()
+                                .setCommitTs(mutation.commitTs())
+                                .build());
+            } else {
+                StoredDocument.Builder document = StoredDocument.newBuilder()
+                        .setId(operation.getId())
+                        .setCommitTs(mutation.commitTs())
+                        .setText(operation.getText());
+                Optional.ofNullable(versions.get(id)).ifPresent(document::setVersion);
+                documents.put(id, document.build());
+            }
         }
         return List.copyOf(documents.values());
     }

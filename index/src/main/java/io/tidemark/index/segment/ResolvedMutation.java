@@ -1,0 +1,130 @@
+package io.tidemark.index.segment;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.Value;
+import io.tidemark.index.stored.StoredText;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mutation that takes effect. Readers and indexers derive it from the key's live row and last client version, which no
+ * flush, merge or GC horizon changes, so they all agree. See journal/conditional-writes.md.
+ *
+ * @param patchedRow the live row that a patch copies; null for an upsert or a delete
+ */
+public record ResolvedMutation(
+        DocumentKey key, Mutation mutation, @Nullable SourceRow patchedRow) {
+    public record SourceRow(RowSource source, int row) {}
+
+    /** Returns true if the effect of {@code operation} depends on earlier operations. */
+    public static boolean isConditional(Operation operation) {
+        return operation.getIsPatch() || operation.hasVersion();
+    }
+
+    /**
+     * Returns null if the mutation changes nothing.
+     *
+     * @param newestFirst every earlier operation of the partition; read only for a conditional mutation
+     */
+    public static @Nullable ResolvedMutation resolveMutation(Mutation mutation, List<? extends RowSource> newestFirst) {
+        Operation operation = mutation.operation();
+        DocumentKey key = new DocumentKey(mutation.collectionId(), operation.getId());
+        if (operation.getIsPatch()) {
+            SourceRow liveRow = findLiveRow(key, newestFirst);
+            return liveRow == null ? null : new ResolvedMutation(key, mutation, liveRow);
+        }
+        if (operation.hasVersion()) {
+            long recordedVersion = RowSource.findVersion(newestFirst, key, Long.MAX_VALUE);
+            if (operation.getIsDelete()
+                    ? operation.getVersion() < recordedVersion
+                    : operation.getVersion() <= recordedVersion) {
+                return null;
+            }
+        }
+        return new ResolvedMutation(key, mutation, null);
+    }
+
+    /** The newest source with an operation on the key decides, so a row need not have its end from a newer source. */
+    private static @Nullable SourceRow findLiveRow(DocumentKey key, List<? extends RowSource> newestFirst) {
+        for (RowSource source : newestFirst) {
+            if (source.isHistory()) {
+                continue;
+            }
+            int row = source.getRowTable().findLiveRow(key);
+            if (row >= 0) {
+                return new SourceRow(source, row);
+            }
+            if (source.getRowTable().hasOperationAfter(key, source.getHiddenThroughTs())) {
+                break;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the size of the text and the attributes that a head indexes for {@code mutation}. */
+    public static long measureContentBytes(Mutation mutation, List<? extends RowSource> newestFirst) {
+        Operation operation = mutation.operation();
+        long sizeBytes =
+                (long) operation.getText().size() + operation.getAttributes().size();
+        SourceRow liveRow = operation.getIsPatch()
+                ? findLiveRow(new DocumentKey(mutation.collectionId(), operation.getId()), newestFirst)
+                : null;
+        if (liveRow == null) {
+            return sizeBytes;
+        }
+        StoredText stored = liveRow.source().findStoredText();
+        return sizeBytes
+                + liveRow.source().getAttributes(liveRow.row()).size()
+                + (stored == null
+                        ? (long) Float.BYTES * operation.getVectorDimensionCount()
+                        : stored.getSizeBytes(liveRow.row()));
+    }
+
+    long getClientVersion() {
+        return patchedRow == null && mutation.operation().hasVersion()
+                ? mutation.operation().getVersion()
+                : RowSource.NO_VERSION;
+    }
+
+    /** Returns the operation, or the upsert that a patch amounts to. That has no text or vector without stored text. */
+    Operation expandOperation() {
+        Operation operation = mutation.operation();
+        if (patchedRow == null) {
+            return operation;
+        }
+        Operation.Builder upsert = operation.toBuilder()
+                .clearIsPatch()
+                .setAttributes(patchAttributes(
+                        patchedRow.source().getAttributes(patchedRow.row()), operation.getAttributes()));
+        StoredText stored = patchedRow.source().findStoredText();
+        if (stored != null) {
+            upsert.setText(stored.getText(patchedRow.row())).setVector(stored.getVector(patchedRow.row()));
+        }
+        return upsert.build();
+    }
+
+    private static ByteString patchAttributes(ByteString attributes, ByteString patch) {
+        Map<String, Attribute> entries = new LinkedHashMap<>();
+        try {
+            for (Attribute attribute :
+                    Attributes.parseFrom(attributes.concat(patch)).getEntriesList()) {
+                if (attribute.getValue().getKindCase() == Value.KindCase.KIND_NOT_SET) {
+                    entries.remove(attribute.getName());
+                } else {
+                    entries.put(attribute.getName(), attribute);
+                }
+            }
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalArgumentException(
+                    "The attributes of a patch or its document are not an Attributes message", exception);
+        }
+        return Attributes.newBuilder().addAllEntries(entries.values()).build().toByteString();
+    }
+}

@@ -1,0 +1,51 @@
+package io.tidemark.index.stored;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.io.Columns;
+import java.lang.foreign.MemorySegment;
+
+/** Reads a text file. A record is the text's length and bytes and, if that length has its sign bit set, the vector's. */
+final class SegmentText implements StoredText {
+    static final int HAS_VECTOR = Integer.MIN_VALUE;
+
+    private final MemorySegment body;
+    private final MemorySegment offsets;
+
+    SegmentText(MemorySegment body, int rowCount) {
+        this.body = body;
+        this.offsets = body.asSlice(body.byteSize() - (long) Long.BYTES * rowCount);
+    }
+
+    @Override
+    public ByteString getText(int row) {
+        return readField(Columns.getLong(offsets, row));
+    }
+
+    @Override
+    public ByteString getVector(int row) {
+        long offset = Columns.getLong(offsets, row);
+        return hasVector(offset) ? readField(skipField(offset)) : ByteString.EMPTY;
+    }
+
+    @Override
+    public int getSizeBytes(int row) {
+        long offset = Columns.getLong(offsets, row);
+        return getLength(offset) + (hasVector(offset) ? getLength(skipField(offset)) : 0);
+    }
+
+    private boolean hasVector(long offset) {
+        return (body.get(Columns.INT, offset) & HAS_VECTOR) != 0;
+    }
+
+    private int getLength(long offset) {
+        return body.get(Columns.INT, offset) & ~HAS_VECTOR;
+    }
+
+    private long skipField(long offset) {
+        return offset + Integer.BYTES + getLength(offset);
+    }
+
+    private ByteString readField(long offset) {
+        return Columns.copyByteString(body, offset + Integer.BYTES, skipField(offset));
+    }
+}

@@ -1,0 +1,45 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.Segment;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.lucene.util.IOSupplier;
+
+/**
+ * The segments of one partition that flushes of versions and patches have read. They stay open, because opening one
+ * takes time in proportion to its size. Thread-safe; the monitor is not held during I/O.
+ */
+final class OpenSegments {
+    private final Map<String, Segment> segmentsByName = new HashMap<>();
+
+    /** Returns a reference that the caller closes. Only one thread at a time may call this. */
+    Segment acquireSegment(SegmentInfo info, IOSupplier<Segment> opener) throws IOException {
+        synchronized (this) {
+            Segment segment = segmentsByName.get(info.getName());
+            if (segment != null) {
+                segment.retain();
+                return segment;
+            }
+        }
+        Segment segment = opener.get();
+        segment.retain();
+        synchronized (this) {
+            segmentsByName.put(info.getName(), segment);
+        }
+        return segment;
+    }
+
+    /** Closes each segment that has a file whose key is not retained. */
+    synchronized void retainSegments(Predicate<String> isKeyRetained) {
+        for (Segment segment : List.copyOf(segmentsByName.values())) {
+            if (!ObjectKeys.listKeys(List.of(segment.getInfo())).stream().allMatch(isKeyRetained)) {
+                segmentsByName.remove(segment.getName());
+                segment.close();
+            }
+        }
+    }
+}

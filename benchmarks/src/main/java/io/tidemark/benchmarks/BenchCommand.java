@@ -4,6 +4,7 @@ import io.tidemark.benchmarks.failure.FailureCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
 import io.tidemark.benchmarks.partition.PartitionCommand;
 import io.tidemark.benchmarks.peer.CompareCommand;
+import io.tidemark.benchmarks.scale.ScaleCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Spec;
             PartitionCommand.class,
             FailureCommand.class,
             FaultsCommand.class,
+            ScaleCommand.class,
             CompareCommand.class
         })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
@@ -34,6 +36,6 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() {
         throw new ParameterException(
                 spec.commandLine(),
-                "Missing subcommand: generate, run, operations, relevance, failure, faults or compare");
+                "Missing subcommand: generate, run, operations, relevance, failure, faults, scale or compare");
     }
 }

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * Repeats a request on the other broker if its broker is down, as a load balancer would. A broker's own refusal is never
  * repeated, and the latency covers both attempts.
  */
-record FailoverEngine(SearchEngine delegate) implements SearchEngine {
+public record FailoverEngine(SearchEngine delegate) implements SearchEngine {
     @Override
     public void createCollection(Workload.CollectionLine collection) {
         delegate.createCollection(collection);

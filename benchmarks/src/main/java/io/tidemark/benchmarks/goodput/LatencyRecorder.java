@@ -28,6 +28,12 @@ public final class LatencyRecorder implements ReplayListener {
     private final StalenessTracker stalenessTracker;
     private final long startNanos;
 
+    /** Everything that one recorder holds, for another process to merge. */
+    public record Encoded(
+            List<LatencyDistribution.Encoded> totals,
+            Map<String, LatencyDistribution.Encoded> queriesByGroup,
+            long changeCount) {}
+
     public LatencyRecorder(StalenessTracker stalenessTracker, long startNanos) {
         this.stalenessTracker = stalenessTracker;
         this.startNanos = startNanos;
@@ -69,6 +75,22 @@ public final class LatencyRecorder implements ReplayListener {
         }
     }
 
+    public Encoded encodeLatencies() {
+        Map<String, LatencyDistribution.Encoded> groups = new TreeMap<>();
+        queriesByGroup.forEach((group, latencies) -> groups.put(group, latencies.encodeLatencies()));
+        return new Encoded(
+                listTotals().stream().map(LatencyDistribution::encodeLatencies).toList(), groups, changeCount.sum());
+    }
+
+    public void addEncoded(Encoded other) {
+        List<LatencyDistribution> totals = listTotals();
+        for (int index = 0; index < totals.size(); index++) {
+            totals.get(index).addEncoded(other.totals().get(index));
+        }
+        other.queriesByGroup().forEach((group, latencies) -> getGroup(group).addEncoded(latencies));
+        changeCount.add(other.changeCount());
+    }
+
     /** Combines the recorded requests with the other measurements of the same period. */
     public TrialReport createReport(
             double rate,
@@ -100,15 +122,21 @@ public final class LatencyRecorder implements ReplayListener {
         return summaries;
     }
 
+    private List<LatencyDistribution> listTotals() {
+        return List.of(queries, writes, staleness, minTsQueries, sendDelays);
+    }
+
+    private LatencyDistribution getGroup(String group) {
+        return queriesByGroup.computeIfAbsent(group, _ -> new LatencyDistribution());
+    }
+
     private boolean isMeasured(Timing timing) {
         return timing.scheduledNanos() - startNanos >= 0;
     }
 
     private List<LatencyDistribution> listDistributions(QueryLabels labels) {
         List<LatencyDistribution> distributions = new ArrayList<>(List.of(queries));
-        labels.listGroups()
-                .forEach(group ->
-                        distributions.add(queriesByGroup.computeIfAbsent(group, _ -> new LatencyDistribution())));
+        labels.listGroups().forEach(group -> distributions.add(getGroup(group)));
         if (labels.queryClass().equals(QueryLabels.READ_YOUR_WRITE)) {
             distributions.add(minTsQueries);
         }

@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.replay;
 
+import io.tidemark.benchmarks.workload.RequestSource;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.ApiError;
 import io.tidemark.client.SearchRequest;
@@ -31,32 +32,34 @@ public final class Replayer implements AutoCloseable {
     /** Bounds the connections of each stream. A request above the bound is reported as refused, and is not sent. */
     private static final int MAX_IN_FLIGHT_COUNT = 4096;
 
+    /** Above one arrival a tick, a scheduler wakes once a tick. The wait counts towards the request's latency. */
+    private static final long TICK_NANOS = 2_000_000;
+
     private static final int READ_YOUR_WRITE_WORD_COUNT = 3;
 
     private record DocumentKey(String collection, String id) {}
 
     private final SearchEngine engine;
     private final Map<String, Long> documentCounts = new HashMap<>();
-    private final CyclicReader<Workload.QueryLine> queries;
-    private final CyclicReader<Workload.WriteLine> writes;
+    private final RequestSource source;
     private final Map<DocumentKey, CompletableFuture<Boolean>> pendingWrites = new ConcurrentHashMap<>();
     private final Semaphore queryPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
     private final Semaphore writePermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
     private final SplittableRandom arrivalSeeds = new SplittableRandom(1);
 
     public Replayer(SearchEngine engine, Workload workload) {
+        this(engine, new WorkloadFiles(workload));
+    }
+
+    public Replayer(SearchEngine engine, RequestSource source) {
         this.engine = engine;
-        workload.readCollections().forEach(line -> documentCounts.put(line.collection(), line.expectedDocumentCount()));
-        queries = new CyclicReader<>(workload.getQueriesFile(), Workload.QueryLine.class);
-        writes = new CyclicReader<>(workload.getWritesFile(), Workload.WriteLine.class);
-        if (queries.getRecordCount() == 0) {
-            throw new IllegalArgumentException(workload.getQueriesFile() + " has no queries");
-        }
+        this.source = source;
+        source.listCollections().forEach(line -> documentCounts.put(line.collection(), line.expectedDocumentCount()));
     }
 
     /** Returns the share of the workload that has been replayed; above 1, requests have repeated. */
     public double getPassCount() {
-        return queries.getPassCount();
+        return source.getPassCount();
     }
 
     /** Sends {@code queryRate} queries a second and writes in proportion, and returns when all have ended. */
@@ -66,7 +69,7 @@ public final class Replayer implements AutoCloseable {
 
     /** Returns the write requests a second that accompany {@code queryRate}. */
     public double computeWriteRate(double queryRate) {
-        return queryRate * writes.getRecordCount() / queries.getRecordCount();
+        return queryRate * source.getWritesPerQuery();
     }
 
     /** Sends at the given rates until {@code duration} has passed or {@code isStopped} returns true. */
@@ -87,10 +90,10 @@ public final class Replayer implements AutoCloseable {
                             writeArrivals,
                             isStopped,
                             scheduledNanos ->
-                                    requests.submitTask(enqueueWrite(writes.readRecord(), scheduledNanos, listeners))),
+                                    requests.submitTask(enqueueWrite(source.readWrite(), scheduledNanos, listeners))),
                     writeScheduler);
             scheduleArrivals(queryRate, duration, queryArrivals, isStopped, scheduledNanos -> {
-                Workload.QueryLine query = queries.readRecord();
+                Workload.QueryLine query = source.readQuery();
                 requests.submitTask(() -> runQuery(query, scheduledNanos, listeners));
             });
             writeStream.join();
@@ -109,10 +112,11 @@ public final class Replayer implements AutoCloseable {
     private static void scheduleArrivals(
             double rate, Duration duration, SplittableRandom random, BooleanSupplier isStopped, LongConsumer sender) {
         long startNanos = System.nanoTime();
+        long tickNanos = rate * TICK_NANOS > 1e9 ? TICK_NANOS : 1;
         for (double offset = random.nextExponential() * 1e9 / rate;
                 offset < duration.toNanos() && !isStopped.getAsBoolean();
                 offset += random.nextExponential() * 1e9 / rate) {
-            waitUntil(startNanos + (long) offset);
+            waitUntil(startNanos + Math.ceilDiv((long) offset, tickNanos) * tickNanos);
             sender.accept(startNanos + (long) offset);
         }
     }
@@ -244,7 +248,6 @@ public final class Replayer implements AutoCloseable {
 
     @Override
     public void close() {
-        queries.close();
-        writes.close();
+        source.close();
     }
 }

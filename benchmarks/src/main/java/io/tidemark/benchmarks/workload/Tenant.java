@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,31 +40,55 @@ public final class Tenant {
     private final TicketText text;
     private final int index;
     private final String name;
+    private final int documentCount;
+    private final Shard shard;
+    // The remaining fields count and number the tickets of `shard` only.
     private final int initialTicketCount;
     private final Map<Integer, Integer> revisions = new HashMap<>();
     private final Set<Integer> deletedTickets = new HashSet<>();
     private int ticketCount;
 
-    Tenant(TicketText text, int index, String name, int initialTicketCount) {
+    Tenant(TicketText text, int index, String name, int documentCount, Shard shard) {
+        if (documentCount < shard.count()) {
+            throw new IllegalArgumentException(name + " has " + documentCount + " documents, which is fewer than the "
+                    + shard.count() + " clients");
+        }
         this.text = text;
         this.index = index;
         this.name = name;
-        this.initialTicketCount = initialTicketCount;
+        this.documentCount = documentCount;
+        this.shard = shard;
+        this.initialTicketCount = shard.countTickets(documentCount);
         this.ticketCount = initialTicketCount;
     }
 
     /** Returns the only tenant of the whole-corpus workload. */
     public static Tenant createWholeCorpus(long seed, int ticketCount) {
-        return new Tenant(new TicketText(seed), 0, "tickets", ticketCount);
+        return new Tenant(new TicketText(seed), 0, "tickets", ticketCount, Shard.WHOLE);
     }
 
     Workload.CollectionLine toCollectionLine() {
-        return new Workload.CollectionLine(name, initialTicketCount);
+        return new Workload.CollectionLine(name, documentCount);
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    int getInitialTicketCount() {
+        return initialTicketCount;
+    }
+
+    /** Returns the shard's tickets at positions {@code [start, end)}, before any write. Thread-safe. */
+    public List<Document> generateInitialTickets(int start, int end) {
+        return IntStream.range(start, end)
+                .mapToObj(position -> generateShardTicket(position, 0))
+                .toList();
     }
 
     void generateLoad(Consumer<Workload.LoadLine> output) {
         for (int ticket = 0; ticket < initialTicketCount; ticket++) {
-            Document document = generateTicket(ticket, 0);
+            Document document = generateShardTicket(ticket, 0);
             output.accept(new Workload.LoadLine(name, document.id(), document.text(), document.attributes()));
         }
     }
@@ -79,11 +104,12 @@ public final class Tenant {
             return new Workload.WriteLine(name, List.of(), List.of(deleteTicket(removedTicket)), readYourWrite);
         }
         if (percentile >= 75 || deletedTickets.contains(editedTicket)) {
-            return new Workload.WriteLine(name, List.of(generateTicket(ticketCount++, 0)), List.of(), readYourWrite);
+            return new Workload.WriteLine(
+                    name, List.of(generateShardTicket(ticketCount++, 0)), List.of(), readYourWrite);
         }
-        Document edited = generateTicket(editedTicket, revisions.merge(editedTicket, 1, Integer::sum));
+        Document edited = generateShardTicket(editedTicket, revisions.merge(editedTicket, 1, Integer::sum));
         if (percentile < 13 && isRemovable) {
-            String removedText = generateTicket(removedTicket, revisions.getOrDefault(removedTicket, 0))
+            String removedText = generateShardTicket(removedTicket, revisions.getOrDefault(removedTicket, 0))
                     .text();
             Document merged = new Document(edited.id(), edited.text() + "\n" + removedText, edited.attributes());
             return new Workload.WriteLine(name, List.of(merged), List.of(deleteTicket(removedTicket)), readYourWrite);
@@ -112,7 +138,7 @@ public final class Tenant {
         int topic = TicketText.sampleTopic(random, index);
         int percentile = random.nextInt(100);
         if (percentile < 4) {
-            return TicketText.formatIdentifier(random.nextInt(ticketCount) / 5 * 5);
+            return TicketText.formatIdentifier(random.nextInt(ticketCount * shard.count()) / 5 * 5);
         }
         if (percentile < 8) {
             return text.generateProse(random, topic, random.nextInt(20, 100));
@@ -137,7 +163,7 @@ public final class Tenant {
                 new Filter.Range(
                         "created_at",
                         null,
-                        computeCreatedAt((int) (ticketCount * random.nextDouble(0.7, 0.99))),
+                        computeCreatedAt((int) (ticketCount * shard.count() * random.nextDouble(0.7, 0.99))),
                         null,
                         null);
             case 7 -> new Filter.And(List.of(isActive, new Filter.Not(new Filter.Equal("public", true))));
@@ -186,6 +212,10 @@ public final class Tenant {
         return new Document(formatId(ticket), body, attributes);
     }
 
+    private Document generateShardTicket(int position, int revision) {
+        return generateTicket(shard.getTicket(position), revision);
+    }
+
     private String generateCannedReply(SplittableRandom random) {
         SplittableRandom reply =
                 deriveRandom(Purpose.CANNED_REPLY, TicketText.sampleZipf(random, CANNED_REPLY_COUNT, 3), 0);
@@ -194,7 +224,7 @@ public final class Tenant {
 
     private String deleteTicket(int ticket) {
         deletedTickets.add(ticket);
-        return formatId(ticket);
+        return formatId(shard.getTicket(ticket));
     }
 
     private SplittableRandom deriveRandom(Purpose purpose, int key, int revision) {

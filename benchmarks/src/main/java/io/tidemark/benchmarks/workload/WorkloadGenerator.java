@@ -4,10 +4,8 @@ import io.tidemark.client.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import tools.jackson.databind.SequenceWriter;
 import tools.jackson.databind.SerializationFeature;
 
@@ -28,15 +26,8 @@ public record WorkloadGenerator(long seed, int documentCount, int tenantCount, i
 
     public void writeWorkload(Workload workload) throws IOException {
         Files.createDirectories(workload.directory());
-        TicketText text = new TicketText(seed);
-        int[] endOffsets = computeEndOffsets();
-        List<Tenant> tenants = IntStream.range(0, tenantCount)
-                .mapToObj(index -> new Tenant(
-                        text,
-                        index,
-                        tenantCount == 1 ? "tickets" : "tenant-" + index,
-                        endOffsets[index] - (index == 0 ? 0 : endOffsets[index - 1])))
-                .toList();
+        TenantSizes sizes = new TenantSizes(documentCount, tenantCount, 1);
+        List<Tenant> tenants = sizes.createTenants(seed, Shard.WHOLE);
         try (SequenceWriter collections = openWriter(workload.getCollectionsFile());
                 SequenceWriter load = openWriter(workload.getLoadFile())) {
             for (Tenant tenant : tenants) {
@@ -49,35 +40,15 @@ public record WorkloadGenerator(long seed, int documentCount, int tenantCount, i
                 SequenceWriter writes = openWriter(workload.getWritesFile())) {
             long changeCount = 0;
             for (int queryNumber = 1; queryNumber <= queryCount; queryNumber++) {
-                queries.write(tenants.get(sampleTenantIndex(random, endOffsets)).generateQuery(random));
+                queries.write(tenants.get(sizes.sampleTenantIndex(random)).generateQuery(random));
                 while (changeCount < queryNumber * writesPerQuery) {
                     Workload.WriteLine write =
-                            tenants.get(sampleTenantIndex(random, endOffsets)).generateWrite(random);
+                            tenants.get(sizes.sampleTenantIndex(random)).generateWrite(random);
                     writes.write(write);
                     changeCount += write.listIds().size();
                 }
             }
         }
-    }
-
-    /** Returns the cumulative document counts; every tenant has at least one document. */
-    private int[] computeEndOffsets() {
-        double[] weights = IntStream.rangeClosed(1, tenantCount)
-                .mapToDouble(rank -> 1.0 / rank)
-                .toArray();
-        for (int index = 1; index < tenantCount; index++) {
-            weights[index] += weights[index - 1];
-        }
-        return IntStream.range(0, tenantCount)
-                .map(index -> index
-                        + 1
-                        + (int) Math.round((documentCount - tenantCount) * weights[index] / weights[tenantCount - 1]))
-                .toArray();
-    }
-
-    private int sampleTenantIndex(SplittableRandom random, int[] endOffsets) {
-        int index = Arrays.binarySearch(endOffsets, random.nextInt(documentCount) + 1);
-        return index >= 0 ? index : -index - 1;
     }
 
     private static SequenceWriter openWriter(Path file) {

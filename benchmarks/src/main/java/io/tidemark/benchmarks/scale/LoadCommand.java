@@ -1,0 +1,91 @@
+package io.tidemark.benchmarks.scale;
+
+import io.tidemark.benchmarks.replay.BoundedExecutor;
+import io.tidemark.benchmarks.replay.Loader;
+import io.tidemark.benchmarks.replay.ReplayListener;
+import io.tidemark.benchmarks.replay.Replayer;
+import io.tidemark.benchmarks.replay.TidemarkEngine;
+import io.tidemark.benchmarks.workload.StreamedWorkload.LoadBatch;
+import io.tidemark.client.BrokerOptions;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkClient;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "load",
+        description = "Generates and writes this client's share of the documents. It needs no reader.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true)
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class LoadCommand implements Runnable {
+    private static final int BATCH_DOCUMENT_COUNT = 1000;
+    private static final int PROGRESS_LINE_COUNT = 20;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private BrokerOptions brokers;
+
+    @Mixin
+    private WorkloadOptions options;
+
+    @Option(names = "--parallelism", paramLabel = "N", description = "Batches in flight from this client.")
+    private int parallelism = 32;
+
+    @Option(names = "--max-rate", paramLabel = "N", description = "Documents a second from all clients together.")
+    private double maxRate = Double.POSITIVE_INFINITY;
+
+    @Override
+    public void run() {
+        if (parallelism < 1 || !(maxRate > 0)) {
+            throw new IllegalArgumentException("--parallelism and --max-rate must be positive");
+        }
+        List<LoadBatch> batches = new ArrayList<>(options.createWorkload(0).listLoadBatches(BATCH_DOCUMENT_COUNT));
+        if (!batches.getFirst().tenant().equals(batches.getLast().tenant())) {
+            // In order, all clients would write to the partition of one tenant at a time.
+            Collections.shuffle(batches, new Random(options.getShard().index()));
+        }
+        long startNanos = System.nanoTime();
+        long documentCount = 0;
+        try (TidemarkClient client = brokers.createClient(ClientOptions.NO_RETRIES);
+                BoundedExecutor executor = new BoundedExecutor(parallelism)) {
+            Loader loader = new Loader(
+                    new TidemarkEngine(client, TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION),
+                    new ReplayListener() {},
+                    parallelism);
+            for (int index = 0; index < batches.size(); index++) {
+                LoadBatch batch = batches.get(index);
+                Replayer.waitUntil(startNanos
+                        + (long) (documentCount * 1e9 * options.getShard().count() / maxRate));
+                executor.submitTask(() -> loader.writeBatch(
+                        batch.tenant().getName(), batch.tenant().generateInitialTickets(batch.start(), batch.end())));
+                documentCount += batch.end() - batch.start();
+                if ((index + 1) % Math.ceilDiv(batches.size(), PROGRESS_LINE_COUNT) == 0) {
+                    printProgress("Sent", documentCount, startNanos);
+                }
+            }
+        }
+        printProgress("Loaded", documentCount, startNanos);
+    }
+
+    private void printProgress(String verb, long documentCount, long startNanos) {
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        Locale.ROOT,
+                        "%s %d documents in %.1f s%n",
+                        verb,
+                        documentCount,
+                        (System.nanoTime() - startNanos) / 1e9);
+    }
+}

@@ -11,6 +11,8 @@ public final class Limits {
     public static final int MAX_FILTER_DEPTH = 32;
     public static final int MAX_FILTER_VALUE_COUNT = 10_000;
     public static final int MAX_HIT_COUNT = 1_000;
+    public static final int MAX_FACET_VALUE_COUNT = 100_000;
+    public static final int MAX_VECTOR_DIMENSION_COUNT = 1_536;
     public static final int MAX_TIMEOUT_MS = 30_000;
 
     private Limits() {}

@@ -35,11 +35,8 @@ public final class CollectionService {
         return collection;
     }
 
-    /** A {@code partitionCount} of 0 means all partitions. */
-    public Collection createCollection(String name, int partitionCount, Deadline deadline) {
-        Command command = Command.newBuilder()
-                .setCreateCollection(CreateCollection.newBuilder().setName(name).setPartitionCount(partitionCount))
-                .build();
+    public Collection createCollection(CreateCollection settings, Deadline deadline) {
+        Command command = Command.newBuilder().setCreateCollection(settings).build();
         return Futures.awaitController(controller.submitCommand(command), deadline)
                 .getCollection();
     }

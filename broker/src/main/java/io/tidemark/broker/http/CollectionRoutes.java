@@ -4,6 +4,7 @@ import io.helidon.http.Method;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.catalog.WriteRequest;
 import io.tidemark.broker.catalog.WriteService;
@@ -15,6 +16,7 @@ import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.json.WriteParser;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.GetRequest;
+import io.tidemark.broker.search.ScanRequest;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.broker.search.SearchService;
 import io.tidemark.broker.snapshot.SnapshotRequest;
@@ -43,14 +45,15 @@ public record CollectionRoutes(
                 new Route(Method.POST, path + "/write", "write", this::commitWrite),
                 new Route(Method.POST, path + "/search", "search", this::searchCollection),
                 new Route(Method.POST, path + "/get", "get", this::getDocuments),
+                new Route(Method.POST, path + "/scan", "scan", this::scanCollection),
                 new Route(Method.GET, path + "/changes", "changes", List.of("after_ts", "limit"), this::readChanges));
     }
 
     private JsonBody createCollection(Exchange exchange) {
         String name = exchange.getCollectionName();
-        int partitionCount = AdminParser.parseCollectionSettings(exchange.readBody(), view.getPartitionCount());
-        return Responses.describeCollection(
-                collections.createCollection(name, partitionCount, exchange.createDefaultDeadline()));
+        CreateCollection settings =
+                AdminParser.parseCollectionSettings(name, exchange.readBody(), view.getPartitionCount());
+        return Responses.describeCollection(collections.createCollection(settings, exchange.createDefaultDeadline()));
     }
 
     /** Counts at a fresh cut, so that the result reflects every acknowledged write, creation and drop. */
@@ -107,6 +110,13 @@ public record CollectionRoutes(
         GetRequest request = ReadParser.parseGet(exchange.readBody());
         return Responses.describeDocuments(
                 documents.getDocuments(name, request, exchange.createDeadline(request.timeoutMs()), exchange.memory()));
+    }
+
+    private JsonBody scanCollection(Exchange exchange) {
+        String name = exchange.getCollectionName();
+        ScanRequest request = ReadParser.parseScan(exchange.readBody());
+        return Responses.describeScan(documents.scanCollection(
+                name, request, exchange.createDeadline(request.timeoutMs()), exchange.memory()));
     }
 
     private JsonBody readChanges(Exchange exchange) {

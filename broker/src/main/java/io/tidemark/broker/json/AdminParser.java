@@ -1,10 +1,11 @@
 package io.tidemark.broker.json;
 
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.PinService;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.function.Function;
 
 /** Parses the bodies of requests that go to the controller. An empty body is an empty object. */
 public final class AdminParser {
@@ -12,22 +13,27 @@ public final class AdminParser {
 
     private AdminParser() {}
 
-    /** Returns the collection's partition count, or 0 for all partitions. */
-    public static int parseCollectionSettings(byte[] body, int clusterPartitionCount) {
-        return parseOptionalBody(body, input -> {
-            int partitionCount = 0;
+    public static CreateCollection parseCollectionSettings(
+            String collectionName, byte[] body, int clusterPartitionCount) {
+        return JsonInput.parseOptionalBody(body, input -> {
+            CreateCollection.Builder settings = CreateCollection.newBuilder().setName(collectionName);
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
-                if (!name.equals("partitions")) {
-                    throw input.refuseField("partitions");
+                switch (name) {
+                    case "partitions" ->
+                        settings.setPartitionCount(input.readOptionalInteger(1, clusterPartitionCount, 0));
+                    case "analyzer" -> settings.setAnalyzer(readAnalyzer(input));
+                    case "vector_dimensions" ->
+                        settings.setVectorDimensionCount(
+                                input.readOptionalInteger(1, Limits.MAX_VECTOR_DIMENSION_COUNT, 0));
+                    default -> throw input.refuseField("partitions, analyzer or vector_dimensions");
                 }
-                partitionCount = input.readOptionalInteger(1, clusterPartitionCount, 0);
             }
-            return partitionCount;
+            return settings.build();
         });
     }
 
     public static boolean parseIndexingPaused(byte[] body) {
-        return parseOptionalBody(body, input -> {
+        return JsonInput.parseOptionalBody(body, input -> {
             Boolean isPaused = null;
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
                 if (!name.equals("paused")) {
@@ -43,7 +49,7 @@ public final class AdminParser {
     }
 
     public static PinRequest parsePin(byte[] body) {
-        return parseOptionalBody(body, input -> {
+        return JsonInput.parseOptionalBody(body, input -> {
             OptionalLong snapshotTs = OptionalLong.empty();
             OptionalLong ttlMs = OptionalLong.empty();
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
@@ -66,8 +72,12 @@ public final class AdminParser {
         return request.ttlMs();
     }
 
-    private static <T> T parseOptionalBody(byte[] body, Function<JsonInput, T> reader) {
-        return JsonInput.parseBody(body.length == 0 ? "{}".getBytes(StandardCharsets.UTF_8) : body, reader);
+    private static AnalyzerKind readAnalyzer(JsonInput input) {
+        return switch (input.isNull() ? "standard" : input.readString()) {
+            case "standard" -> AnalyzerKind.STANDARD;
+            case "english" -> AnalyzerKind.ENGLISH;
+            default -> throw input.refuseType("standard or english");
+        };
     }
 
     public record PinRequest(OptionalLong snapshotTs, long ttlMs) {}

@@ -6,9 +6,13 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.catalog.ClientVectors;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -35,6 +39,8 @@ final class JsonInput {
             .build();
 
     private final JsonParser parser;
+    /** Reused for each vector of a request. */
+    private float @Nullable [] components;
 
     private JsonInput(JsonParser parser) {
         this.parser = parser;
@@ -70,6 +76,11 @@ final class JsonInput {
                     : " at byte " + (e.getLocation().getByteOffset() + start);
             throw createFailure("The request body is not valid JSON" + location + ": " + e.getOriginalMessage());
         }
+    }
+
+    /** Like {@link #parseBody}, but an empty body is an empty object. */
+    static <T> T parseOptionalBody(byte[] body, Function<JsonInput, T> reader) {
+        return parseBody(body.length == 0 ? new byte[] {'{', '}'} : body, reader);
     }
 
     static TidemarkException createFailure(String message) {
@@ -145,6 +156,58 @@ final class JsonInput {
         return id;
     }
 
+    String readAttributeName() {
+        return readUtf8(MAX_NAME_BYTES).toStringUtf8();
+    }
+
+    /** Reads an array of at most {@code maxCount} distinct elements, and drops repeats. */
+    <T> List<T> readDistinctElements(int maxCount, Function<JsonInput, T> elementReader) {
+        requireArray();
+        Set<T> elements = new LinkedHashSet<>();
+        while (advanceElement()) {
+            elements.add(elementReader.apply(this));
+            if (elements.size() > maxCount) {
+                throw refuseValue("exceeds the limit of " + maxCount + " elements; split the request");
+            }
+        }
+        return List.copyOf(elements);
+    }
+
+    /** Returns the vector in the form of {@link ClientVectors}, or no bytes for null. */
+    ByteString readOptionalVector() {
+        if (isNull()) {
+            return ByteString.EMPTY;
+        }
+        requireArray();
+        if (components == null) {
+            components = new float[Limits.MAX_VECTOR_DIMENSION_COUNT];
+        }
+        int count = 0;
+        while (advanceElement()) {
+            if (count == components.length) {
+                throw refuseValue("exceeds the limit of " + components.length + " components");
+            }
+            // Parsing through float64 would round twice.
+            float component = getToken().isNumeric() ? parser.getFloatValue() : Float.NaN;
+            if (!Float.isFinite(component)) {
+                throw refuseType("a number within the range of float32");
+            }
+            components[count++] = component;
+        }
+        if (count == 0) {
+            throw refuseValue("must not be empty; omit it for no vector");
+        }
+        return ClientVectors.encodeVector(components, count);
+    }
+
+    double readNonNegativeNumber(int maximum) {
+        if (!getToken().isNumeric() || parser.getDoubleValue() < 0 || parser.getDoubleValue() > maximum) {
+            throw refuseType("a number from 0 to " + maximum);
+        }
+        // This turns -0.0 into 0.0.
+        return Math.abs(parser.getDoubleValue());
+    }
+
     /** Returns the size of {@code text}, which belongs to the current value, after checking that it is Unicode. */
     int measureUtf8(String text) {
         try {
@@ -173,6 +236,11 @@ final class JsonInput {
             throw refuseType("true or false");
         }
         return getToken() == JsonToken.VALUE_TRUE;
+    }
+
+    /** Reads an optional boolean, for which null means false. */
+    boolean readFlag() {
+        return !isNull() && readBoolean();
     }
 
     /** Reads an optional integer, for which null means {@code defaultValue}. */

@@ -1,29 +1,26 @@
 package io.tidemark.broker.json;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.LogClient.ChangePage;
-import io.tidemark.api.proto.Attribute;
-import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.StoredDocument;
-import io.tidemark.api.proto.Value;
 import io.tidemark.broker.search.DocumentService.DocumentCount;
 import io.tidemark.broker.search.DocumentService.Documents;
-import io.tidemark.broker.search.RankedHit;
-import io.tidemark.broker.search.RankedHit.LaneRank;
+import io.tidemark.broker.search.FieldSelection;
+import io.tidemark.broker.search.ScanPage;
 import io.tidemark.broker.search.SearchPage;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
 
-/** The response bodies of the API. A score is printed as the shortest decimal that parses to its float32. */
+/** The response bodies of the API. */
 public final class Responses {
     private Responses() {}
 
@@ -32,8 +29,8 @@ public final class Responses {
             json.writeObjectPropertyStart("error");
             json.writeStringProperty("code", failure.getCode().getWireName());
             // Encoding replaces any unpaired surrogate that the message quotes from the request.
-            json.writeName("message");
-            writeUtf8(json, ByteString.copyFromUtf8(String.valueOf(failure.getMessage())));
+            DocumentWriter.writeUtf8Property(
+                    json, "message", ByteString.copyFromUtf8(String.valueOf(failure.getMessage())));
             json.writeBooleanProperty("retryable", failure.getCode().isRetryable());
             if (failure instanceof CommitUnknownException unknown) {
                 json.writeNumberProperty("commit_deadline_ts", unknown.getCommitDeadlineTs());
@@ -43,31 +40,25 @@ public final class Responses {
     }
 
     public static JsonBody describePage(SearchPage page) {
-        return json -> {
-            json.writeNumberProperty("snapshot_ts", page.snapshotTs());
-            json.writeNumberProperty("manifest_version", page.manifestVersion());
-            json.writeStringProperty("next_cursor", page.nextCursor());
-            if (page.isWindowExhausted()) {
-                json.writeBooleanProperty("window_exhausted", true);
-            }
-            json.writeArrayPropertyStart("hits");
-            for (int i = 0; i < page.hits().size(); i++) {
-                RankedHit hit = page.hits().get(i);
-                json.writeStartObject();
-                writeStoredDocument(json, page.documents().get(i));
-                json.writeNumberProperty("score", hit.score());
-                writeLaneRank(json, "keyword", hit.keyword());
-                writeLaneRank(json, "vector", hit.vector());
-                json.writeEndObject();
-            }
-            json.writeEndArray();
-        };
+        return new SearchResponse(page);
     }
 
     public static JsonBody describeDocuments(Documents documents) {
         return json -> {
             json.writeNumberProperty("snapshot_ts", documents.snapshotTs());
-            writeObjects(json, "documents", documents.documents(), document -> writeStoredDocument(json, document));
+            writeDocuments(json, documents.documents(), documents.fields());
+        };
+    }
+
+    public static JsonBody describeScan(ScanPage page) {
+        return json -> {
+            json.writeNumberProperty("snapshot_ts", page.snapshotTs());
+            json.writeStringProperty("next_cursor", page.nextCursor());
+            writeDocuments(json, filterList(page.entries(), entry -> !entry.getIsDeleted()), FieldSelection.ALL);
+            writeObjects(json, "deletes", filterList(page.entries(), StoredDocument::getIsDeleted), entry -> {
+                DocumentWriter.writeUtf8Property(json, "id", entry.getId());
+                json.writeNumberProperty("version", entry.getVersion());
+            });
         };
     }
 
@@ -83,6 +74,11 @@ public final class Responses {
             json.writeStringProperty("name", collection.getName());
             json.writeNumberProperty("partitions", collection.getPartitionCount());
             json.writeNumberProperty("created_ts", collection.getCreatedTs());
+            json.writeStringProperty(
+                    "analyzer", Ascii.toLowerCase(collection.getAnalyzer().name()));
+            if (collection.getVectorDimensionCount() > 0) {
+                json.writeNumberProperty("vector_dimensions", collection.getVectorDimensionCount());
+            }
         };
     }
 
@@ -117,71 +113,41 @@ public final class Responses {
         json.writeEndArray();
     }
 
+    private static void writeDocuments(JsonGenerator json, List<StoredDocument> documents, FieldSelection fields) {
+        writeObjects(
+                json,
+                "documents",
+                documents,
+                document -> DocumentWriter.writeDocument(json, document, fields, "vector"));
+    }
+
     private static void writeChange(JsonGenerator json, Change change) {
         List<Operation> operations = change.record().getOperationsList();
+        Consumer<Operation> operationWriter = operation -> DocumentWriter.writeOperation(json, operation);
         json.writeNumberProperty("commit_ts", change.commitTs());
         writeObjects(
                 json,
                 "upserts",
-                operations.stream()
-                        .filter(operation -> !operation.getIsDelete())
-                        .toList(),
-                upsert -> writeDocument(json, upsert.getId(), upsert.getText(), upsert.getAttributes()));
+                filterList(operations, operation -> !operation.getIsDelete() && !operation.getIsPatch()),
+                operationWriter);
         json.writeArrayPropertyStart("deletes");
-        operations.stream().filter(Operation::getIsDelete).forEach(delete -> writeUtf8(json, delete.getId()));
-        json.writeEndArray();
-    }
-
-    private static void writeStoredDocument(JsonGenerator json, StoredDocument document) {
-        writeDocument(json, document.getId(), document.getText(), document.getAttributes());
-        json.writeNumberProperty("commit_ts", document.getCommitTs());
-    }
-
-    private static void writeDocument(JsonGenerator json, ByteString id, ByteString text, ByteString attributes) {
-        json.writeName("id");
-        writeUtf8(json, id);
-        json.writeName("text");
-        writeUtf8(json, text);
-        json.writeObjectPropertyStart("attributes");
-        for (Attribute attribute : parseAttributes(attributes).getEntriesList()) {
-            json.writeName(attribute.getName());
-            writeValue(json, attribute.getValue());
-        }
-        json.writeEndObject();
-    }
-
-    private static void writeValue(JsonGenerator json, Value value) {
-        switch (value.getKindCase()) {
-            case STRING_VALUE -> json.writeString(value.getStringValue());
-            case INTEGER_VALUE -> json.writeNumber(value.getIntegerValue());
-            case BOOLEAN_VALUE -> json.writeBoolean(value.getBooleanValue());
-            case STRING_LIST -> {
-                json.writeStartArray();
-                value.getStringList().getValuesList().forEach(json::writeString);
-                json.writeEndArray();
+        for (Operation delete : filterList(operations, Operation::getIsDelete)) {
+            if (delete.hasVersion()) {
+                json.writeStartObject();
+                operationWriter.accept(delete);
+                json.writeEndObject();
+            } else {
+                DocumentWriter.writeUtf8(json, delete.getId());
             }
-            case KIND_NOT_SET -> json.writeNull();
+        }
+        json.writeEndArray();
+        List<Operation> patches = filterList(operations, Operation::getIsPatch);
+        if (!patches.isEmpty()) {
+            writeObjects(json, "patches", patches, operationWriter);
         }
     }
 
-    private static void writeLaneRank(JsonGenerator json, String laneName, @Nullable LaneRank laneRank) {
-        if (laneRank != null) {
-            json.writeObjectPropertyStart(laneName);
-            json.writeNumberProperty("rank", laneRank.rank());
-            json.writeNumberProperty("score", laneRank.score());
-            json.writeEndObject();
-        }
-    }
-
-    private static void writeUtf8(JsonGenerator json, ByteString utf8) {
-        json.writeUTF8String(utf8.toByteArray(), 0, utf8.size());
-    }
-
-    private static Attributes parseAttributes(ByteString attributes) {
-        try {
-            return Attributes.parseFrom(attributes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A stored document has malformed attributes", e);
-        }
+    private static <T> List<T> filterList(List<T> elements, Predicate<T> predicate) {
+        return elements.stream().filter(predicate).toList();
     }
 }

@@ -21,10 +21,14 @@ public final class WriteParser {
     /** A short string takes over ten times more heap than JSON, so the body limit alone does not bound arrays. */
     private static final int MAX_ARRAY_ELEMENT_COUNT = 100_000;
 
+    /** A component can take twice as many bytes in the log as in JSON. */
+    private static final int MAX_COMPONENT_COUNT = Limits.MAX_REQUEST_BYTES / Float.BYTES;
+
     private final JsonInput input;
     private final List<Operation.Builder> operations = new ArrayList<>();
     private final Set<ByteString> ids = new HashSet<>();
     private int documentElementCount;
+    private int componentCount;
 
     private WriteParser(JsonInput input) {
         this.input = input;
@@ -39,12 +43,11 @@ public final class WriteParser {
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
                 case "upserts" -> readOperations(this::readUpsert);
-                case "deletes" ->
-                    readOperations(
-                            () -> Operation.newBuilder().setId(readDistinctId()).setIsDelete(true));
+                case "deletes" -> readOperations(this::readDelete);
+                case "patches" -> readOperations(this::readPatch);
                 case "timeout_ms" ->
                     timeoutMs = input.readOptionalInteger(1, Limits.MAX_TIMEOUT_MS, DEFAULT_TIMEOUT_MS);
-                default -> throw input.refuseField("upserts, deletes or timeout_ms");
+                default -> throw input.refuseField("upserts, deletes, patches or timeout_ms");
             }
         }
         return new WriteRequest(operations, timeoutMs);
@@ -57,7 +60,7 @@ public final class WriteParser {
         input.requireArray();
         while (input.advanceElement()) {
             if (operations.size() == Limits.MAX_OPERATION_COUNT) {
-                throw JsonInput.createFailure("'upserts' and 'deletes' have more than the limit of "
+                throw JsonInput.createFailure("'upserts', 'deletes' and 'patches' have more than the limit of "
                         + Limits.MAX_OPERATION_COUNT + " operations; split the write");
             }
             operations.add(operationReader.get());
@@ -75,17 +78,73 @@ public final class WriteParser {
                     operation.setText(input.readUtf8(Limits.MAX_TEXT_BYTES));
                     hasText = true;
                 }
-                case "attributes" -> operation.setAttributes(input.isNull() ? ByteString.EMPTY : readAttributes());
-                default -> throw input.refuseField("id, text or attributes");
+                case "attributes" -> operation.setAttributes(input.isNull() ? ByteString.EMPTY : readAttributes(false));
+                case "version" -> readVersion(operation);
+                case "vector" -> operation.setVector(readVector());
+                default -> throw input.refuseField("id, text, attributes, version or vector");
             }
         }
-        if (operation.getId().isEmpty()) {
-            throw input.refuseValue("lacks 'id'; every document needs one");
-        }
+        requireId(operation);
         if (!hasText) {
             throw input.refuseValue("lacks 'text'; an upsert replaces the whole document, so pass \"\" for no text");
         }
         return operation;
+    }
+
+    private Operation.Builder readDelete() {
+        Operation.Builder operation = Operation.newBuilder().setIsDelete(true);
+        if (input.getToken() == JsonToken.VALUE_STRING) {
+            return operation.setId(readDistinctId());
+        }
+        if (input.getToken() != JsonToken.START_OBJECT) {
+            throw input.refuseType("a string, or an object with id and version");
+        }
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "id" -> operation.setId(readDistinctId());
+                case "version" -> readVersion(operation);
+                default -> throw input.refuseField("id or version");
+            }
+        }
+        requireId(operation);
+        return operation;
+    }
+
+    private Operation.Builder readPatch() {
+        input.requireObject();
+        Operation.Builder operation = Operation.newBuilder();
+        for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            switch (name) {
+                case "id" -> operation.setId(readDistinctId());
+                case "attributes" -> operation.setIsPatch(true).setAttributes(readAttributes(true));
+                default -> throw input.refuseField("id or attributes; use an upsert to change anything else");
+            }
+        }
+        requireId(operation);
+        if (!operation.getIsPatch()) {
+            throw input.refuseValue("lacks 'attributes'; name those to set, with null for those to remove");
+        }
+        return operation;
+    }
+
+    private void requireId(Operation.Builder operation) {
+        if (operation.getId().isEmpty()) {
+            throw input.refuseValue("lacks 'id'; every document needs one");
+        }
+    }
+
+    private void readVersion(Operation.Builder operation) {
+        input.readOptionalLong(0, Long.MAX_VALUE).ifPresent(operation::setVersion);
+    }
+
+    private ByteString readVector() {
+        ByteString vector = input.readOptionalVector();
+        componentCount += vector.size() / Float.BYTES;
+        if (componentCount > MAX_COMPONENT_COUNT) {
+            throw input.refuseValue(
+                    "exceeds the limit of " + MAX_COMPONENT_COUNT + " vector components in a write; split the write");
+        }
+        return vector;
     }
 
     private ByteString readDistinctId() {
@@ -97,7 +156,8 @@ public final class WriteParser {
         return id;
     }
 
-    private ByteString readAttributes() {
+    /** In a patch, a null becomes an entry without a value, which removes the attribute. */
+    private ByteString readAttributes(boolean isPatch) {
         input.requireObject();
         Attributes.Builder attributes = Attributes.newBuilder();
         documentElementCount = 0;
@@ -110,6 +170,8 @@ public final class WriteParser {
             input.measureUtf8(name);
             if (!input.isNull()) {
                 attributes.addEntries(Attribute.newBuilder().setName(name).setValue(readAttributeValue()));
+            } else if (isPatch) {
+                attributes.addEntries(Attribute.newBuilder().setName(name));
             }
         }
         return attributes.build().toByteString();

@@ -1,10 +1,13 @@
 package io.tidemark.broker.search;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.broker.snapshot.SnapshotRequest;
 
 /**
- * Where a search continues.
+ * Where a search or a scan continues.
  *
  * @param expiresTs the cluster timestamp after which the cursor is refused
  * @param offset the number of hits on earlier pages
@@ -23,6 +26,36 @@ record Cursor(
         long fusedDigest,
         Statistics statistics,
         SearchAfter lastHit) {
+
+    static Cursor createStart(SnapshotRead read, long manifestVersion, long expiresTs, long queryDigest) {
+        return new Cursor(
+                read.getCollection().getId(),
+                read.getSnapshotTs(),
+                manifestVersion,
+                expiresTs,
+                queryDigest,
+                0,
+                0,
+                Statistics.getDefaultInstance(),
+                SearchAfter.getDefaultInstance());
+    }
+
+    static TidemarkException createExpiryFailure(String reason) {
+        return new TidemarkException(
+                ErrorCode.CURSOR_EXPIRED, "'cursor' expired: " + reason + "; start again without a cursor");
+    }
+
+    /** Throws {@code invalid_request} unless a request with this digest and snapshot may continue here. */
+    void checkRequest(long requestDigest, SnapshotRequest snapshot) {
+        if (queryDigest != requestDigest
+                || snapshot.minTs() > snapshotTs
+                || snapshot.exactTs().orElse(snapshotTs) != snapshotTs) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "'cursor' belongs to a different search or scan; repeat the first request unchanged and add"
+                            + " 'cursor'");
+        }
+    }
 
     Cursor advancePosition(int hitCount, long newFusedDigest, Statistics newStatistics, SearchAfter newLastHit) {
         return new Cursor(

@@ -9,6 +9,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.broker.query.QuerySyntax;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -16,7 +17,10 @@ import java.util.Base64;
 
 /** Signs cursors with the cluster's key, so that any broker can continue one and no client can alter one. */
 final class CursorCodec {
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte PLAIN_FORMAT = 1;
+    /** The plain format with the last hit's sort value before its id. */
+    private static final byte SORT_VALUE_FORMAT = 2;
+
     private static final int FIXED_BYTES = 1 + 7 * Long.BYTES + Integer.BYTES + Float.BYTES;
     private static final int SIGNATURE_BYTES = 16;
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
@@ -39,17 +43,56 @@ final class CursorCodec {
                 .putBoolean(request.exact())
                 .putInt(request.query().size())
                 .putBytes(request.query().asReadOnlyByteBuffer());
+        putRankingOptions(hasher, request);
         if (request.filter() != null) {
             hasher.putBytes(request.filter().toByteArray());
         }
         return hasher.hash().asLong();
     }
 
+    static long computeScanDigest(String collectionName) {
+        return Hashing.murmur3_128()
+                .hashUnencodedChars("scan " + collectionName)
+                .asLong();
+    }
+
+    /** Adds a tag and the value of each option that is not at its default. */
+    private static void putRankingOptions(Hasher hasher, SearchRequest request) {
+        QuerySyntax syntax = request.syntax();
+        if (!syntax.equals(QuerySyntax.PLAIN)) {
+            hasher.putChar('q')
+                    .putInt(syntax.match().getNumber())
+                    .putBoolean(syntax.hasPhrases())
+                    .putBoolean(syntax.hasExclusions())
+                    .putBoolean(syntax.hasPrefix());
+        }
+        if (!request.vector().isEmpty()) {
+            hasher.putChar('v')
+                    .putInt(request.vector().size())
+                    .putBytes(request.vector().asReadOnlyByteBuffer());
+        }
+        if (request.sort() != null) {
+            hasher.putChar('s')
+                    .putInt(request.sort().getSerializedSize())
+                    .putBytes(request.sort().toByteArray());
+        }
+        if (!request.weights().equals(LaneWeights.DEFAULT)) {
+            hasher.putChar('w')
+                    .putDouble(request.weights().keyword())
+                    .putDouble(request.weights().vector());
+        }
+    }
+
     String encodeCursor(Cursor cursor) {
         ByteString lastId = cursor.lastHit().getId();
         byte[] statistics = cursor.statistics().toByteArray();
-        ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES + statistics.length + lastId.size() + SIGNATURE_BYTES)
-                .put(FORMAT_VERSION)
+        boolean hasSortValue = cursor.lastHit().hasSortValue();
+        ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES
+                        + statistics.length
+                        + (hasSortValue ? Long.BYTES : 0)
+                        + lastId.size()
+                        + SIGNATURE_BYTES)
+                .put(hasSortValue ? SORT_VALUE_FORMAT : PLAIN_FORMAT)
                 .putLong(cursor.collectionId())
                 .putLong(cursor.snapshotTs())
                 .putLong(cursor.manifestVersion())
@@ -60,6 +103,9 @@ final class CursorCodec {
                 .putInt(statistics.length)
                 .put(statistics)
                 .putFloat(cursor.lastHit().getScore());
+        if (hasSortValue) {
+            buffer.putLong(cursor.lastHit().getSortValue());
+        }
         lastId.copyTo(buffer);
         buffer.put(computeSignature(buffer.array(), buffer.position()));
         return ENCODER.encodeToString(buffer.array());
@@ -77,7 +123,7 @@ final class CursorCodec {
         if (payloadBytes < FIXED_BYTES
                 || !MessageDigest.isEqual(
                         computeSignature(bytes, payloadBytes), Arrays.copyOfRange(bytes, payloadBytes, bytes.length))
-                || bytes[0] != FORMAT_VERSION
+                || (bytes[0] != PLAIN_FORMAT && bytes[0] != SORT_VALUE_FORMAT)
                 || !ENCODER.encodeToString(bytes).equals(token)) {
             throw createInvalidCursorFailure();
         }
@@ -91,10 +137,15 @@ final class CursorCodec {
                 buffer.getLong(),
                 buffer.getLong(),
                 readStatistics(buffer),
-                SearchAfter.newBuilder()
-                        .setScore(buffer.getFloat())
-                        .setId(ByteString.copyFrom(buffer))
-                        .build());
+                readLastHit(buffer, bytes[0] == SORT_VALUE_FORMAT));
+    }
+
+    private static SearchAfter readLastHit(ByteBuffer buffer, boolean hasSortValue) {
+        SearchAfter.Builder lastHit = SearchAfter.newBuilder().setScore(buffer.getFloat());
+        if (hasSortValue) {
+            lastHit.setSortValue(buffer.getLong());
+        }
+        return lastHit.setId(ByteString.copyFrom(buffer)).build();
     }
 
     private static Statistics readStatistics(ByteBuffer buffer) {

@@ -19,12 +19,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Reads stored documents in rounds of bounded size. Sizes are unknown before a fetch, so a reader stops at a byte limit,
  * and the limit grows only with the memory that the request has reserved.
  */
-record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitionCount) {
+record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitionCount, FieldSelection fields) {
     private static final int MAX_RESULT_BYTES = 64 << 20;
     private static final int MIN_ROUND_BYTES = 128 << 10;
     private static final int MAX_ROUND_BYTES = 2 << 20;
@@ -39,29 +40,39 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
         List<StoredDocument> documents = new ArrayList<>(ids.size());
         long totalBytes = 0;
         for (int start = 0; start < ids.size(); ) {
-            Batch batch = fetchBatch(
-                    ids.subList(start, Math.min(ids.size(), start + MAX_ROUND_ID_COUNT)),
-                    Math.clamp(totalBytes, MIN_ROUND_BYTES, MAX_ROUND_BYTES));
+            Batch batch = fetchBatch(ids, start, Math.clamp(totalBytes, MIN_ROUND_BYTES, MAX_ROUND_BYTES));
             start += batch.readIdCount();
             long batchBytes = 0;
-            for (StoredDocument document : batch.documents()) {
+            for (StoredDocument stored : batch.documents()) {
+                StoredDocument document = fields.trimDocument(stored);
                 documents.add(document);
-                batchBytes +=
-                        document.getText().size() + document.getAttributes().size();
+                batchBytes += document.getText().size()
+                        + document.getAttributes().size()
+                        + document.getVector().size();
             }
             totalBytes += batchBytes;
             if (totalBytes > MAX_RESULT_BYTES) {
                 throw new TidemarkException(
                         ErrorCode.INVALID_REQUEST,
                         "The documents of this response exceed the limit of " + MAX_RESULT_BYTES
-                                + " bytes; lower 'limit' or send fewer 'ids'");
+                                + " bytes; lower 'limit', send fewer 'ids' or select fewer 'fields'");
             }
             memory.reserveBytes(batchBytes);
         }
         return documents;
     }
 
-    private Batch fetchBatch(List<ByteString> ids, int maxBytes) {
+    /** Passes the live documents among the distinct {@code ids} to {@code visitor}, and holds one round at a time. */
+    void visitDocuments(List<ByteString> ids, Consumer<StoredDocument> visitor) {
+        for (int start = 0; start < ids.size(); ) {
+            Batch batch = fetchBatch(ids, start, MIN_ROUND_BYTES);
+            batch.documents().forEach(visitor);
+            start += batch.readIdCount();
+        }
+    }
+
+    private Batch fetchBatch(List<ByteString> allIds, int start, int maxBytes) {
+        List<ByteString> ids = allIds.subList(start, Math.min(allIds.size(), start + MAX_ROUND_ID_COUNT));
         int[] idPartitions = new int[ids.size()];
         BitSet needed = new BitSet();
         for (int i = 0; i < idPartitions.length; i++) {
@@ -69,7 +80,10 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
             needed.set(idPartitions[i]);
         }
         Round round = fanOut.startRound(Lane.KEYWORD, needed, subset -> {
-            FetchRequest.Builder request = FetchRequest.newBuilder().setMaxBytes(maxBytes);
+            FetchRequest.Builder request = FetchRequest.newBuilder()
+                    .setMaxBytes(maxBytes)
+                    .setOmitsText(!fields.hasText())
+                    .setOmitsVector(!fields.hasVector());
             for (int i = 0; i < idPartitions.length; i++) {
                 if (subset.get(idPartitions[i])) {
                     request.addIds(ids.get(i)).addPartitions(idPartitions[i]);

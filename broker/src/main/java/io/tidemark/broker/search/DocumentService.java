@@ -11,25 +11,34 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
 import java.util.BitSet;
 import java.util.List;
 
-/** Reads that need only the keyword lane: documents by id, and document counts. */
+/** Reads that need only the keyword lane: documents by id, scans, and document counts. */
 public final class DocumentService {
     private static final List<Lane> LANES = List.of(Lane.KEYWORD);
 
     private final ClusterView view;
     private final ReadOpener opener;
+    private final CollectionScanner scanner;
 
     public DocumentService(ClusterView view, ReadOpener opener) {
         this.view = view;
         this.opener = opener;
+        this.scanner = new CollectionScanner(opener, new CursorCodec(view.getCursorKey()));
     }
 
     public Documents getDocuments(String name, GetRequest request, Deadline deadline, Reservation memory) {
         return opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read = opener.openRead(
                     name, request.snapshot(), LANES, deadline, collection -> listPartitions(collection, request))) {
-                return new Documents(read.getSnapshotTs(), read.fetchDocuments(request.ids(), memory));
+                return new Documents(
+                        read.getSnapshotTs(),
+                        read.createFetcher(request.fields()).fetchDocuments(request.ids(), memory),
+                        request.fields());
             }
         });
+    }
+
+    public ScanPage scanCollection(String name, ScanRequest request, Deadline deadline, Reservation memory) {
+        return opener.retryAfterDrop(name, deadline, () -> scanner.scanCollection(name, request, deadline, memory));
     }
 
     public DocumentCount countDocuments(String name, SnapshotRequest snapshot, Deadline deadline) {
@@ -51,7 +60,7 @@ public final class DocumentService {
         return partitions;
     }
 
-    public record Documents(long snapshotTs, List<StoredDocument> documents) {}
+    public record Documents(long snapshotTs, List<StoredDocument> documents, FieldSelection fields) {}
 
     public record DocumentCount(Collection collection, long snapshotTs, long documentCount) {}
 }

@@ -5,4 +5,4 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
 import java.util.List;
 
 /** A validated read of documents by their distinct ids. */
-public record GetRequest(List<ByteString> ids, SnapshotRequest snapshot, int timeoutMs) {}
+public record GetRequest(List<ByteString> ids, FieldSelection fields, SnapshotRequest snapshot, int timeoutMs) {}

@@ -1,5 +1,6 @@
 package io.tidemark.broker.search;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
@@ -8,11 +9,13 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.fanout.FanOut;
 import io.tidemark.broker.fanout.Round;
 import io.tidemark.text.Embedding;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +34,18 @@ public final class LaneRanking {
     private final Lane lane;
     private final int hitCount;
     private final @Nullable SearchAfter after;
+    private final Aggregation aggregation;
+    private final Comparator<LaneHit> order;
     private final ByteString vector;
     private Statistics statistics;
     private @Nullable Round round;
+    private List<Round.Result> firstResults = List.of();
 
     /**
      * Sends the first requests without waiting for them.
      *
      * @param knownStatistics from an earlier page, or empty
+     * @param aggregation what the keyword lane counts beside ranking
      */
     LaneRanking(
             SnapshotRead read,
@@ -46,7 +53,8 @@ public final class LaneRanking {
             Lane lane,
             int hitCount,
             @Nullable SearchAfter after,
-            Statistics knownStatistics) {
+            Statistics knownStatistics,
+            Aggregation aggregation) {
         this.statistics = knownStatistics;
         this.read = read;
         this.fanOut = read.getFanOut();
@@ -54,12 +62,14 @@ public final class LaneRanking {
         this.lane = lane;
         this.hitCount = hitCount;
         this.after = after;
-        this.vector = lane == Lane.VECTOR ? ByteString.copyFrom(Embedding.embedText(request.query())) : ZERO_VECTOR;
-        if (lane == Lane.KEYWORD && !request.terms().isEmpty()) {
+        this.aggregation = aggregation;
+        this.order = LaneHit.getOrder(request.sort());
+        this.vector = lane == Lane.VECTOR ? computeQueryVector(request) : ByteString.EMPTY;
+        if (lane == Lane.KEYWORD && request.parsedQuery().canMatchKeywords()) {
             round = hasStatistics()
                     ? fanOut.startRound(lane, read.getPartitions(), this::createShallowRequest)
                     : fanOut.startSingleReaderRound(lane, read.getPartitions(), this::createShallowRequest);
-        } else if (!vector.equals(ZERO_VECTOR)) {
+        } else if (!vector.isEmpty()) {
             round = fanOut.startRound(lane, read.getPartitions(), this::createShallowRequest);
         }
     }
@@ -87,6 +97,7 @@ public final class LaneRanking {
             fanOut.awaitAllRounds();
         }
         List<Round.Result> results = current.getResults();
+        firstResults = results;
         if (!hasStatistics()) {
             statistics = results.getFirst().response().getHits().getStatistics();
         }
@@ -103,7 +114,8 @@ public final class LaneRanking {
         if (uncertainPartitions.isEmpty()) {
             return merged;
         }
-        Round deepRound = fanOut.startRound(lane, uncertainPartitions, partitions -> createRequest(hitCount));
+        Round deepRound =
+                fanOut.startRound(lane, uncertainPartitions, partitions -> createRequest(hitCount, Aggregation.NONE));
         fanOut.awaitRound(deepRound);
         certainResults.addAll(deepRound.getResults());
         return mergeResults(certainResults);
@@ -114,8 +126,25 @@ public final class LaneRanking {
         return statistics;
     }
 
+    /** Returns the requested counts, after {@link #awaitHits}. */
+    Aggregation.Counts getCounts() {
+        return aggregation.mergeCounts(
+                Lists.transform(firstResults, result -> result.response().getHits()));
+    }
+
+    /** Returns the client's vector or the embedding of the query, or no bytes if that vector is zero. */
+    private static ByteString computeQueryVector(SearchRequest request) {
+        if (!request.vector().isEmpty()) {
+            return ClientVectors.isZero(request.vector()) ? ByteString.EMPTY : request.vector();
+        }
+        ByteString embedding =
+                ByteString.copyFrom(Embedding.embedText(request.parsedQuery().embeddedText()));
+        return embedding.equals(ZERO_VECTOR) ? ByteString.EMPTY : embedding;
+    }
+
+    /** A query without terms scores 0 everywhere, so it lacks no statistics. */
     private boolean hasStatistics() {
-        return statistics.getDocumentFrequenciesCount() > 0;
+        return statistics.getDocumentFrequenciesCount() == request.terms().size();
     }
 
     /** Returns true if no hit that the reader withheld can enter {@code merged}. */
@@ -124,7 +153,8 @@ public final class LaneRanking {
         int depth = getDepth(result.partitions());
         return depth == hitCount
                 || hits.getIdsCount() < depth
-                || (merged.size() == hitCount && Scored.compareRanks(getHit(hits, depth - 1), merged.getLast()) >= 0);
+                || (merged.size() == hitCount
+                        && order.compare(LaneHit.fromHits(hits, depth - 1), merged.getLast()) >= 0);
     }
 
     private List<LaneHit> mergeResults(List<Round.Result> results) {
@@ -132,17 +162,13 @@ public final class LaneRanking {
         for (Round.Result result : results) {
             Hits hits = result.response().getHits();
             for (int i = 0; i < hits.getIdsCount(); i++) {
-                merged.add(getHit(hits, i));
+                merged.add(LaneHit.fromHits(hits, i));
             }
         }
         if (results.size() > 1) {
-            merged.sort(Scored::compareRanks);
+            merged.sort(order);
         }
         return merged.size() > hitCount ? merged.subList(0, hitCount) : merged;
-    }
-
-    private static LaneHit getHit(Hits hits, int index) {
-        return new LaneHit(hits.getIds(index), hits.getScores(index), hits.getCommitTimestamps(index));
     }
 
     private int getDepth(BitSet partitions) {
@@ -152,22 +178,31 @@ public final class LaneRanking {
     }
 
     private ReaderRequest.Builder createShallowRequest(BitSet partitions) {
-        return createRequest(getDepth(partitions));
+        return createRequest(getDepth(partitions), aggregation);
     }
 
-    private ReaderRequest.Builder createRequest(int depth) {
+    private ReaderRequest.Builder createRequest(int depth, Aggregation counted) {
         return lane == Lane.KEYWORD
-                ? ReaderRequest.newBuilder().setKeyword(createKeywordRequest(depth))
+                ? ReaderRequest.newBuilder().setKeyword(createKeywordRequest(depth, counted))
                 : ReaderRequest.newBuilder().setVector(createVectorRequest(depth));
     }
 
-    private KeywordRequest.Builder createKeywordRequest(int depth) {
-        KeywordRequest.Builder builder =
-                KeywordRequest.newBuilder().addAllTerms(request.terms()).setHitCount(depth);
-        if (hasStatistics()) {
-            builder.setStatistics(statistics);
-        } else {
+    private KeywordRequest.Builder createKeywordRequest(int depth, Aggregation counted) {
+        KeywordRequest.Builder builder = KeywordRequest.newBuilder()
+                .addAllTerms(request.terms())
+                .setHitCount(depth)
+                .setReturnsMatchCount(counted.countsMatches());
+        counted.facetFields().forEach(builder::addFacetFields);
+        if (!hasStatistics()) {
             builder.setReturnsStatistics(true);
+        } else if (!request.terms().isEmpty()) {
+            builder.setStatistics(statistics);
+        }
+        if (request.parsedQuery().conditions() != null) {
+            builder.setConditions(request.parsedQuery().conditions());
+        }
+        if (request.sort() != null) {
+            builder.setSort(request.sort());
         }
         if (request.filter() != null) {
             builder.setFilter(request.filter());
@@ -177,10 +212,14 @@ public final class LaneRanking {
 
     private VectorRequest.Builder createVectorRequest(int depth) {
         VectorRequest.Builder builder = VectorRequest.newBuilder()
-                .setVector(vector)
                 .setHitCount(depth)
                 .setExact(request.exact())
                 .setCollectionPartitionCount(read.getCollection().getPartitionCount());
+        if (request.vector().isEmpty()) {
+            builder.setVector(vector);
+        } else {
+            builder.setFloatVector(vector);
+        }
         if (request.filter() != null) {
             builder.setFilter(request.filter());
         }

@@ -17,19 +17,19 @@ final class RankFusion {
 
     private RankFusion() {}
 
-    static List<RankedHit> fuseRankings(List<LaneHit> keywordHits, List<LaneHit> vectorHits) {
+    static List<RankedHit> fuseRankings(List<LaneHit> keywordHits, List<LaneHit> vectorHits, LaneWeights weights) {
         List<RankedHit> fused = new ArrayList<>(keywordHits.size() + vectorHits.size());
         Map<ByteString, Integer> keywordRanks = HashMap.newHashMap(keywordHits.size());
         for (LaneHit hit : keywordHits) {
             int rank = fused.size() + 1;
             keywordRanks.put(hit.id(), rank);
-            fused.add(RankedHit.fromLane(Lane.KEYWORD, hit, rank, (float) computeWeight(rank)));
+            fused.add(RankedHit.fromLane(Lane.KEYWORD, hit, rank, (float) computeScore(weights.keyword(), rank)));
         }
         for (int rank = 1; rank <= vectorHits.size(); rank++) {
             LaneHit hit = vectorHits.get(rank - 1);
             Integer keywordRank = keywordRanks.get(hit.id());
             if (keywordRank == null) {
-                fused.add(RankedHit.fromLane(Lane.VECTOR, hit, rank, (float) computeWeight(rank)));
+                fused.add(RankedHit.fromLane(Lane.VECTOR, hit, rank, (float) computeScore(weights.vector(), rank)));
                 continue;
             }
             RankedHit keywordHit = fused.get(keywordRank - 1);
@@ -39,7 +39,7 @@ final class RankFusion {
                         "The lanes disagree on document '" + hit.id().toStringUtf8() + "': commit_ts "
                                 + keywordHit.commitTs() + " and " + hit.commitTs() + "; retry");
             }
-            float score = (float) (computeWeight(keywordRank) + computeWeight(rank));
+            float score = (float) (computeScore(weights.keyword(), keywordRank) + computeScore(weights.vector(), rank));
             fused.set(
                     keywordRank - 1,
                     new RankedHit(
@@ -59,7 +59,7 @@ final class RankFusion {
         return digest;
     }
 
-    private static double computeWeight(int rank) {
-        return 1 / (RANK_CONSTANT + rank);
+    private static double computeScore(double weight, int rank) {
+        return weight / (RANK_CONSTANT + rank);
     }
 }

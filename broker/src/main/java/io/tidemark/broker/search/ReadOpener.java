@@ -83,6 +83,29 @@ public final class ReadOpener {
         }
     }
 
+    /** Runs {@code reader} at a cursor's snapshot, and reports the loss of that snapshot as the cursor's expiry. */
+    <T> T readAtCursor(
+            String name, Cursor cursor, List<Lane> lanes, Deadline deadline, Function<SnapshotRead, T> reader) {
+        try (SnapshotRead read = openRead(name, SnapshotRequest.createExact(cursor.snapshotTs()), lanes, deadline)) {
+            if (read.getCollection().getId() != cursor.collectionId()) {
+                throw Cursor.createExpiryFailure("collection '" + name + "' was dropped and created again");
+            }
+            return reader.apply(read);
+        } catch (TidemarkException e) {
+            throw switch (e.getCode()) {
+                case SNAPSHOT_EXPIRED ->
+                    Cursor.createExpiryFailure("snapshot " + cursor.snapshotTs() + " is no longer retained");
+                // The client set no min_ts: this broker's view is behind the one that issued the cursor.
+                case MIN_TS_NOT_REACHED ->
+                    new TidemarkException(
+                            ErrorCode.UNAVAILABLE,
+                            "This broker has not reached the cursor's snapshot " + cursor.snapshotTs()
+                                    + "; retry on another broker");
+                default -> e;
+            };
+        }
+    }
+
     BitSet listPartitions(Collection collection) {
         BitSet partitions = new BitSet();
         for (int partition : Partitioning.listPartitions(collection, view.getPartitionCount())) {

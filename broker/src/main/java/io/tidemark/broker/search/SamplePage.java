@@ -5,6 +5,7 @@ import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Fuses synthetic rankings into a page with a signed cursor, to warm up that code without a reader. */
@@ -13,9 +14,10 @@ public final class SamplePage {
 
     public static SearchPage createPage(SearchRequest request, StoredDocument document) {
         List<LaneHit> laneHits = IntStream.range(0, request.rankWindow())
-                .mapToObj(index -> new LaneHit(ByteString.copyFromUtf8(Integer.toString(index)), 1f / (index + 1), 1))
+                .mapToObj(index -> new LaneHit(
+                        ByteString.copyFromUtf8(Integer.toString(index)), 1f / (index + 1), 1, OptionalLong.empty()))
                 .toList();
-        List<RankedHit> fused = RankFusion.fuseRankings(laneHits, laneHits.reversed());
+        List<RankedHit> fused = RankFusion.fuseRankings(laneHits, laneHits.reversed(), request.weights());
         long queryDigest = CursorCodec.computeQueryDigest("sample", request);
         Cursor cursor = new Cursor(
                 1,
@@ -33,6 +35,10 @@ public final class SamplePage {
                 1,
                 hits,
                 hits.stream().map(hit -> document).toList(),
+                request.response().fields(),
+                List.of(),
+                Aggregation.Counts.NONE,
+                null,
                 new CursorCodec(request.query()).encodeCursor(cursor),
                 false);
     }

@@ -1,14 +1,29 @@
 package io.tidemark.broker.search;
 
+import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A search response. {@code documents} is parallel to {@code hits}. */
+/**
+ * A search response.
+ *
+ * @param documents parallel to {@code hits}
+ * @param annotations parallel to {@code hits}, or empty without highlight and explain
+ */
 public record SearchPage(
         long snapshotTs,
         long manifestVersion,
         List<RankedHit> hits,
         List<StoredDocument> documents,
+        FieldSelection fields,
+        List<HitAnnotation> annotations,
+        Aggregation.Counts counts,
+        @Nullable Explanation explanation,
         @Nullable String nextCursor,
-        boolean isWindowExhausted) {}
+        boolean isWindowExhausted) {
+
+    /** {@code stageNanos} iterates in the order of execution. */
+    public record Explanation(Statistics statistics, Map<String, Long> stageNanos) {}
+}

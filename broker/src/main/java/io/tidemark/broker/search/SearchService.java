@@ -3,13 +3,12 @@ package io.tidemark.broker.search;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
-import io.tidemark.api.proto.SearchAfter;
+import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.snapshot.FreshnessProof;
-import io.tidemark.broker.snapshot.SnapshotRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -35,56 +34,63 @@ public final class SearchService {
     }
 
     private SearchPage searchOnce(String name, SearchRequest request, Deadline deadline, Reservation memory) {
+        StageTimer timer = new StageTimer(request.response().explains(), deadline.arrivalNanos());
+        timer.finishStage("parse");
         long queryDigest = CursorCodec.computeQueryDigest(name, request);
+        List<Lane> lanes = request.mode().getRequiredLanes();
         if (request.cursor() != null) {
             Cursor cursor = codec.decodeCursor(request.cursor());
-            checkCursor(cursor, request, queryDigest);
-            return continueSearch(name, request, cursor, deadline, memory);
-        }
-        try (SnapshotRead read =
-                opener.openRead(name, request.snapshot(), request.mode().getRequiredLanes(), deadline)) {
-            Cursor start = new Cursor(
-                    read.getCollection().getId(),
-                    read.getSnapshotTs(),
-                    view.getLatestCut().getManifestVersion(),
-                    freshness.estimateCurrentTs() + TimeUnit.MILLISECONDS.toMicros(getCursorTtlMs(request)),
-                    queryDigest,
-                    0,
-                    0,
-                    Statistics.getDefaultInstance(),
-                    SearchAfter.getDefaultInstance());
-            return readPage(read, request, start, memory);
-        }
-    }
-
-    private SearchPage continueSearch(
-            String name, SearchRequest request, Cursor cursor, Deadline deadline, Reservation memory) {
-        SnapshotRequest snapshot = SnapshotRequest.createExact(cursor.snapshotTs());
-        try (SnapshotRead read = opener.openRead(name, snapshot, request.mode().getRequiredLanes(), deadline)) {
-            if (read.getCollection().getId() != cursor.collectionId()) {
-                throw createExpiryFailure("collection '" + name + "' was dropped and created again");
+            cursor.checkRequest(queryDigest, request.snapshot());
+            if (freshness.estimateCurrentTs() > cursor.expiresTs()) {
+                throw Cursor.createExpiryFailure("it was valid until timestamp " + cursor.expiresTs());
             }
-            return readPage(read, request, cursor, memory);
-        } catch (TidemarkException e) {
-            throw switch (e.getCode()) {
-                case SNAPSHOT_EXPIRED ->
-                    createExpiryFailure("snapshot " + cursor.snapshotTs() + " is no longer retained");
-                // The client set no min_ts: this broker's view is behind the one that issued the cursor.
-                case MIN_TS_NOT_REACHED ->
-                    new TidemarkException(
-                            ErrorCode.UNAVAILABLE,
-                            "This broker has not reached the cursor's snapshot " + cursor.snapshotTs()
-                                    + "; retry on another broker");
-                default -> e;
-            };
+            return opener.readAtCursor(
+                    name, cursor, lanes, deadline, read -> readPage(read, request, cursor, deadline, memory, timer));
+        }
+        try (SnapshotRead read = opener.openRead(name, request.snapshot(), lanes, deadline)) {
+            long expiresTs = freshness.estimateCurrentTs() + TimeUnit.MILLISECONDS.toMicros(getCursorTtlMs(request));
+            Cursor start = Cursor.createStart(read, view.getLatestCut().getManifestVersion(), expiresTs, queryDigest);
+            return readPage(read, request, start, deadline, memory, timer);
         }
     }
 
-    private SearchPage readPage(SnapshotRead read, SearchRequest request, Cursor position, Reservation memory) {
+    private SearchPage readPage(
+            SnapshotRead read,
+            SearchRequest unboundRequest,
+            Cursor position,
+            Deadline deadline,
+            Reservation memory,
+            StageTimer timer) {
+        timer.finishStage("snapshot");
+        SearchRequest request = unboundRequest.bindCollection(read.getCollection());
+        ResponseOptions options = request.response();
         PageRanking ranking = PageRanking.rankPage(read, request, position);
+        timer.finishStage("rank");
         List<RankedHit> hits = ranking.hits();
-        List<StoredDocument> documents =
-                read.fetchDocuments(hits.stream().map(RankedHit::id).toList(), memory);
+        List<StoredDocument> documents = read.createFetcher(options.getFetchedFields())
+                .fetchDocuments(hits.stream().map(RankedHit::id).toList(), memory);
+        checkDocuments(hits, documents, position.snapshotTs());
+        timer.finishStage("fetch");
+        List<HitAnnotation> annotations =
+                HitAnnotator.annotateHits(request, ranking.statistics(), hits, documents, deadline, memory);
+        Statistics statistics = options.explains() && ranking.statistics().getDocumentCount() == 0
+                ? read.computeStatistics(List.of())
+                : ranking.statistics();
+        timer.finishStage("annotate");
+        return new SearchPage(
+                position.snapshotTs(),
+                position.manifestVersion(),
+                hits,
+                documents,
+                options.fields(),
+                annotations,
+                ranking.counts(),
+                options.explains() ? new SearchPage.Explanation(statistics, timer.getStageNanos()) : null,
+                ranking.next() == null ? null : codec.encodeCursor(ranking.next()),
+                ranking.isWindowExhausted());
+    }
+
+    private static void checkDocuments(List<RankedHit> hits, List<StoredDocument> documents, long snapshotTs) {
         for (int i = 0; i < hits.size(); i++) {
             RankedHit hit = hits.get(i);
             if (i >= documents.size()
@@ -93,39 +99,14 @@ public final class SearchService {
                 throw new TidemarkException(
                         ErrorCode.UNAVAILABLE,
                         "The stored document '" + hit.id().toStringUtf8() + "' is not the ranked version "
-                                + hit.commitTs() + " at snapshot " + position.snapshotTs() + "; retry");
+                                + hit.commitTs() + " at snapshot " + snapshotTs + "; retry");
             }
         }
-        return new SearchPage(
-                position.snapshotTs(),
-                position.manifestVersion(),
-                hits,
-                documents,
-                ranking.next() == null ? null : codec.encodeCursor(ranking.next()),
-                ranking.isWindowExhausted());
     }
 
     /** An explicit snapshot may be pinned, so only its cursors may outlive the retention. The horizon still ends them. */
     private long getCursorTtlMs(SearchRequest request) {
         long ttlMs = request.cursorTtlMs().orElse(retentionMs);
         return request.snapshot().exactTs().isPresent() ? ttlMs : Math.min(ttlMs, retentionMs);
-    }
-
-    private void checkCursor(Cursor cursor, SearchRequest request, long queryDigest) {
-        SnapshotRequest snapshot = request.snapshot();
-        if (cursor.queryDigest() != queryDigest
-                || snapshot.minTs() > cursor.snapshotTs()
-                || snapshot.exactTs().orElse(cursor.snapshotTs()) != cursor.snapshotTs()) {
-            throw new TidemarkException(
-                    ErrorCode.INVALID_REQUEST,
-                    "'cursor' belongs to a different search; repeat the first request unchanged and add 'cursor'");
-        }
-        if (freshness.estimateCurrentTs() > cursor.expiresTs()) {
-            throw createExpiryFailure("it was valid until timestamp " + cursor.expiresTs());
-        }
-    }
-
-    private static TidemarkException createExpiryFailure(String reason) {
-        return new TidemarkException(ErrorCode.CURSOR_EXPIRED, "'cursor' expired: " + reason + "; start a new search");
     }
 }

@@ -7,9 +7,7 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StatisticsRequest;
-import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.AdmissionController.Permit;
-import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.fanout.FanOut;
 import io.tidemark.broker.fanout.Round;
 import java.util.BitSet;
@@ -71,9 +69,8 @@ final class SnapshotRead implements AutoCloseable {
                 .build();
     }
 
-    /** Returns the live documents among the distinct {@code ids}, in that order. */
-    List<StoredDocument> fetchDocuments(List<ByteString> ids, Reservation memory) {
-        return new DocumentFetcher(fanOut, collection, clusterPartitionCount).fetchDocuments(ids, memory);
+    DocumentFetcher createFetcher(FieldSelection fields) {
+        return new DocumentFetcher(fanOut, collection, clusterPartitionCount, fields);
     }
 
     @Override

@@ -1,0 +1,66 @@
+package io.tidemark.broker.query;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Statistics;
+import io.tidemark.text.Analyzer;
+import io.tidemark.text.Bm25Formula;
+import io.tidemark.text.TokenConsumer;
+import io.tidemark.text.TokenTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalDouble;
+
+/** Recomputes the terms of a keyword score from a document's text. */
+public final class KeywordExplainer {
+    /** {@code terms} are those that occur. {@code prefixScore} is empty if the query has no prefix clause. */
+    public record Explanation(int length, List<TermScore> terms, OptionalDouble prefixScore) {}
+
+    public record TermScore(ByteString term, int termFrequency, long documentFrequency, double idf, double score) {}
+
+    private final ParsedQuery query;
+    private final Statistics statistics;
+    private final TokenTable table;
+
+    /** {@code statistics} has a document frequency for each term of {@code query}. */
+    public KeywordExplainer(ParsedQuery query, Statistics statistics) {
+        this.query = query;
+        this.statistics = statistics;
+        this.table = new TokenTable(query.terms());
+    }
+
+    public Explanation explainScore(ByteString text) {
+        TermCounter counter = new TermCounter();
+        Analyzer.tokenizeText(query.analyzer(), text, counter);
+        double lengthNorm =
+                Bm25Formula.computeLengthNorm(counter.tokenCount, Bm25Formula.computeAverageLength(statistics));
+        List<TermScore> terms = new ArrayList<>();
+        for (int term = 0; term < counter.frequencies.length; term++) {
+            int frequency = counter.frequencies[term];
+            if (frequency > 0) {
+                long documentFrequency = statistics.getDocumentFrequencies(term);
+                double idf = Bm25Formula.computeIdf(statistics.getDocumentCount(), documentFrequency);
+                double score = Bm25Formula.computeTermScore(idf, frequency, lengthNorm);
+                terms.add(new TermScore(query.terms().get(term), frequency, documentFrequency, idf, score));
+            }
+        }
+        double prefixScore = counter.satisfiesPrefix ? Bm25Formula.PREFIX_SCORE : 0;
+        return new Explanation(
+                counter.tokenCount, terms, query.hasPrefix() ? OptionalDouble.of(prefixScore) : OptionalDouble.empty());
+    }
+
+    private final class TermCounter implements TokenConsumer {
+        private final int[] frequencies = new int[query.terms().size()];
+        private int tokenCount;
+        private boolean satisfiesPrefix;
+
+        @Override
+        public void acceptToken(byte[] buffer, int offset, int length) {
+            tokenCount++;
+            int term = table.findToken(buffer, offset, length);
+            if (term >= 0) {
+                frequencies[term]++;
+            }
+            satisfiesPrefix |= query.satisfiesPrefix(term, buffer, offset, length);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.tidemark.broker.search;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.catalog.ClientVectors;
+import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.broker.query.HighlightOptions;
+import io.tidemark.broker.query.Highlighter;
+import io.tidemark.broker.query.KeywordExplainer;
+import io.tidemark.broker.query.Snippet;
+import io.tidemark.broker.search.HitAnnotation.VectorExplanation;
+import io.tidemark.text.Embedding;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the highlights and score terms of a page from its stored documents, so that readers need not. */
+final class HitAnnotator {
+    /** Highlighting holds several ints for each character of the one text that it works on. */
+    private static final int WORKING_BYTES_PER_TEXT_BYTE = 24;
+
+    private static final int BYTES_PER_TERM_SCORE = 56;
+
+    private final @Nullable Highlighter highlighter;
+    private final @Nullable KeywordExplainer keywordExplainer;
+    private final boolean hasClientVectors;
+    private final float[] queryVector;
+
+    private HitAnnotator(SearchRequest request, Statistics statistics) {
+        HighlightOptions highlight = request.response().highlight();
+        highlighter = highlight == null ? null : new Highlighter(request.parsedQuery(), statistics, highlight);
+        keywordExplainer =
+                request.response().explains() ? new KeywordExplainer(request.parsedQuery(), statistics) : null;
+        hasClientVectors = !request.vector().isEmpty();
+        queryVector = getVector(request.vector(), request.parsedQuery().embeddedText());
+    }
+
+    /** Returns one annotation for each hit, or none if {@code request} has neither highlight nor explain. */
+    static List<HitAnnotation> annotateHits(
+            SearchRequest request,
+            Statistics statistics,
+            List<RankedHit> hits,
+            List<StoredDocument> documents,
+            Deadline deadline,
+            Reservation memory) {
+        if (request.response().highlight() == null && !request.response().explains()) {
+            return List.of();
+        }
+        HitAnnotator annotator = new HitAnnotator(request, statistics);
+        long maxTextBytes = documents.stream()
+                .mapToLong(document -> document.getText().size())
+                .max()
+                .orElse(0);
+        memory.reserveBytes(WORKING_BYTES_PER_TEXT_BYTE * maxTextBytes);
+        List<HitAnnotation> annotations = new ArrayList<>(hits.size());
+        for (int index = 0; index < hits.size(); index++) {
+            if (deadline.getRemainingNanos() <= 0) {
+                throw new TidemarkException(
+                        ErrorCode.DEADLINE_EXCEEDED,
+                        "'highlight' or 'explain' did not finish within timeout_ms " + deadline.timeoutMs()
+                                + "; raise it, or lower 'limit'");
+            }
+            annotations.add(annotator.annotateHit(hits.get(index), documents.get(index)));
+            memory.reserveBytes(estimateBytes(annotations.getLast()));
+        }
+        return annotations;
+    }
+
+    private HitAnnotation annotateHit(RankedHit hit, StoredDocument document) {
+        return new HitAnnotation(
+                highlighter == null ? null : highlighter.listSnippets(document.getText()),
+                keywordExplainer == null || hit.keyword() == null
+                        ? null
+                        : keywordExplainer.explainScore(document.getText()),
+                keywordExplainer == null || hit.vector() == null ? null : explainVectorScore(document));
+    }
+
+    private VectorExplanation explainVectorScore(StoredDocument document) {
+        float[] documentVector = getVector(document.getVector(), document.getText());
+        return new VectorExplanation(
+                computeDotProduct(queryVector, documentVector),
+                Math.sqrt(computeDotProduct(queryVector, queryVector)),
+                Math.sqrt(computeDotProduct(documentVector, documentVector)));
+    }
+
+    private float[] getVector(ByteString clientVector, ByteString text) {
+        if (hasClientVectors) {
+            return ClientVectors.decodeVector(clientVector);
+        }
+        byte[] embedding = Embedding.embedText(text);
+        float[] vector = new float[embedding.length];
+        for (int i = 0; i < vector.length; i++) {
+            vector[i] = embedding[i];
+        }
+        return vector;
+    }
+
+    private static double computeDotProduct(float[] left, float[] right) {
+        double sum = 0;
+        for (int i = 0; i < left.length; i++) {
+            sum += (double) left[i] * right[i];
+        }
+        return sum;
+    }
+
+    private static long estimateBytes(HitAnnotation annotation) {
+        long sizeBytes = annotation.keyword() == null
+                ? 0
+                : (long) BYTES_PER_TERM_SCORE * annotation.keyword().terms().size();
+        if (annotation.snippets() != null) {
+            for (Snippet snippet : annotation.snippets()) {
+                sizeBytes += (long) Character.BYTES * snippet.text().length()
+                        + (long) Integer.BYTES * snippet.matchOffsets().length();
+            }
+        }
+        return sizeBytes;
+    }
+}

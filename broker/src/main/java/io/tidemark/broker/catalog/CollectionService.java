@@ -1,5 +1,6 @@
 package io.tidemark.broker.catalog;
 
+import com.google.common.collect.Streams;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
@@ -8,8 +9,11 @@ import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
 import io.tidemark.broker.fanout.Deadline;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Creates, finds and drops collections. */
+/** Creates, finds, lists and drops collections. */
 public final class CollectionService {
     private final ControllerClient controller;
 
@@ -35,6 +39,20 @@ public final class CollectionService {
         return collection;
     }
 
+    /** Returns the visible collections after {@code afterName} by name, as of a cut that follows this call. */
+    public CollectionPage listCollections(String afterName, int limit, Predicate<String> isVisible, Deadline deadline) {
+        Futures.awaitController(controller.requestFreshCut(), deadline);
+        List<Collection> collections = Streams.stream(controller.getView().listCollections(afterName))
+                .filter(collection -> isVisible.test(collection.getName()))
+                .limit(limit + 1L)
+                .toList();
+        return collections.size() <= limit
+                ? new CollectionPage(collections, null)
+                : new CollectionPage(
+                        collections.subList(0, limit),
+                        collections.get(limit - 1).getName());
+    }
+
     public Collection createCollection(CreateCollection settings, Deadline deadline) {
         Command command = Command.newBuilder().setCreateCollection(settings).build();
         return Futures.awaitController(controller.submitCommand(command), deadline)
@@ -49,4 +67,8 @@ public final class CollectionService {
         return Futures.awaitController(controller.submitCommand(command), deadline)
                 .getTs();
     }
+
+    /** {@code nextAfterName} is null exactly when no collection follows. */
+    public record CollectionPage(
+            List<Collection> collections, @Nullable String nextAfterName) {}
 }

@@ -29,6 +29,8 @@ public record CollectionRoutes(
         WriteService writes,
         SearchService searches,
         DocumentService documents) {
+    private static final int DEFAULT_COLLECTION_LIMIT = 100;
+    private static final int MAX_COLLECTION_LIMIT = 1_000;
     private static final int DEFAULT_CHANGE_LIMIT = 1_000;
     private static final int MAX_CHANGE_LIMIT = 10_000;
     /** The log bounds a page of changes by size, but the size is unknown until it is read. */
@@ -39,6 +41,12 @@ public record CollectionRoutes(
     public List<Route> listRoutes() {
         String path = "/v1/collections/*";
         return List.of(
+                new Route(
+                        Method.GET,
+                        "/v1/collections",
+                        "list_collections",
+                        List.of("after", "limit"),
+                        this::listCollections),
                 new Route(Method.PUT, path, "create_collection", this::createCollection),
                 new Route(Method.GET, path, "get_collection", this::getCollection),
                 new Route(Method.DELETE, path, "drop_collection", this::dropCollection),
@@ -47,6 +55,14 @@ public record CollectionRoutes(
                 new Route(Method.POST, path + "/get", "get", this::getDocuments),
                 new Route(Method.POST, path + "/scan", "scan", this::scanCollection),
                 new Route(Method.GET, path + "/changes", "changes", List.of("after_ts", "limit"), this::readChanges));
+    }
+
+    private JsonBody listCollections(Exchange exchange) {
+        String afterName = exchange.request().query().first("after").orElse("");
+        long limit =
+                exchange.getIntegerParameter("limit", 1, MAX_COLLECTION_LIMIT).orElse(DEFAULT_COLLECTION_LIMIT);
+        return Responses.describeCollections(collections.listCollections(
+                afterName, (int) limit, exchange.key()::coversCollection, exchange.createDefaultDeadline()));
     }
 
     private JsonBody createCollection(Exchange exchange) {

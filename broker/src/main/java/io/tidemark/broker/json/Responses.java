@@ -10,6 +10,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.broker.catalog.CollectionService.CollectionPage;
 import io.tidemark.broker.search.DocumentService.DocumentCount;
 import io.tidemark.broker.search.DocumentService.Documents;
 import io.tidemark.broker.search.FieldSelection;
@@ -79,6 +80,17 @@ public final class Responses {
             if (collection.getVectorDimensionCount() > 0) {
                 json.writeNumberProperty("vector_dimensions", collection.getVectorDimensionCount());
             }
+        };
+    }
+
+    public static JsonBody describeCollections(CollectionPage page) {
+        return json -> {
+            writeObjects(
+                    json,
+                    "collections",
+                    page.collections(),
+                    collection -> describeCollection(collection).writeFields(json));
+            json.writeStringProperty("next_after", page.nextAfterName());
         };
     }
 

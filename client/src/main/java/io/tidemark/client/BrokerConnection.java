@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -19,6 +20,7 @@ import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One blocking HTTP/1.1 connection, used by one thread at a time; any thread may close it. The JDK's own client is not
@@ -29,6 +31,11 @@ final class BrokerConnection implements AutoCloseable {
 
     @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
     record Response(int status, long retryAfterMs, byte[] body) {}
+
+    /** Consumes the content of a successful response while it arrives. */
+    interface ContentReader {
+        void readContent(InputStream content) throws IOException;
+    }
 
     private final SocketChannel channel;
     private final DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
@@ -77,9 +84,13 @@ final class BrokerConnection implements AutoCloseable {
     }
 
     /** Blocks until the whole response has arrived or the connection is closed. */
-    Response exchangeRequest(ClassicHttpRequest request) throws IOException, HttpException {
+    Response exchangeRequest(ClassicHttpRequest request, @Nullable ContentReader reader)
+            throws IOException, HttpException {
         HttpCoreContext context = HttpCoreContext.create();
         try (ClassicHttpResponse response = EXECUTOR.execute(request, connection, context)) {
+            if (reader != null && response.getCode() == 200 && response.getEntity() != null) {
+                reader.readContent(response.getEntity().getContent());
+            }
             byte[] body = response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
             if (!DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, response, context)) {
                 close();

@@ -33,6 +33,8 @@ final class BrokerTransport implements AutoCloseable {
     private final List<BrokerEndpoint> brokers;
     private final ClientOptions options;
     private final AtomicInteger nextBrokerIndex = new AtomicInteger();
+    private final AtomicInteger pendingCallCount = new AtomicInteger();
+    private final RequestBatcher batcher = new RequestBatcher(this::sendRequest);
 
     BrokerTransport(List<URI> brokers, ClientOptions options) {
         if (brokers.isEmpty()) {
@@ -61,10 +63,9 @@ final class BrokerTransport implements AutoCloseable {
         for (int attempt = 1; ; attempt++) {
             long retryAfterMs = 0;
             try {
-                BrokerEndpoint broker = selectBroker();
-                BrokerConnection.Response response = sendRequest(broker, call, body);
+                BrokerConnection.Response response = sendCall(call, body);
                 retryAfterMs = response.retryAfterMs();
-                return parseResponse(broker, response, responseType);
+                return parseResponse(call, response, responseType);
             } catch (TidemarkClientException failure) {
                 boolean isSafe = call.repeatable() || !failure.isOutcomeUnknown();
                 if (attempt == options.maxAttemptCount() || !failure.getError().retryable() || !isSafe) {
@@ -85,18 +86,32 @@ final class BrokerTransport implements AutoCloseable {
         }
     }
 
-    private BrokerConnection.Response sendRequest(BrokerEndpoint broker, Call call, byte[] body) {
+    private BrokerConnection.Response sendCall(Call call, byte[] body) {
+        int pendingCount = pendingCallCount.incrementAndGet();
+        try {
+            return RequestBatcher.isBatchable(call, body, pendingCount)
+                    ? batcher.exchangeRequest(call, body, pendingCount)
+                    : sendRequest(call, body, null);
+        } finally {
+            pendingCallCount.decrementAndGet();
+        }
+    }
+
+    private BrokerConnection.Response sendRequest(
+            Call call, byte[] body, BrokerConnection.@Nullable ContentReader reader) {
+        BrokerEndpoint broker = selectBroker();
         BrokerConnection.Response response = null;
         broker.beginRequest();
         try {
-            response = exchangeRequest(broker, call, body);
+            response = exchangeRequest(broker, call, body, reader);
             return response;
         } finally {
             broker.endRequest(response != null);
         }
     }
 
-    private BrokerConnection.Response exchangeRequest(BrokerEndpoint broker, Call call, byte[] body) {
+    private BrokerConnection.Response exchangeRequest(
+            BrokerEndpoint broker, Call call, byte[] body, BrokerConnection.@Nullable ContentReader reader) {
         BrokerConnection connection;
         try {
             connection = broker.acquireConnection(options);
@@ -114,7 +129,7 @@ final class BrokerTransport implements AutoCloseable {
         Future<?> deadline = DEADLINE_TIMER.schedule(connection::close, timeoutMs, TimeUnit.MILLISECONDS);
         long startNanos = System.nanoTime();
         try {
-            BrokerConnection.Response response = connection.exchangeRequest(createRequest(broker, call, body));
+            BrokerConnection.Response response = connection.exchangeRequest(createRequest(broker, call, body), reader);
             if (deadline.cancel(false)) {
                 broker.releaseConnection(connection);
             }
@@ -164,8 +179,7 @@ final class BrokerTransport implements AutoCloseable {
         return brokers.get(firstIndex);
     }
 
-    private static <T> T parseResponse(
-            BrokerEndpoint broker, BrokerConnection.Response response, Class<T> responseType) {
+    private static <T> T parseResponse(Call call, BrokerConnection.Response response, Class<T> responseType) {
         JacksonException parseFailure = null;
         try {
             if (response.status() == 200) {
@@ -182,12 +196,11 @@ final class BrokerTransport implements AutoCloseable {
         throw createFailure(
                 response.status(),
                 ApiError.NO_RESPONSE,
-                broker.getUri() + " returned status " + response.status() + " without a valid Tidemark response body",
+                call.path() + " returned status " + response.status() + " without a valid Tidemark response body",
                 parseFailure);
     }
 
-    private static TidemarkClientException createFailure(
-            int status, String code, String message, @Nullable Throwable cause) {
+    static TidemarkClientException createFailure(int status, String code, String message, @Nullable Throwable cause) {
         return new TidemarkClientException(status, new ApiError(code, message, true, null), cause);
     }
 

@@ -24,7 +24,7 @@ record AccessPolicy(Access access, Scope scope) {
             case "healthz", "readyz", "openapi", "console" -> new AccessPolicy(Access.MONITOR, Scope.PUBLIC);
             case "status", "metrics" -> new AccessPolicy(Access.MONITOR, Scope.CLUSTER);
             case "list_pins" -> new AccessPolicy(Access.MONITOR, Scope.KEY);
-            case "list_collections", "create_pin", "renew_pin", "release_pin" ->
+            case "batch", "list_collections", "create_pin", "renew_pin", "release_pin" ->
                 new AccessPolicy(Access.READ, Scope.KEY);
             case "get_collection", "search", "get", "scan", "changes" ->
                 new AccessPolicy(Access.READ, Scope.COLLECTION);

@@ -32,7 +32,7 @@ public final class HttpServer implements AutoCloseable {
     /** A refused body up to this size is discarded, so that its sender can read the 413 instead of a reset. */
     private static final long MAX_DISCARDED_BYTES = 4L * Limits.MAX_REQUEST_BYTES;
 
-    private static final int MAX_CONNECTION_COUNT = 16_384;
+    static final int MAX_CONNECTION_COUNT = 16_384;
     private static final int ACCEPT_BACKLOG = 4_096;
     private static final int HEAP_DIVISOR = 3;
     private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
@@ -130,9 +130,9 @@ public final class HttpServer implements AutoCloseable {
             String message) {
         TidemarkException failure;
         if (status.code() == ErrorCode.PAYLOAD_TOO_LARGE.getHttpStatus()) {
-            failure = Exchange.createPayloadFailure();
+            failure = BodyReader.createPayloadFailure();
         } else if (type == EventType.INTERNAL_ERROR) {
-            failure = new TidemarkException(ErrorCode.INTERNAL, "The broker failed unexpectedly; see its log");
+            failure = RequestDispatcher.createInternalFailure();
         } else {
             failure = new TidemarkException(
                     ErrorCode.INVALID_REQUEST,

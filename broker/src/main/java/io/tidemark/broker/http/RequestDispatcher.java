@@ -12,22 +12,22 @@ import io.helidon.webserver.http.Handler;
 import io.helidon.webserver.http.RoutingResponse;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
-import io.micrometer.core.instrument.Timer;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.security.ApiKey;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.http.RouteTable.TimedRoute;
+import io.tidemark.broker.json.BatchParser;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.exc.JacksonIOException;
@@ -38,10 +38,11 @@ final class RequestDispatcher implements Handler {
     private static final Header RETRY_AFTER = HeaderValues.createCached(HeaderNames.RETRY_AFTER, 1);
     private static final Header BEARER_CHALLENGE = HeaderValues.createCached(HeaderNames.WWW_AUTHENTICATE, "Bearer");
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
-    private static final List<String> PARAMETER_PREFIXES = List.of("/v1/collections/", "/v1/pins/");
-    private static final String UNROUTED_OPERATION = "none";
 
-    private final Map<String, Map<Method, TimedRoute>> routesByPath = new HashMap<>();
+    static final String UNROUTED_OPERATION = "none";
+
+    private final RouteTable routeTable;
+    private final BatchRunner batchRunner;
     private final Authenticator authenticator;
     private final BrowserGuard guard;
     private final MemoryBudget memoryBudget;
@@ -58,16 +59,13 @@ final class RequestDispatcher implements Handler {
         this.guard = guard;
         this.memoryBudget = memoryBudget;
         this.metrics = metrics;
-        for (Endpoint route : endpoints) {
-            routesByPath
-                    .computeIfAbsent(route.path(), path -> new LinkedHashMap<>())
-                    .put(
-                            route.method(),
-                            new TimedRoute(
-                                    route,
-                                    AccessPolicy.forOperation(route.operation()),
-                                    metrics.createRequestTimer(route.operation())));
-        }
+        this.routeTable = new RouteTable(
+                Stream.concat(endpoints.stream(), Stream.of(new BatchRoute())).toList(), metrics);
+        this.batchRunner = new BatchRunner(routeTable, memoryBudget, metrics);
+    }
+
+    static TidemarkException createInternalFailure() {
+        return new TidemarkException(ErrorCode.INTERNAL, "The broker failed unexpectedly; see its log");
     }
 
     void startDraining() {
@@ -88,19 +86,23 @@ final class RequestDispatcher implements Handler {
                     throw new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is stopping; use another");
                 }
             }
-            ParsedPath parsedPath = parsePath(path);
-            Map<Method, TimedRoute> routes = routesByPath.getOrDefault(parsedPath.pattern(), Map.of());
+            RouteTable.Match match = routeTable.matchPath(path);
+            Map<Method, TimedRoute> routes = match.routes();
             TimedRoute timedRoute = routes.get(method.equals(Method.HEAD) ? Method.GET : method);
             if (timedRoute == null) {
                 refuseRoute(request, response, routes);
                 return;
             }
             operation = timedRoute.endpoint().operation();
-            ApiKey key = authorizeRequest(request, timedRoute.policy(), parsedPath.parameter());
+            ApiKey key = authorizeRequest(request, timedRoute.policy(), match.parameter());
+            BodyReader body = new BodyReader(request, memory);
             switch (timedRoute.endpoint()) {
+                case BatchRoute _ ->
+                    batchRunner.runBatch(BatchParser.parseBatch(body.readBody()), key, arrivalNanos, response);
                 case Route route -> {
                     checkParameters(request, route);
-                    Exchange exchange = new Exchange(request, parsedPath.parameter(), key, arrivalNanos, memory);
+                    Exchange exchange =
+                            new Exchange(request.query(), body::readBody, match.parameter(), key, arrivalNanos, memory);
                     sendJson(request, response, route.handler().apply(exchange));
                 }
                 case ContentRoute route -> sendContent(request, response, route);
@@ -117,12 +119,7 @@ final class RequestDispatcher implements Handler {
             if (!((RoutingResponse) response).reset()) {
                 throw new CloseConnectionException("The response failed after it began", e);
             }
-            sendError(
-                    request,
-                    response,
-                    operation,
-                    Status.INTERNAL_SERVER_ERROR_500,
-                    new TidemarkException(ErrorCode.INTERNAL, "The broker failed unexpectedly; see its log"));
+            sendError(request, response, operation, Status.INTERNAL_SERVER_ERROR_500, createInternalFailure());
         }
     }
 
@@ -209,19 +206,4 @@ final class RequestDispatcher implements Handler {
             }
         }
     }
-
-    private static ParsedPath parsePath(String path) {
-        for (String prefix : PARAMETER_PREFIXES) {
-            if (path.startsWith(prefix)) {
-                int slash = path.indexOf('/', prefix.length());
-                int end = slash < 0 ? path.length() : slash;
-                return new ParsedPath(prefix + "*" + path.substring(end), path.substring(prefix.length(), end));
-            }
-        }
-        return new ParsedPath(path, "");
-    }
-
-    private record ParsedPath(String pattern, String parameter) {}
-
-    private record TimedRoute(Endpoint endpoint, AccessPolicy policy, Timer timer) {}
 }

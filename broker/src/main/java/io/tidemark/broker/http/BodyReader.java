@@ -1,0 +1,67 @@
+package io.tidemark.broker.http;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Bytes;
+import io.helidon.webserver.http.ServerRequest;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.OptionalLong;
+
+/** Reads the body of an HTTP request within the size limit and the memory budget. */
+record BodyReader(ServerRequest request, Reservation memory) {
+    /** The body, its parsed form and its serialized record are on the heap together. */
+    private static final int BODY_MEMORY_FACTOR = 4;
+
+    private static final int CHUNKED_PREFIX_BYTES = 16 << 10;
+
+    static TidemarkException createPayloadFailure() {
+        return new TidemarkException(
+                ErrorCode.PAYLOAD_TOO_LARGE,
+                "The request body exceeds the limit of " + Limits.MAX_REQUEST_BYTES + " bytes; split the request");
+    }
+
+    /** Reserves memory before it reads, and reads nothing if the declared length is over the limit. */
+    byte[] readBody() {
+        OptionalLong declaredLength = request.headers().contentLength();
+        if (declaredLength.orElse(0) > Limits.MAX_REQUEST_BYTES) {
+            throw createPayloadFailure();
+        }
+        if (!request.content().hasEntity()) {
+            return new byte[0];
+        }
+        memory.reserveBytes(BODY_MEMORY_FACTOR * declaredLength.orElse(CHUNKED_PREFIX_BYTES));
+        try (InputStream input = request.content().inputStream()) {
+            return declaredLength.isPresent()
+                    ? readDeclaredBody(input, (int) declaredLength.getAsLong())
+                    : readChunkedBody(input);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static byte[] readDeclaredBody(InputStream input, int length) throws IOException {
+        byte[] body = new byte[length];
+        ByteStreams.readFully(input, body);
+        return body;
+    }
+
+    private byte[] readChunkedBody(InputStream input) throws IOException {
+        byte[] prefix = input.readNBytes(CHUNKED_PREFIX_BYTES);
+        if (prefix.length < CHUNKED_PREFIX_BYTES) {
+            return prefix;
+        }
+        // One reservation for the largest body: requests that grew theirs in steps could block each other.
+        memory.reserveBytes((long) BODY_MEMORY_FACTOR * Limits.MAX_REQUEST_BYTES);
+        byte[] rest = input.readNBytes(Limits.MAX_REQUEST_BYTES - prefix.length);
+        if (input.read() >= 0) {
+            ByteStreams.exhaust(input);
+            throw createPayloadFailure();
+        }
+        return Bytes.concat(prefix, rest);
+    }
+}

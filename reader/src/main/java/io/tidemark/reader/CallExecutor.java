@@ -85,6 +85,9 @@ public final class CallExecutor {
         if (request.hasFetch()) {
             return response.setDocuments(fetchDocuments(request, scope));
         }
+        if (request.hasScan()) {
+            return response.setDocuments(scope.scanDocuments(request));
+        }
         var sources = scope.listSources(request, KeywordComponent.INSTANCE);
         long collectionId = request.getCollectionId();
         long snapshotTs = request.getSnapshotTs();

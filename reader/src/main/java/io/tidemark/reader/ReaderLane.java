@@ -33,9 +33,9 @@ public record ReaderLane(Lane lane, Role role, List<IndexComponent<?>> component
 
     boolean isSupported(ReaderRequest.KindCase kind) {
         return switch (kind) {
-            case STATISTICS, KEYWORD, FETCH -> lane == Lane.KEYWORD;
+            case STATISTICS, KEYWORD, FETCH, SCAN -> lane == Lane.KEYWORD;
             case VECTOR -> lane == Lane.VECTOR;
-            case SCAN, KIND_NOT_SET -> false;
+            case KIND_NOT_SET -> false;
         };
     }
 }

@@ -44,7 +44,14 @@ public final class ClusterCommand {
                     int logNodeCount,
             @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; see docs/configuration.md.")
                     @Nullable
-                    Map<String, String> settings)
+                    Map<String, String> settings,
+            @Option(
+                            names = "--credentials",
+                            paramLabel = "DIR",
+                            description =
+                                    "The directory 'node' of `tidemark credentials create`; turns on TLS and API keys.")
+                    @Nullable
+                    Path credentials)
             throws Exception {
         LocalCluster.Options options = new LocalCluster.Options(
                 dataDirectory,
@@ -52,7 +59,8 @@ public final class ClusterCommand {
                 partitionCount,
                 replicaCount,
                 logNodeCount,
-                settings == null ? new HashMap<>() : settings);
+                settings == null ? new HashMap<>() : settings,
+                credentials);
         try (LocalCluster cluster = LocalCluster.start(options)) {
             System.out.println("Tidemark is serving at " + cluster.getBrokers() + "; node logs are in "
                     + dataDirectory.resolve(LocalCluster.LOG_DIRECTORY));

@@ -1,7 +1,9 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.api.node.Settings;
+import io.tidemark.api.security.NodeCredentials;
 import io.tidemark.cli.node.DataDirectory;
+import io.tidemark.client.ClientOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the nodes of a cluster as child processes, and kills them when it is closed or the JVM exits. */
 public final class LocalCluster implements AutoCloseable {
@@ -23,15 +27,30 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
-    /** @param port the first broker's port, or 0 for free ports */
+    /**
+     * @param port the first broker's port, or 0 for free ports
+     * @param credentials the nodes' credentials directory, or null for neither TLS nor API keys
+     */
     public record Options(
             Path dataDirectory,
             int port,
             int partitionCount,
             int replicaCount,
             int logNodeCount,
-            Map<String, String> settings) {
+            Map<String, String> settings,
+            @Nullable Path credentials) {
+        public Options(
+                Path dataDirectory,
+                int port,
+                int partitionCount,
+                int replicaCount,
+                int logNodeCount,
+                Map<String, String> settings) {
+            this(dataDirectory, port, partitionCount, replicaCount, logNodeCount, settings, null);
+        }
+
         public Options {
+            credentials = credentials == null ? null : credentials.toAbsolutePath();
             dataDirectory = dataDirectory.toAbsolutePath();
             settings = Map.copyOf(settings);
             checkRange("--replicas", replicaCount, 1, 16);
@@ -70,10 +89,15 @@ public final class LocalCluster implements AutoCloseable {
         LocalCluster cluster = new LocalCluster(options.dataDirectory());
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::killNodes));
         try {
+            SSLContext tlsContext = options.credentials() == null
+                    ? null
+                    : ClientOptions.DEFAULT
+                            .withCaFile(NodeCredentials.getAuthorityPath(options.credentials()))
+                            .sslContext();
             Path descriptorPath = options.dataDirectory().resolve("cluster.json");
             Files.deleteIfExists(descriptorPath);
             cluster.startNodes(NodePlan.planNodes(options));
-            cluster.waitUntilReady();
+            cluster.waitUntilReady(tlsContext);
             JsonFiles.writeAtomically(descriptorPath, cluster.getDescriptor());
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -119,12 +143,11 @@ public final class LocalCluster implements AutoCloseable {
         return dataDirectory.resolve(LOG_DIRECTORY).resolve(plan.name() + ".log");
     }
 
-    private void waitUntilReady() throws IOException, InterruptedException {
+    private void waitUntilReady(@Nullable SSLContext tlsContext) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
-        try (HttpClient client = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .build()) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        try (HttpClient client = (tlsContext == null ? builder : builder.sslContext(tlsContext)).build()) {
             for (URI broker : getBrokers()) {
                 while (!isReady(client, broker)) {
                     checkProcesses();

@@ -76,10 +76,14 @@ record NodePlan(
         if (mainRole == Role.BROKER) {
             command.add("--port=" + httpPort);
         }
+        if (options.credentials() != null) {
+            command.add("--credentials=" + options.credentials());
+        }
         TreeMap<String, String> settings = new TreeMap<>(options.settings());
         settings.putIfAbsent("replica_count", Integer.toString(options.replicaCount()));
         settings.forEach((key, value) -> command.add("--set=" + key + "=" + value));
-        URI url = mainRole == Role.BROKER ? URI.create("http://" + HOST + ":" + httpPort) : null;
+        String scheme = options.credentials() == null ? "http://" : "https://";
+        URI url = mainRole == Role.BROKER ? URI.create(scheme + HOST + ":" + httpPort) : null;
         return new NodePlan(name, roleNames, dataDirectory, command, url);
     }
 

@@ -58,7 +58,7 @@ public record CollectionRoutes(
     }
 
     private JsonBody listCollections(Exchange exchange) {
-        String afterName = exchange.request().query().first("after").orElse("");
+        String afterName = exchange.query().first("after").orElse("");
         long limit =
                 exchange.getIntegerParameter("limit", 1, MAX_COLLECTION_LIMIT).orElse(DEFAULT_COLLECTION_LIMIT);
         return Responses.describeCollections(collections.listCollections(

@@ -25,9 +25,11 @@ public final class LogServer implements AutoCloseable {
     private final RaftHost raftHost;
     private final ControllerClient controller;
     private final Map<Integer, HostedShard> shards = new ConcurrentHashMap<>();
-    // One thread for each task, because starting and compacting block and must not delay reports.
-    private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
-            3, Thread.ofPlatform().name("log-server-", 0).daemon().factory());
+    private final ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("log-reporter").daemon().factory());
+    // Starting and compacting block, and must not delay reports.
+    private final ScheduledExecutorService maintainer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("log-maintainer").daemon().factory());
 
     private LogServer(String address, RaftHost raftHost, ControllerClient controller) {
         this.address = address;
@@ -41,10 +43,10 @@ public final class LogServer implements AutoCloseable {
         context.addService(new ShardRpcService(server.shards));
         controller.addCutListener(
                 _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
-        server.scheduleTask("start", START_INTERVAL_MS, server::startMember);
+        server.scheduleTask(server.maintainer, "start", START_INTERVAL_MS, server::startMember);
         // Followers repeat the report too: the leader may have failed, or may be unable to reach the sequencer.
-        server.scheduleTask("report", REPORT_INTERVAL_MS, server::reportPosition);
-        server.scheduleTask("compact", COMPACTION_INTERVAL_MS, server::compactLog);
+        server.scheduleTask(server.reporter, "report", REPORT_INTERVAL_MS, server::reportPosition);
+        server.scheduleTask(server.maintainer, "compact", COMPACTION_INTERVAL_MS, server::compactLog);
         return server;
     }
 
@@ -52,7 +54,7 @@ public final class LogServer implements AutoCloseable {
         void runTask(LogShard shard) throws IOException;
     }
 
-    private void scheduleTask(String action, int intervalMs, ShardTask task) {
+    private void scheduleTask(ScheduledExecutorService scheduler, String action, int intervalMs, ShardTask task) {
         Runnable runForAllShards = () -> {
             for (LogShard shard : controller.getView().getLogShards()) {
                 try {
@@ -90,7 +92,8 @@ public final class LogServer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        scheduler.close();
+        reporter.close();
+        maintainer.close();
         for (HostedShard hosted : shards.values()) {
             hosted.publisher().close();
             hosted.member().close();

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class LogWriter {
     static final int BATCH_BYTES = 1 << 20;
     private static final int MAX_FULL_BATCHES_PER_SHARD = 2;
     // Trades write latency for CPU on the log nodes; see journal/write-log.md.
-    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    static final long BATCH_INTERVAL_MICROS = 50_000;
     private static final long TIMER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_CUT_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -186,21 +187,36 @@ final class LogWriter {
         if (queue.isEmpty()) {
             return null;
         }
-        List<ShardAppender> available =
-                appenders.stream().filter(ShardAppender::isAvailable).toList();
-        if (queuedBytes < BATCH_BYTES) {
-            // A Raft entry costs milliseconds of CPU whatever its size, so concurrent records wait to share one.
-            // A sequential client has nothing to share an entry with, and does not wait.
-            boolean isEarly = hasConcurrentRecords && nowNanos - nextBatchNanos < 0;
-            if (isEarly || available.stream().anyMatch(appender -> appender.getUnansweredCount() > 0)) {
-                return null;
-            }
+        // A Raft entry costs milliseconds of CPU whatever its size, so concurrent records wait to share one.
+        // A sequential client has nothing to share an entry with, and does not wait.
+        if (queuedBytes < BATCH_BYTES && hasConcurrentRecords && nowNanos - nextBatchNanos < 0) {
+            return null;
         }
-        return available.stream()
+        Stream<ShardAppender> available = appenders.stream().filter(ShardAppender::isAvailable);
+        Comparator<ShardAppender> preference = Comparator.comparingLong(
+                        (ShardAppender appender) -> appender.getPenaltyNanos(nowNanos))
+                .thenComparingInt(ShardAppender::getUnansweredCount);
+        if (queuedBytes < BATCH_BYTES) {
+            // Waiting for a healthy shard's reply is faster than trying a shard that was slow.
+            return available
+                    .min(preference)
+                    .filter(appender -> appender.getUnansweredCount() == 0)
+                    .orElse(null);
+        }
+        return available
                 .filter(appender -> appender.getUnansweredCount() < MAX_FULL_BATCHES_PER_SHARD)
-                .min(Comparator.comparing(ShardAppender::wasRecentlySlow)
-                        .thenComparingInt(ShardAppender::getUnansweredCount))
+                .min(preference)
                 .orElse(null);
+    }
+
+    /**
+     * All writers send at the multiples of the interval in cluster time, so that one prompt cut sequences all of their
+     * batches. They estimate that time from the same cut, and so with the same error.
+     */
+    private long computeNextBatchNanos(long nowNanos) {
+        long nowTs = latestTs + TimeUnit.NANOSECONDS.toMicros(nowNanos - latestCutNanos);
+        long nextTs = Math.ceilDiv(nowTs + BATCH_INTERVAL_MICROS / 2, BATCH_INTERVAL_MICROS) * BATCH_INTERVAL_MICROS;
+        return nowNanos + TimeUnit.MICROSECONDS.toNanos(nextTs - nowTs);
     }
 
     private void sendBatch(ShardAppender appender, long nowNanos) {
@@ -212,7 +228,7 @@ final class LogWriter {
         }
         queuedBytes -= batchBytes;
         hasConcurrentRecords = !queue.isEmpty();
-        nextBatchNanos = nowNanos + BATCH_INTERVAL_NANOS;
+        nextBatchNanos = computeNextBatchNanos(nowNanos);
         BatchId id = BatchId.newBuilder()
                 .setWriterId(writerId)
                 .setNumber(++batchCount)

@@ -69,8 +69,9 @@ final class ShardAppender {
         return leader != null && !hasLateBatch();
     }
 
-    boolean wasRecentlySlow() {
-        return nanoClock.getAsLong() - penaltyEndNanos < 0;
+    /** Returns for how much longer other shards are preferred, because this one was slow. */
+    long getPenaltyNanos(long nowNanos) {
+        return Math.max(0, penaltyEndNanos - nowNanos);
     }
 
     void addBatch(PendingBatch batch) {

@@ -8,8 +8,9 @@ import io.tidemark.log.proto.AppendRequest;
 import io.tidemark.log.proto.EntryPage;
 import io.tidemark.log.proto.ShardServiceGrpc;
 import io.tidemark.log.proto.StreamRequest;
+import io.tidemark.raft.CallStreams;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves the RPCs of this node's shard members. */
 final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
@@ -24,32 +25,30 @@ final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
 
     @Override
     public void appendBatch(AppendRequest request, StreamObserver<AppendReply> observer) {
-        HostedShard shard = findShard(request.getShardId(), observer);
-        if (shard == null) {
-            return;
-        }
-        var _ = shard.member().appendBatch(request).whenComplete((reply, failure) -> {
-            observer.onNext(failure == null ? reply : AppendReply.getDefaultInstance());
-            observer.onCompleted();
-        });
+        CallStreams.serveCall(handleAppend(request), observer);
+    }
+
+    @Override
+    public StreamObserver<AppendRequest> streamAppends(StreamObserver<AppendReply> observer) {
+        return CallStreams.serveStream(observer, this::handleAppend);
+    }
+
+    private CompletableFuture<AppendReply> handleAppend(AppendRequest request) {
+        HostedShard shard = shards.get(request.getShardId());
+        return shard == null
+                ? CompletableFuture.completedFuture(AppendReply.getDefaultInstance())
+                : shard.member().appendBatch(request).exceptionally(_ -> AppendReply.getDefaultInstance());
     }
 
     @Override
     public void streamEntries(StreamRequest request, StreamObserver<EntryPage> observer) {
-        HostedShard shard = findShard(request.getShardId(), observer);
-        if (shard == null) {
-            return;
-        }
-        shard.publisher().addStream(request, (ServerCallStreamObserver<EntryPage>) observer);
-    }
-
-    private @Nullable HostedShard findShard(int shardId, StreamObserver<?> observer) {
-        HostedShard shard = shards.get(shardId);
+        HostedShard shard = shards.get(request.getShardId());
         if (shard == null) {
             observer.onError(Status.UNAVAILABLE
-                    .withDescription("This node runs no member of log shard " + shardId)
+                    .withDescription("This node runs no member of log shard " + request.getShardId())
                     .asException());
+        } else {
+            shard.publisher().addStream(request, (ServerCallStreamObserver<EntryPage>) observer);
         }
-        return shard;
     }
 }

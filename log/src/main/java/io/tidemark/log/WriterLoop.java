@@ -1,7 +1,6 @@
 package io.tidemark.log;
 
 import io.grpc.Channel;
-import io.grpc.stub.StreamObserver;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
@@ -9,8 +8,11 @@ import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.AppendRequest;
 import io.tidemark.log.proto.ShardServiceGrpc;
+import io.tidemark.raft.CallStreams;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,7 +28,11 @@ final class WriterLoop implements AutoCloseable {
     private static final int RECORD_OVERHEAD_BYTES = 256;
     private static final int OPERATION_OVERHEAD_BYTES = 128;
 
-    private final Function<String, Channel> channels;
+    private record Call(long deadlineNanos, CompletableFuture<AppendReply> reply) {}
+
+    private final CallStreams<AppendRequest, AppendReply> streams;
+    // Confined to the thread. The writer has a timer for as long as a record waits for one of them.
+    private final List<Call> calls = new ArrayList<>();
     private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
     private final AtomicLong pendingBytes = new AtomicLong();
     private final LogWriter writer;
@@ -37,7 +43,8 @@ final class WriterLoop implements AutoCloseable {
     private volatile boolean isBatchWaiting;
 
     WriterLoop(ClusterView view, CutHistory history, Function<String, Channel> channels) {
-        this.channels = channels;
+        this.streams = new CallStreams<>(
+                ShardServiceGrpc.getStreamAppendsMethod(), ShardServiceGrpc.getAppendBatchMethod(), channels);
         this.writer = new LogWriter(
                 new SecureRandom().nextLong(), view, history, this::sendRequest, System::nanoTime, this::submitEvent);
     }
@@ -90,6 +97,7 @@ final class WriterLoop implements AutoCloseable {
         try {
             while (!Thread.interrupted()) {
                 isBatchWaiting = false;
+                expireCalls();
                 runEvents();
                 long delayNanos = writer.advanceState();
                 isBatchWaiting = writer.hasQueuedRecords();
@@ -103,6 +111,7 @@ final class WriterLoop implements AutoCloseable {
             close();
             runEvents();
             writer.abandonRecords();
+            calls.forEach(call -> call.reply().cancel(false));
         }
     }
 
@@ -113,26 +122,16 @@ final class WriterLoop implements AutoCloseable {
     }
 
     private void sendRequest(String member, AppendRequest request, Duration timeout, Consumer<AppendReply> callback) {
-        ShardServiceGrpc.newStub(channels.apply(member))
-                .withDeadlineAfter(timeout)
-                .appendBatch(request, new StreamObserver<>() {
-                    private AppendReply reply = AppendReply.getDefaultInstance();
+        CompletableFuture<AppendReply> reply = streams.sendRequest(member, request);
+        calls.add(new Call(System.nanoTime() + timeout.toNanos(), reply));
+        var _ = reply.exceptionally(_ -> AppendReply.getDefaultInstance())
+                .thenAccept(value -> submitEvent(() -> callback.accept(value)));
+    }
 
-                    @Override
-                    public void onNext(AppendReply value) {
-                        reply = value;
-                    }
-
-                    @Override
-                    public void onError(Throwable cause) {
-                        onCompleted();
-                    }
-
-                    @Override
-                    public void onCompleted() {
-                        submitEvent(() -> callback.accept(reply));
-                    }
-                });
+    private void expireCalls() {
+        long nowNanos = System.nanoTime();
+        calls.removeIf(call -> call.reply().isDone()
+                || (nowNanos - call.deadlineNanos() >= 0 && call.reply().cancel(false)));
     }
 
     @Override

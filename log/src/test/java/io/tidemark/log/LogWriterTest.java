@@ -142,9 +142,10 @@ class LogWriterTest {
 
         simulation.runUntil(3_000);
 
-        assertThat(simulation.shards).allSatisfy(shard -> assertThat(shard.log).hasSizeBetween(23, 28));
+        assertThat(simulation.shards).allSatisfy(shard -> assertThat(shard.log).hasSizeBetween(18, 23));
         assertThat(simulation.writes)
-                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(60));
+                .allSatisfy(write ->
+                        assertThat(getLatencyMs(write)).isLessThan(LogWriter.BATCH_INTERVAL_MICROS / 1000 + 20));
     }
 
     @Test

@@ -137,7 +137,6 @@ final class FollowerAppender extends LogAppenderBase {
                     follower.increaseNextIndex(entries.getLast().getIndex() + 1);
                     getLeaderState().onFollowerSuccessAppendEntries(follower);
                 }
-                getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
             }
             case INCONSISTENCY -> {
                 if (reply.getNextIndex() <= follower.getMatchIndex()) {

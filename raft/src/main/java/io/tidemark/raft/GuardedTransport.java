@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.StatusRuntimeException;
@@ -9,12 +10,17 @@ import io.tidemark.raft.proto.RaftServiceGrpc;
 import io.tidemark.raft.proto.RaftServiceGrpc.RaftServiceBlockingStub;
 import io.tidemark.raft.proto.RatisMessage;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -52,6 +58,7 @@ final class GuardedTransport implements RaftServerRpc {
     private final String groupName;
     private final List<String> members;
     private final RecoveryGuard guard;
+    private final CallStreams<RatisMessage, RatisMessage> appendStreams;
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
     private final Thread statusThread = Thread.ofVirtual().unstarted(this::collectStatuses);
 
@@ -60,6 +67,10 @@ final class GuardedTransport implements RaftServerRpc {
         this.groupName = groupName;
         this.members = members;
         this.guard = guard;
+        this.appendStreams = new CallStreams<>(
+                RaftServiceGrpc.getStreamAppendsMethod(),
+                RaftServiceGrpc.getAppendEntriesMethod(),
+                context::getChannel);
     }
 
     static RaftPeerId toPeerId(int memberIndex) {
@@ -105,8 +116,20 @@ final class GuardedTransport implements RaftServerRpc {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         Duration timeout = request.getEntriesCount() == 0 ? CONTROL_TIMEOUT : DATA_TIMEOUT;
-        return AppendEntriesReplyProto.parseFrom(
-                sendMessage(request.getServerRequest(), request, timeout, RaftServiceBlockingStub::appendEntries));
+        String address = getRecipient(request.getServerRequest());
+        CompletableFuture<RatisMessage> reply = appendStreams.sendRequest(address, wrapRequest(request));
+        try {
+            return AppendEntriesReplyProto.parseFrom(reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                    .getPayload()
+                    .toByteArray());
+        } catch (ExecutionException | TimeoutException exception) {
+            throw createCallFailure(address, Throwables.getRootCause(exception));
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while appending to " + groupName + " at " + address);
+        } finally {
+            reply.cancel(false);
+        }
     }
 
     @Override
@@ -128,18 +151,29 @@ final class GuardedTransport implements RaftServerRpc {
             Duration timeout,
             BiFunction<RaftServiceBlockingStub, RatisMessage, RatisMessage> method)
             throws IOException {
-        String address = getAddress(RaftPeerId.valueOf(header.getReplyId()));
-        RatisMessage message = RatisMessage.newBuilder()
-                .setGroupName(groupName)
-                .setPayload(serializeMessage(request))
-                .build();
+        String address = getRecipient(header);
         try {
-            return method.apply(createStub(address, timeout), message)
+            return method.apply(createStub(address, timeout), wrapRequest(request))
                     .getPayload()
                     .toByteArray();
         } catch (StatusRuntimeException exception) {
-            throw new IOException("Cannot reach " + groupName + " at " + address + ": " + exception.getMessage());
+            throw createCallFailure(address, exception);
         }
+    }
+
+    private String getRecipient(RaftRpcRequestProto header) {
+        return getAddress(RaftPeerId.valueOf(header.getReplyId()));
+    }
+
+    private RatisMessage wrapRequest(MessageLite request) {
+        return RatisMessage.newBuilder()
+                .setGroupName(groupName)
+                .setPayload(serializeMessage(request))
+                .build();
+    }
+
+    private IOException createCallFailure(String address, Throwable cause) {
+        return new IOException("Cannot reach " + groupName + " at " + address + ": " + cause);
     }
 
     private RaftServiceBlockingStub createStub(String address, Duration timeout) {

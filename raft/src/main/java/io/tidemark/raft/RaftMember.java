@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface RaftMember extends AutoCloseable {
     /**
      * Returns the result of {@link ReplicatedStateMachine#applyEntry}. After any failure the entry may still commit.
+     * The result has no timeout; it fails when this member stops leading.
      * Entries proposed by one thread are appended in call order. The call may block briefly, so do not make it on an
      * event loop. {@code command} is non-empty and at most 32 MiB.
      */

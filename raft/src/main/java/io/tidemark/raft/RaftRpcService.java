@@ -1,6 +1,5 @@
 package io.tidemark.raft;
 
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.ExcludeMemberResponse;
@@ -47,11 +46,19 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
 
     @Override
     public void appendEntries(RatisMessage request, StreamObserver<RatisMessage> observer) {
-        dispatchCall(
+        CallStreams.serveCall(handleAppend(request), observer);
+    }
+
+    @Override
+    public StreamObserver<RatisMessage> streamAppends(StreamObserver<RatisMessage> observer) {
+        return CallStreams.serveStream(observer, this::handleAppend);
+    }
+
+    private CompletableFuture<RatisMessage> handleAppend(RatisMessage request) {
+        return runHandler(
                 request.getGroupName(),
-                observer,
                 member -> member.handleAppend(AppendEntriesRequestProto.parseFrom(
-                                request.getPayload().asReadOnlyByteBuffer()))
+                                request.getPayload().toByteArray()))
                         .thenApply(RaftRpcService::wrapReply));
     }
 
@@ -100,27 +107,17 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                 .build();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback reports both outcomes.
     private <T> void dispatchCall(String groupName, StreamObserver<T> observer, Handler<T> handler) {
+        CallStreams.serveCall(runHandler(groupName, handler), observer);
+    }
+
+    private <T> CompletableFuture<T> runHandler(String groupName, Handler<T> handler) {
         RatisMember member = members.get(groupName);
         if (member == null || member.getInboundExecutor().isShutdown()) {
-            observer.onError(Status.UNAVAILABLE
-                    .withDescription(groupName + " is not running")
-                    .asException());
-            return;
+            return CompletableFuture.failedFuture(new IOException(groupName + " is not running"));
         }
-        CompletableFuture.completedFuture(member)
-                .thenComposeAsync(handler::handleSafely, member.getInboundExecutor())
-                .whenComplete((reply, failure) -> {
-                    if (failure == null) {
-                        observer.onNext(reply);
-                        observer.onCompleted();
-                    } else {
-                        observer.onError(Status.UNAVAILABLE
-                                .withDescription(failure.getMessage())
-                                .asException());
-                    }
-                });
+        return CompletableFuture.completedFuture(member)
+                .thenComposeAsync(handler::handleSafely, member.getInboundExecutor());
     }
 
     private interface Handler<T> {

@@ -13,7 +13,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,6 +29,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -48,7 +48,6 @@ import org.slf4j.LoggerFactory;
 final class RatisMember implements RaftMember {
     private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
-    private static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
@@ -233,12 +232,13 @@ final class RatisMember implements RaftMember {
                 .setMessage(StateMachineAdapter.toMessage(command))
                 .build();
         try {
-            return server.submitClientRequestAsync(request)
+            // The server's own method would first hand the request to another thread.
+            return ((RaftClientAsynchronousProtocol) division)
+                    .submitClientRequestAsync(request)
                     .thenCompose(reply -> reply.isSuccess()
                             ? CompletableFuture.completedFuture(ByteString.copyFrom(
                                     reply.getMessage().getContent().asReadOnlyByteBuffer()))
-                            : CompletableFuture.<ByteString>failedFuture(reply.getException()))
-                    .orTimeout(PROPOSAL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+                            : CompletableFuture.<ByteString>failedFuture(reply.getException()));
         } catch (IOException | RuntimeException failure) {
             return CompletableFuture.failedFuture(failure);
         }

@@ -9,7 +9,6 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
-import org.apache.ratis.server.RaftServerConfigKeys.ThreadPool;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
@@ -42,10 +41,6 @@ final class RatisProperties {
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf("34MB"));
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("128MB"));
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toTimeDuration(1000));
-
-        // One client thread keeps proposals in call order.
-        ThreadPool.setClientCached(properties, false);
-        ThreadPool.setClientSize(properties, 1);
         return properties;
     }
 

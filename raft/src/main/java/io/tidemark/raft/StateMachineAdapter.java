@@ -58,9 +58,9 @@ final class StateMachineAdapter extends BaseStateMachine {
         this.failureHandler = failureHandler;
     }
 
+    /** Copies once, because each parser of a read-only buffer would copy all of it. */
     static ByteString getCommand(LogEntryProto entry) {
-        return UnsafeByteOperations.unsafeWrap(
-                entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+        return ByteString.copyFrom(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
     }
 
     static Message toMessage(ByteString bytes) {

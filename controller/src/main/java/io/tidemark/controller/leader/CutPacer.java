@@ -9,12 +9,29 @@ final class CutPacer {
     static final long MICROS_PER_REQUEST = 10_000;
     static final long IDLE_INTERVAL_MICROS = 400_000;
     static final int BURST_CUT_COUNT = 10;
+    /** Under load all brokers send their batches together, and the reports of the shards arrive within about this time. */
+    static final long GATHER_MICROS = 6_000;
+
+    private static final long NO_DEMAND = Long.MIN_VALUE;
 
     private long nextTokenMicros = Long.MIN_VALUE;
     private long nextIdleCutMicros = Long.MIN_VALUE;
+    private long firstDemandMicros = NO_DEMAND;
+    private long loadEndMicros = Long.MIN_VALUE;
+    private long lastCutMicros;
 
     long getNextDemandCutMicros() {
         return nextTokenMicros;
+    }
+
+    /** Called while there is demand. Returns the time at which to propose its cut. */
+    long scheduleDemandCut(long nowMicros) {
+        if (firstDemandMicros == NO_DEMAND) {
+            firstDemandMicros = nowMicros;
+        }
+        return firstDemandMicros < loadEndMicros
+                ? Math.max(nextTokenMicros, firstDemandMicros + GATHER_MICROS)
+                : nextTokenMicros;
     }
 
     long getNextIdleCutMicros() {
@@ -25,10 +42,15 @@ final class CutPacer {
         long fullBucketMicros = nowMicros - (BURST_CUT_COUNT - 1) * MICROS_PER_REQUEST;
         nextTokenMicros = Math.max(nextTokenMicros, fullBucketMicros) + SUSTAINED_INTERVAL_MICROS;
         nextIdleCutMicros = nowMicros + IDLE_INTERVAL_MICROS;
+        firstDemandMicros = NO_DEMAND;
+        lastCutMicros = nowMicros;
     }
 
     /** Called once the cut of {@link #recordCut} has committed. See journal/operation-latency.md. */
     void refundUnusedInterval(long requestCount) {
         nextTokenMicros -= Math.max(0, SUSTAINED_INTERVAL_MICROS - MICROS_PER_REQUEST * Math.max(1, requestCount));
+        if (MICROS_PER_REQUEST * requestCount >= SUSTAINED_INTERVAL_MICROS) {
+            loadEndMicros = lastCutMicros + 2 * SUSTAINED_INTERVAL_MICROS;
+        }
     }
 }

@@ -1,0 +1,170 @@
+package io.tidemark.raft;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes request-reply calls over pooled gRPC streams, which saves the headers, timer and set-up of a unary call. A stream
+ * carries one call at a time, and is reused only after its reply. Thread-safe.
+ */
+public final class CallStreams<Q, R> {
+    private final MethodDescriptor<Q, R> streamMethod;
+    private final MethodDescriptor<Q, R> unaryMethod;
+    private final Function<String, Channel> channels;
+    private final Map<String, Deque<CallStream>> idleStreamsByAddress = new ConcurrentHashMap<>();
+
+    /** @param unaryMethod is used for a peer that lacks {@code streamMethod}, during a rolling upgrade */
+    public CallStreams(
+            MethodDescriptor<Q, R> streamMethod,
+            MethodDescriptor<Q, R> unaryMethod,
+            Function<String, Channel> channels) {
+        this.streamMethod = streamMethod;
+        this.unaryMethod = unaryMethod;
+        this.channels = channels;
+    }
+
+    /** Answers each request of a stream with the result of {@code handler}. A failure ends the stream. */
+    public static <Q, R> StreamObserver<Q> serveStream(
+            StreamObserver<R> replies, Function<Q, CompletableFuture<R>> handler) {
+        // With a cancel handler, sending on a cancelled call is a no-op instead of an exception.
+        ((ServerCallStreamObserver<R>) replies).setOnCancelHandler(() -> {});
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(Q request) {
+                sendReply(handler.apply(request), replies, false);
+            }
+
+            @Override
+            public void onError(Throwable cause) {}
+
+            @Override
+            public void onCompleted() {}
+        };
+    }
+
+    /** Answers a unary call with {@code result}. */
+    public static <R> void serveCall(CompletableFuture<R> result, StreamObserver<R> replies) {
+        sendReply(result, replies, true);
+    }
+
+    private static <R> void sendReply(CompletableFuture<R> result, StreamObserver<R> replies, boolean isLast) {
+        var _ = result.whenComplete((reply, failure) -> {
+            // The next request can arrive, and be answered on another thread, before onNext has returned.
+            synchronized (replies) {
+                if (failure != null) {
+                    replies.onError(Status.UNAVAILABLE
+                            .withDescription(failure.getMessage())
+                            .asException());
+                    return;
+                }
+                replies.onNext(reply);
+                if (isLast) {
+                    replies.onCompleted();
+                }
+            }
+        });
+    }
+
+    /** The call has no timeout: the caller must cancel the result to end it. The result completes on an event loop. */
+    public CompletableFuture<R> sendRequest(String address, Q request) {
+        Deque<CallStream> idleStreams =
+                idleStreamsByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedDeque<>());
+        PendingCall<Q, R> call = new PendingCall<>(request, new CompletableFuture<>());
+        CallStream stream = idleStreams.pollFirst();
+        (stream == null ? new CallStream(address, idleStreams, streamMethod) : stream).startCall(call);
+        return call.result();
+    }
+
+    private record PendingCall<Q, R>(Q request, CompletableFuture<R> result) {}
+
+    private final class CallStream implements StreamObserver<R> {
+        private final String address;
+        private final Deque<CallStream> idleStreams;
+        private final boolean isReusable;
+        private final ClientCall<Q, R> clientCall;
+        private final AtomicReference<@Nullable PendingCall<Q, R>> pendingCall = new AtomicReference<>();
+        private volatile @Nullable Throwable failure;
+        // Guarded by this.
+        private @Nullable StreamObserver<Q> requests;
+
+        CallStream(String address, Deque<CallStream> idleStreams, MethodDescriptor<Q, R> method) {
+            this.address = address;
+            this.idleStreams = idleStreams;
+            this.isReusable = method.getType() != MethodDescriptor.MethodType.UNARY;
+            this.clientCall = channels.apply(address).newCall(method, CallOptions.DEFAULT);
+        }
+
+        synchronized void startCall(PendingCall<Q, R> call) {
+            pendingCall.set(call);
+            Throwable earlierFailure = failure;
+            if (earlierFailure != null) {
+                onError(earlierFailure);
+                return;
+            }
+            if (!isReusable) {
+                ClientCalls.asyncUnaryCall(clientCall, call.request(), this);
+            } else {
+                if (requests == null) {
+                    requests = ClientCalls.asyncBidiStreamingCall(clientCall, this);
+                }
+                requests.onNext(call.request());
+            }
+            var _ = call.result().whenComplete((_, _) -> {
+                if (pendingCall.compareAndSet(call, null)) {
+                    cancelStream();
+                }
+            });
+        }
+
+        private synchronized void cancelStream() {
+            clientCall.cancel("The caller abandoned the call", null);
+        }
+
+        @Override
+        public void onNext(R reply) {
+            PendingCall<Q, R> call = pendingCall.getAndSet(null);
+            if (call != null) {
+                if (isReusable) {
+                    idleStreams.addFirst(this);
+                }
+                call.result().complete(reply);
+            }
+        }
+
+        @Override
+        public void onError(Throwable cause) {
+            failure = cause;
+            idleStreams.remove(this);
+            PendingCall<Q, R> call = pendingCall.getAndSet(null);
+            if (call == null) {
+                return;
+            }
+            if (isReusable && Status.fromThrowable(cause).getCode() == Status.Code.UNIMPLEMENTED) {
+                new CallStream(address, idleStreams, unaryMethod).startCall(call);
+            } else {
+                call.result().completeExceptionally(cause);
+            }
+        }
+
+        @Override
+        public void onCompleted() {
+            onError(Status.UNAVAILABLE
+                    .withDescription("The peer ended the stream")
+                    .asException());
+        }
+    }
+}

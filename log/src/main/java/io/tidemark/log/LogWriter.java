@@ -29,7 +29,12 @@ final class LogWriter {
     /** The result of {@link #advanceState()} when no record is pending. */
     static final long NO_TIMER = -1;
 
-    static final int BATCH_BYTES = 1 << 20;
+    /** A batch of this size is sent at once, because its bytes cost more than its Raft entry. */
+    static final int FULL_BATCH_BYTES = 256 << 10;
+
+    /** A larger record is a batch by itself, which keeps every batch within the size limit of a Raft entry. */
+    static final int MAX_BATCH_BYTES = 1 << 20;
+
     private static final int MAX_FULL_BATCHES_PER_SHARD = 2;
     // Trades write latency for CPU on the log nodes; see journal/write-log.md.
     static final long BATCH_INTERVAL_MICROS = 50_000;
@@ -189,14 +194,14 @@ final class LogWriter {
         }
         // A Raft entry costs milliseconds of CPU whatever its size, so concurrent records wait to share one.
         // A sequential client has nothing to share an entry with, and does not wait.
-        if (queuedBytes < BATCH_BYTES && hasConcurrentRecords && nowNanos - nextBatchNanos < 0) {
+        if (queuedBytes < FULL_BATCH_BYTES && hasConcurrentRecords && nowNanos - nextBatchNanos < 0) {
             return null;
         }
         Stream<ShardAppender> available = appenders.stream().filter(ShardAppender::isAvailable);
         Comparator<ShardAppender> preference = Comparator.comparingLong(
                         (ShardAppender appender) -> appender.getPenaltyNanos(nowNanos))
                 .thenComparingInt(ShardAppender::getUnansweredCount);
-        if (queuedBytes < BATCH_BYTES) {
+        if (queuedBytes < FULL_BATCH_BYTES) {
             // Waiting for a healthy shard's reply is faster than trying a shard that was slow.
             return available
                     .min(preference)
@@ -222,7 +227,9 @@ final class LogWriter {
     private void sendBatch(ShardAppender appender, long nowNanos) {
         List<PendingRecord> records = new ArrayList<>();
         long batchBytes = 0;
-        while (!queue.isEmpty() && batchBytes < BATCH_BYTES) {
+        while (!queue.isEmpty()
+                && (records.isEmpty()
+                        || batchBytes + queue.element().record().getSerializedSize() <= MAX_BATCH_BYTES)) {
             records.add(queue.remove());
             batchBytes += records.getLast().record().getSerializedSize();
         }

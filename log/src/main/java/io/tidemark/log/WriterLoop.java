@@ -40,6 +40,7 @@ final class WriterLoop implements AutoCloseable {
             Thread.ofPlatform().name("log-writer").daemon().unstarted(this::runLoop);
     // Guarded by this.
     private boolean isClosed;
+    private long bytesSinceWakeUp;
     private volatile boolean isBatchWaiting;
 
     WriterLoop(ClusterView view, CutHistory history, Function<String, Channel> channels) {
@@ -76,7 +77,9 @@ final class WriterLoop implements AutoCloseable {
         }
         events.add(() -> writer.addRecord(record));
         // A waiting batch has a timer, so only a record that may fill it needs to wake the thread.
-        if (!isBatchWaiting || pendingBytes.get() >= LogWriter.BATCH_BYTES) {
+        bytesSinceWakeUp += record.record().getSerializedSize();
+        if (!isBatchWaiting || bytesSinceWakeUp >= LogWriter.FULL_BATCH_BYTES / 4) {
+            bytesSinceWakeUp = 0;
             LockSupport.unpark(thread);
         }
         return true;

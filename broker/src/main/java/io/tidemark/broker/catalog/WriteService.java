@@ -66,6 +66,7 @@ public final class WriteService {
     }
 
     private WriteRecord createRecord(Collection collection, WriteRequest request, Deadline deadline) {
+        request.bindCollection(collection);
         WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
         int clusterPartitionCount = view.getPartitionCount();
         Multiset<Integer> partitions = HashMultiset.create();

@@ -15,10 +15,6 @@ final class LogShardPlanner {
 
     private LogShardPlanner() {}
 
-    static List<LogShard> planShards(List<NodeInfo> nodes, int shardCount) {
-        return planShards(nodes, List.of(), shardCount);
-    }
-
     /**
      * Returns the shards that {@code existingShards} lacks to reach {@code shardCount}, or none if there are too few
      * nodes. Members are in distinct zones where possible, and then on the nodes with the fewest shards.

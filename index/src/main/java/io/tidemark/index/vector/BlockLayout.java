@@ -1,26 +1,21 @@
 package io.tidemark.index.vector;
 
-import java.lang.foreign.MemorySegment;
-
 /** One query's view of a source's codes, as blocks of 64 slots. Each slot holds one row. */
-sealed interface BlockLayout permits RowLayout, ListLayout {
-    MemorySegment getCodes();
+sealed interface BlockLayout permits RowLayout, ListLayout, FloatLayout {
+    SourceRows source();
+
+    /** Returns an object that equals that of every layout with the same memory and blocks. */
+    Object getScanKey();
 
     int getFirstBlock();
 
     int getEndBlock();
 
     /**
-     * Replaces {@code selection} with the slots that can hold an eligible match with at least {@code minimumScore}.
-     * It starts at {@code firstBlock}, and stops at {@code endBlock} or after selecting {@code maxBlockCount} blocks.
+     * Fills {@code buffer} with the rows of at most {@link BlockMasks#CAPACITY} blocks that reach {@code minimumLevel} and
+     * are in the filter's bit set, and with their levels.
      *
-     * @return the block at which it stopped
+     * @return an estimate of the filter's matches in the blocks, at any level
      */
-    int selectBlocks(int firstBlock, int endBlock, int maxBlockCount, float minimumScore, BlockMasks selection);
-
-    /** Estimates the filter matches in [firstBlock, endBlock), for which {@code selection} was just filled. */
-    double estimateMatchCount(int firstBlock, int endBlock, BlockMasks selection);
-
-    /** Replaces selected slots with their rows, drops rows that cheap tests exclude, and returns the remaining count. */
-    int resolveRows(int[] slots, int slotCount);
+    double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer);
 }

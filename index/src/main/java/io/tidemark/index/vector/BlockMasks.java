@@ -1,56 +1,75 @@
 package io.tidemark.index.vector;
 
-/** The blocks of one stripe that remain to be searched, ascending, each with a mask of its rows. One thread reuses it. */
+import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The selected slots of one window of consecutive blocks. One thread reuses it. */
 final class BlockMasks {
-    static final int CAPACITY = 256;
+    /** The codes of this many blocks of embeddings stay in the level 1 cache. */
+    static final int CAPACITY = 32;
 
-    final int[] blocks = new int[CAPACITY];
+    /** The slots of block {@code firstBlock + i}, if bit {@code i} of {@link #activeBlocks} is set. */
     final long[] masks = new long[CAPACITY];
-    int count;
 
-    /** Skips an empty mask without a branch. Requires {@code count < CAPACITY}. */
-    void addBlock(int block, long mask) {
-        blocks[count] = block;
-        masks[count] = mask;
-        count += (int) ((mask | -mask) >>> 63);
+    int firstBlock;
+    long activeBlocks;
+
+    /** Returns bits [start, end), for {@code start < end}. */
+    static long createRangeMask(int start, int end) {
+        return (-1L << start) & (-1L >>> -end);
     }
 
-    /** Adds all rows of the blocks in [firstBlock, endBlock). */
-    void addBlocks(int firstBlock, int endBlock) {
-        int offset = count - firstBlock;
-        for (int block = firstBlock; block < endBlock; block++) {
-            blocks[offset + block] = block;
-            masks[offset + block] = -1L;
-        }
-        count = offset + endBlock;
+    /** Returns the address of the first block, after checking that {@code codes} holds every active one. */
+    long getAddress(MemorySegment codes, long blockBytes) {
+        int blockCount = Long.SIZE - Long.numberOfLeadingZeros(activeBlocks);
+        return NativeMemory.getAddress(codes, firstBlock * blockBytes, blockCount * blockBytes);
     }
 
-    /** Clears the bits outside [startRow, endRow), given that every block overlaps that range. */
-    void restrictToRange(int startRow, int endRow) {
-        if (count > 0 && blocks[0] == startRow / Long.SIZE) {
-            masks[0] &= -1L << startRow;
+    /**
+     * Selects the slots of blocks [firstBlock, endBlock) that are in [startSlot, endSlot) and in {@code filterBits}. Every
+     * block must overlap that range.
+     *
+     * @param filterBits has bit 0 for {@code startSlot}, which need not start a block
+     * @return the number of selected slots, or at the ends of an unfiltered range up to two blocks more
+     */
+    int selectSlots(int firstBlock, int endBlock, int startSlot, int endSlot, @Nullable FixedBitSet filterBits) {
+        this.firstBlock = firstBlock;
+        int blockCount = endBlock - firstBlock;
+        if (filterBits != null) {
+            return selectMatches(
+                    filterBits.getBits(),
+                    firstBlock - startSlot / BLOCK_ROW_COUNT,
+                    blockCount,
+                    startSlot % BLOCK_ROW_COUNT);
         }
-        if (count > 0 && blocks[count - 1] == (endRow - 1) / Long.SIZE) {
-            masks[count - 1] &= -1L >>> -endRow;
+        activeBlocks = createRangeMask(0, blockCount);
+        Arrays.fill(masks, -1L);
+        if (firstBlock == startSlot / BLOCK_ROW_COUNT) {
+            masks[0] = -1L << startSlot;
         }
+        if (endBlock * (long) BLOCK_ROW_COUNT > endSlot) {
+            masks[blockCount - 1] &= -1L >>> -endSlot;
+        }
+        return blockCount * BLOCK_ROW_COUNT;
     }
 
-    void removeEmptyBlocks() {
-        int keptCount = 0;
-        for (int i = 0; i < count; i++) {
-            long mask = masks[i];
-            blocks[keptCount] = blocks[i];
-            masks[keptCount] = mask;
-            keptCount += (int) ((mask | -mask) >>> 63);
+    private int selectMatches(long[] words, int firstWord, int blockCount, int shift) {
+        long previous = firstWord > 0 ? words[firstWord - 1] : 0;
+        long active = 0;
+        int slotCount = 0;
+        for (int i = 0; i < blockCount; i++) {
+            long word = firstWord + i < words.length ? words[firstWord + i] : 0;
+            long mask = (word << shift) | (previous >>> 1 >>> (Long.SIZE - 1 - shift));
+            masks[i] = mask;
+            active |= ((mask | -mask) >>> 63) << i;
+            slotCount += Long.bitCount(mask);
+            previous = word;
         }
-        count = keptCount;
-    }
-
-    int countRows() {
-        int rowCount = 0;
-        for (int i = 0; i < count; i++) {
-            rowCount += Long.bitCount(masks[i]);
-        }
-        return rowCount;
+        activeBlocks = active;
+        return slotCount;
     }
 }

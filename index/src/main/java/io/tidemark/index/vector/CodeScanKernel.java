@@ -1,5 +1,7 @@
 package io.tidemark.index.vector;
 
+import static io.tidemark.index.vector.NativeMemory.ADDRESS_MASK;
+import static io.tidemark.index.vector.NativeMemory.ALL;
 import static io.tidemark.index.vector.ProductQuantizer.ENTRY_COUNT;
 import static io.tidemark.index.vector.ProductQuantizer.SUBSPACE_COUNT;
 import static io.tidemark.index.vector.VectorStorage.BLOCK_BYTES;
@@ -11,32 +13,41 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Finds the rows whose table sum reaches a minimum. Every vector width computes the same wrapping byte sums. */
+/** Computes the levels of embeddings: wrapping byte sums of table entries, the same at every vector width. */
 final class CodeScanKernel {
-    private static final VectorSpecies<Byte> BYTES =
+    static final VectorSpecies<Byte> BYTES =
             ByteVector.SPECIES_PREFERRED.length() > ENTRY_COUNT ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
     private static final int LANE_COUNT = BYTES.length();
     private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
 
     private CodeScanKernel() {}
 
-    /** Clears the bits of the rows in {@code selection} whose sum is below {@code minimumSum}. */
-    static void scanBlocks(MemorySegment codes, byte[] tables, byte minimumSum, BlockMasks selection) {
+    /** Removes the slots below {@code minimumLevel} from the buffer's selection, and sets its block levels. */
+    static void scanBlocks(MemorySegment codes, byte[] tables, byte minimumLevel, RowBuffer buffer) {
+        BlockMasks selection = buffer.selection;
+        long address = selection.getAddress(codes, BLOCK_BYTES);
         if (LANE_COUNT == ENTRY_COUNT) {
-            scanWithWholeTables(codes, tables, minimumSum, selection.blocks, selection.masks, selection.count);
+            selection.activeBlocks = scanWithWholeTables(
+                    address, tables, minimumLevel, selection.activeBlocks, selection.masks, buffer.blockLevels);
         } else {
-            for (int i = 0; i < selection.count; i++) {
-                selection.masks[i] &= scanWithSplitTables(codes, selection.blocks[i], tables, minimumSum);
+            for (long blocks = selection.activeBlocks; blocks != 0; blocks &= blocks - 1) {
+                int i = Long.numberOfTrailingZeros(blocks);
+                selection.masks[i] &= scanWithSplitTables(
+                        address + (long) i * BLOCK_BYTES,
+                        tables,
+                        minimumLevel,
+                        buffer.blockLevels,
+                        i * BLOCK_ROW_COUNT);
             }
         }
     }
 
     /**
-     * Unrolled so that the 16 tables stay in registers; each lookup is one permute for 64 rows. Do not extract a method that
-     * returns a vector: the compiler stops inlining at this size, and would allocate each result.
+     * Unrolled so that the 16 tables stay in registers; each lookup is one permute for 64 rows. Call no other
+     * method here: the compiler stops inlining at this size, and would spill every table or allocate a vector.
      */
-    private static void scanWithWholeTables(
-            MemorySegment codes, byte[] tables, byte minimumSum, int[] blocks, long[] masks, int blockCount) {
+    private static long scanWithWholeTables(
+            long address, byte[] tables, byte minimumLevel, long activeBlocks, long[] masks, byte[] levels) {
         ByteVector table0 = ByteVector.fromArray(BYTES, tables, 0 * ENTRY_COUNT);
         ByteVector table1 = ByteVector.fromArray(BYTES, tables, 1 * ENTRY_COUNT);
         ByteVector table2 = ByteVector.fromArray(BYTES, tables, 2 * ENTRY_COUNT);
@@ -53,56 +64,60 @@ final class CodeScanKernel {
         ByteVector table13 = ByteVector.fromArray(BYTES, tables, 13 * ENTRY_COUNT);
         ByteVector table14 = ByteVector.fromArray(BYTES, tables, 14 * ENTRY_COUNT);
         ByteVector table15 = ByteVector.fromArray(BYTES, tables, 15 * ENTRY_COUNT);
-        for (int i = 0; i < blockCount; i++) {
-            // A slice for the block would save bounds checks, but the compiler allocates it.
-            long offset = (long) blocks[i] * BLOCK_BYTES;
-            ByteVector sum0 = ByteVector.fromMemorySegment(BYTES, codes, offset, ORDER)
+        long keptBlocks = 0;
+        for (long blocks = activeBlocks; blocks != 0; blocks &= blocks - 1) {
+            int i = Long.numberOfTrailingZeros(blocks);
+            long offset = (address + (long) i * BLOCK_BYTES) & ADDRESS_MASK;
+            ByteVector sum0 = ByteVector.fromMemorySegment(BYTES, ALL, offset, ORDER)
                     .selectFrom(table0)
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 64, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 64, ORDER)
                             .selectFrom(table1))
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 128, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 128, ORDER)
                             .selectFrom(table2))
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 192, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 192, ORDER)
                             .selectFrom(table3));
-            ByteVector sum1 = ByteVector.fromMemorySegment(BYTES, codes, offset + 256, ORDER)
+            ByteVector sum1 = ByteVector.fromMemorySegment(BYTES, ALL, offset + 256, ORDER)
                     .selectFrom(table4)
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 320, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 320, ORDER)
                             .selectFrom(table5))
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 384, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 384, ORDER)
                             .selectFrom(table6))
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 448, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 448, ORDER)
                             .selectFrom(table7));
-            ByteVector sum2 = ByteVector.fromMemorySegment(BYTES, codes, offset + 512, ORDER)
+            ByteVector sum2 = ByteVector.fromMemorySegment(BYTES, ALL, offset + 512, ORDER)
                     .selectFrom(table8)
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 576, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 576, ORDER)
                             .selectFrom(table9))
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 640, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 640, ORDER)
                             .selectFrom(table10))
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 704, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 704, ORDER)
                             .selectFrom(table11));
-            ByteVector sum3 = ByteVector.fromMemorySegment(BYTES, codes, offset + 768, ORDER)
+            ByteVector sum3 = ByteVector.fromMemorySegment(BYTES, ALL, offset + 768, ORDER)
                     .selectFrom(table12)
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 832, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 832, ORDER)
                             .selectFrom(table13))
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 896, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 896, ORDER)
                             .selectFrom(table14))
-                    .add(ByteVector.fromMemorySegment(BYTES, codes, offset + 960, ORDER)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 960, ORDER)
                             .selectFrom(table15));
-            masks[i] &= sum0.add(sum1)
-                    .add(sum2.add(sum3))
-                    .compare(VectorOperators.GE, minimumSum)
-                    .toLong();
+            ByteVector sum = sum0.add(sum1).add(sum2.add(sum3));
+            long mask = masks[i] & sum.compare(VectorOperators.GE, minimumLevel).toLong();
+            sum.intoArray(levels, i * BLOCK_ROW_COUNT);
+            masks[i] = mask;
+            keptBlocks |= ((mask | -mask) >>> 63) << i;
         }
+        return keptBlocks;
     }
 
     /** Looks a code up in each register-sized part of its table, and keeps the result from the part that holds it. */
-    private static long scanWithSplitTables(MemorySegment codes, int block, byte[] tables, byte minimumSum) {
+    private static long scanWithSplitTables(
+            long address, byte[] tables, byte minimumLevel, byte[] levels, int levelOffset) {
         long mask = 0;
         for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += LANE_COUNT) {
             ByteVector sum = ByteVector.zero(BYTES);
             for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
                 ByteVector entries = ByteVector.fromMemorySegment(
-                        BYTES, codes, (long) block * BLOCK_BYTES + (subspace * BLOCK_ROW_COUNT + lane), ORDER);
+                        BYTES, ALL, (address + (subspace * BLOCK_ROW_COUNT + lane)) & ADDRESS_MASK, ORDER);
                 int tableOffset = subspace * ENTRY_COUNT;
                 ByteVector values = entries.selectFrom(ByteVector.fromArray(BYTES, tables, tableOffset));
                 for (int entry = LANE_COUNT; entry < ENTRY_COUNT; entry += LANE_COUNT) {
@@ -112,7 +127,8 @@ final class CodeScanKernel {
                 }
                 sum = sum.add(values);
             }
-            mask |= sum.compare(VectorOperators.GE, minimumSum).toLong() << lane;
+            sum.intoArray(levels, levelOffset + lane);
+            mask |= sum.compare(VectorOperators.GE, minimumLevel).toLong() << lane;
         }
         return mask;
     }

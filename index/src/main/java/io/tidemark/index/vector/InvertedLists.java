@@ -84,6 +84,14 @@ final class InvertedLists {
         return firstSlots[list];
     }
 
+    int findList(int slot) {
+        int list = firstLists[slot / BLOCK_ROW_COUNT];
+        while (firstSlots[list + 1] <= slot) {
+            list++;
+        }
+        return list;
+    }
+
     int getFirstList(int block) {
         return firstLists[block];
     }

@@ -8,13 +8,13 @@ import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
- * Slots ordered by list, so that a scan skips the lists that cannot hold an eligible row. The filter is applied to the
- * candidates. Only for {@link Eligibility#CODES_AND_LISTS}.
+ * Slots ordered by list. A row's level is at most its list's, so a scan skips the lists below the minimum level. The
+ * filter is applied to the rows that the scan finds.
  */
-record ListLayout(SourceRows source, InvertedLists lists, QueryScorer scorer) implements BlockLayout {
+record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer) implements BlockLayout {
     @Override
-    public MemorySegment getCodes() {
-        return lists.getCodes();
+    public Object getScanKey() {
+        return lists;
     }
 
     @Override
@@ -27,50 +27,56 @@ record ListLayout(SourceRows source, InvertedLists lists, QueryScorer scorer) im
         return Math.ceilDiv(source.getRange().getRowCount(), BLOCK_ROW_COUNT);
     }
 
-    /** Lists are not padded, so a block is selected if it overlaps any list that reaches the minimum. */
     @Override
-    public int selectBlocks(int firstBlock, int endBlock, int maxBlockCount, float minimumScore, BlockMasks selection) {
-        selection.count = 0;
-        int stopBlock = Math.min(endBlock, firstBlock + maxBlockCount);
-        int minimumListScore = Eligibility.computeMinimumListScore(minimumScore);
-        short[] listScores = scorer.getListScores();
-        int nextBlock = firstBlock;
-        for (int list = lists.getFirstList(firstBlock);
-                list < LIST_COUNT && lists.getFirstSlot(list) / BLOCK_ROW_COUNT < stopBlock;
-                list++) {
-            if (ListQuantizer.getListScore(listScores, list) >= minimumListScore) {
-                int listEndBlock = Math.min(stopBlock, Math.ceilDiv(lists.getFirstSlot(list + 1), BLOCK_ROW_COUNT));
-                selection.addBlocks(Math.max(nextBlock, lists.getFirstSlot(list) / BLOCK_ROW_COUNT), listEndBlock);
-                nextBlock = listEndBlock;
-            }
+    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer) {
+        buffer.count = 0;
+        long activeBlocks = findBlocks(firstBlock, endBlock, minimumLevel);
+        if (activeBlocks != 0) {
+            buffer.selection.selectSlots(
+                    firstBlock, endBlock, 0, source.getRange().getRowCount(), null);
+            buffer.selection.activeBlocks = activeBlocks;
+            CodeScanKernel.scanBlocks(lists.getCodes(), scorer.getTables(), (byte) minimumLevel, buffer);
+            buffer.expandSelection();
+            resolveRows(minimumLevel, buffer);
         }
-        selection.restrictToRange(0, source.getRange().getRowCount());
-        return stopBlock;
-    }
-
-    @Override
-    public double estimateMatchCount(int firstBlock, int endBlock, BlockMasks selection) {
         return (double) source.getEstimatedMatchCount() * (endBlock - firstBlock) / getEndBlock();
     }
 
-    @Override
-    public int resolveRows(int[] slots, int slotCount) {
+    /** Lists are not padded, so a block is selected if it overlaps any list that reaches the minimum. */
+    private long findBlocks(int firstBlock, int endBlock, int minimumLevel) {
+        byte[] listLevels = scorer.getListLevels();
+        int windowSlot = firstBlock * BLOCK_ROW_COUNT;
+        int windowSlotCount = (endBlock - firstBlock) * BLOCK_ROW_COUNT;
+        long blocks = 0;
+        for (int list = lists.getFirstList(firstBlock), start = 0;
+                list < LIST_COUNT && start < windowSlotCount;
+                list++) {
+            int end = Math.min(windowSlotCount, lists.getFirstSlot(list + 1) - windowSlot);
+            if (listLevels[list] >= minimumLevel && end > start) {
+                blocks |= BlockMasks.createRangeMask(start / BLOCK_ROW_COUNT, Math.ceilDiv(end, BLOCK_ROW_COUNT));
+            }
+            start = end;
+        }
+        return blocks;
+    }
+
+    /** Replaces the buffer's slots with their rows, and drops those that the list's level or the filter excludes. */
+    private void resolveRows(int minimumLevel, RowBuffer buffer) {
         MemorySegment slotRows = lists.getSlotRows();
-        for (int i = 0; i < slotCount; i++) {
-            slots[i] = Columns.getInt(slotRows, slots[i]);
-        }
+        byte[] listLevels = scorer.getListLevels();
         FixedBitSet filterBits = source.getFilterBits();
-        if (filterBits == null) {
-            return slotCount;
-        }
-        long[] words = filterBits.getBits();
         int startRow = source.getRange().startRow();
-        int rowCount = 0;
-        for (int i = 0; i < slotCount; i++) {
-            int bit = slots[i] - startRow;
-            slots[rowCount] = slots[i];
-            rowCount += (int) (words[bit >> 6] >>> bit) & 1;
+        int keptCount = 0;
+        for (int i = 0; i < buffer.count; i++) {
+            int slot = buffer.rows[i];
+            int row = Columns.getInt(slotRows, slot);
+            if (filterBits == null || filterBits.get(row - startRow)) {
+                int level = Math.min(buffer.levels[i], listLevels[lists.findList(slot)]);
+                buffer.rows[keptCount] = row;
+                buffer.levels[keptCount] = (byte) level;
+                keptCount += level >= minimumLevel ? 1 : 0;
+            }
         }
-        return rowCount;
+        buffer.count = keptCount;
     }
 }

@@ -1,141 +1,124 @@
 package io.tidemark.index.vector;
 
 import io.tidemark.api.proto.Hits;
-import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
-import io.tidemark.index.spi.TopHits;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The state of one query in a batch. It searches one stripe of consecutive blocks at a time.
- *
- * <p>A stripe skips scores below a prediction of the final k-th score. {@link #finishSearch} searches the skipped scores
- * wherever the prediction was too high, so predictions never change the result.
+ * The state of one query in a batch. It selects each partition's method from the live documents at the snapshot only,
+ * because the method determines the result.
  */
 final class QuerySearch {
-    private static final int MIN_STRIPE_BLOCK_COUNT = 2;
+    /** With fewer than one match in this many documents, scoring every match costs less than scanning lists. */
+    private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 400;
 
+    /** The candidates that a first scan collects for each leading hit or requested hit. It affects only the cost. */
+    private static final int CANDIDATES_PER_HIT = 24;
+
+    private static final int EXTRA_CANDIDATE_COUNT = 300;
+
+    private final VectorQuery query;
+    private final int partitionCount;
     private final QueryScorer scorer;
-    private final Candidates candidates;
-    private final TopHits topHits;
-    private final ScorePredictor predictor;
-    private final List<SourceSearch> sources = new ArrayList<>();
-    private final List<PredictedStripe> predictedStripes = new ArrayList<>();
-    private double totalMatchCount;
-    private double searchedMatchCount;
-    private int selectedBlockCount;
+    private final HitCollector hits;
+    private final RowBuffer buffer;
+    private final List<SourceSearch> exactSearches = new ArrayList<>();
+    private final List<ApproximateSearch> approximateSearches = new ArrayList<>();
 
-    private record PredictedStripe(SourceSearch source, int firstBlock, int endBlock, float predictedScore) {}
-
-    QuerySearch(VectorQuery query, Candidates candidates, int minListDocumentCount) {
-        VectorRequest request = query.request();
-        this.candidates = candidates;
-        scorer = new QueryScorer(request.getVector().toByteArray());
-        topHits = new TopHits(request.getHitCount(), request.hasAfter() ? request.getAfter() : null);
-        predictor = new ScorePredictor(request.getHitCount());
-        EligibilitySelector selector = new EligibilitySelector(query, scorer, candidates, minListDocumentCount);
+    /** @param minListDocumentCount a partition with at least this many of the collection's documents uses lists */
+    QuerySearch(VectorQuery query, RowBuffer buffer, int minListDocumentCount) {
+        this.query = query;
+        this.buffer = buffer;
+        partitionCount = Math.max(1, query.request().getCollectionPartitionCount());
+        scorer = QueryScorer.createScorer(query.request());
+        hits = new HitCollector(query.request());
         for (PartitionSources<VectorIndex> partition : query.partitions()) {
-            List<SourceRows> partitionRows = new ArrayList<>();
-            for (Source<VectorIndex> source : partition.sources()) {
-                SourceRows rows = new SourceRows(source, query);
-                if (rows.getEstimatedMatchCount() > 0) {
-                    partitionRows.add(rows);
-                    totalMatchCount += rows.getEstimatedMatchCount();
-                }
-            }
-            Eligibility eligibility = selector.selectEligibility(partitionRows);
-            for (SourceRows rows : partitionRows) {
-                sources.add(new SourceSearch(this, rows, selectLayout(rows, eligibility), eligibility));
-            }
+            addPartition(partition, minListDocumentCount);
         }
     }
 
-    private BlockLayout selectLayout(SourceRows rows, Eligibility eligibility) {
-        InvertedLists lists = eligibility == Eligibility.CODES_AND_LISTS && rows.isScanCheaper()
-                ? rows.getIndex().findLists(rows.getRange())
-                : null;
-        return lists == null ? new RowLayout(rows) : new ListLayout(rows, lists, scorer);
-    }
-
-    List<SourceSearch> getSources() {
-        return sources;
-    }
-
-    /** Searches at most {@link BlockMasks#CAPACITY} blocks of one of {@link #getSources()}. */
-    void searchBlocks(SourceSearch source, int firstBlock, int endBlock) {
-        for (int block = firstBlock; block < endBlock; ) {
-            float provenScore = topHits.getMinimumScore();
-            float minimumScore =
-                    Math.max(provenScore, predictor.predictMinimumScore(searchedMatchCount / totalMatchCount));
-            // Stripes start small and grow, because the minimum score rises fastest at the start.
-            int maxBlockCount = Math.clamp(selectedBlockCount / 2, MIN_STRIPE_BLOCK_COUNT, BlockMasks.CAPACITY);
-            int stopBlock =
-                    source.layout().selectBlocks(block, endBlock, maxBlockCount, minimumScore, candidates.selection);
-            selectedBlockCount += candidates.selection.count;
-            searchedMatchCount += source.layout().estimateMatchCount(block, stopBlock, candidates.selection);
-            if (minimumScore > provenScore) {
-                predictedStripes.add(new PredictedStripe(source, block, stopBlock, minimumScore));
-            }
-            searchSelection(source, minimumScore, Float.POSITIVE_INFINITY);
-            block = stopBlock;
-        }
-    }
-
-    Hits finishSearch() {
-        for (PredictedStripe stripe : predictedStripes) {
-            float provenScore = topHits.getMinimumScore();
-            if (stripe.predictedScore() > provenScore) {
-                stripe.source()
-                        .layout()
-                        .selectBlocks(
-                                stripe.firstBlock(),
-                                stripe.endBlock(),
-                                BlockMasks.CAPACITY,
-                                provenScore,
-                                candidates.selection);
-                searchSelection(stripe.source(), provenScore, stripe.predictedScore());
+    private void addPartition(PartitionSources<VectorIndex> partition, int minListDocumentCount) {
+        List<SourceRows> sources = new ArrayList<>();
+        long documentCount = 0;
+        for (Source<VectorIndex> source : partition.sources()) {
+            SourceRows rows = new SourceRows(source, query);
+            int visibleCount = rows.countVisibleRows();
+            documentCount += visibleCount;
+            if (visibleCount > 0 && rows.getEstimatedMatchCount() > 0) {
+                sources.add(rows);
             }
         }
-        return topHits.toHits();
-    }
-
-    /** Offers the selected rows with a score in [minimumScore, endScore). */
-    private void searchSelection(SourceSearch source, float minimumScore, float endScore) {
-        if (candidates.selection.count == 0) {
+        boolean usesLists = scorer instanceof EmbeddingScorer && documentCount >= minListDocumentCount;
+        if (query.request().getExact()
+                || documentCount * partitionCount <= scorer.getMaxExactDocumentCount()
+                || (usesLists
+                        && query.request().hasFilter()
+                        && !hasMatches(sources, documentCount / MAX_LIST_DOCUMENTS_PER_MATCH))) {
+            sources.forEach(source -> exactSearches.add(new ExactSearch(source, scorer, hits, buffer)));
             return;
         }
-        if (source.eligibility().isRestricted(minimumScore) && source.rows().isScanCheaper()) {
-            CodeScanKernel.scanBlocks(
-                    source.layout().getCodes(),
-                    scorer.getTables(),
-                    source.eligibility().computeMinimumSum(minimumScore),
-                    candidates.selection);
+        LeadingScores leadingScores = new LeadingScores(partitionCount);
+        int hitCount = Math.max(
+                leadingScores.getCapacity(),
+                query.request().getHitCount() / query.partitions().size());
+        approximateSearches.add(new ApproximateSearch(
+                sources.stream()
+                        .map(source -> scorer.createLayout(source, usesLists))
+                        .toList(),
+                scorer,
+                leadingScores,
+                Math.clamp((long) CANDIDATES_PER_HIT * hitCount + EXTRA_CANDIDATE_COUNT, 0, Integer.MAX_VALUE),
+                hits,
+                buffer));
+    }
+
+    /** Returns true if at least {@code requiredCount} live documents match the filter. */
+    private boolean hasMatches(List<SourceRows> sources, long requiredCount) {
+        long maxCount = 0;
+        long minCount = 0;
+        for (SourceRows source : sources) {
+            maxCount += source.getEstimatedMatchCount();
+            if (source.getFilterBits() != null) {
+                int invisibleCount = source.getRange().getRowCount() - source.countVisibleRows();
+                minCount += Math.max(0, source.getEstimatedMatchCount() - invisibleCount);
+            }
         }
-        long squaredBound = scorer.computeSquaredBound(minimumScore);
-        candidates.startPasses();
-        while (candidates.advancePass(
-                source.layout(), source.rows().getStorage().vectors(), scorer)) {
-            for (int i = 0; i < candidates.getRowCount(); i++) {
-                if (QueryScorer.canReachScore(candidates.getProducts(i), squaredBound)) {
-                    float score = scorer.computeScore(candidates.getProducts(i));
-                    // False for NaN, the score of a zero vector.
-                    if (score >= minimumScore && score < endScore) {
-                        offerRow(source, candidates.getRow(i), score);
-                    }
+        if (maxCount < requiredCount || minCount >= requiredCount) {
+            return minCount >= requiredCount;
+        }
+        long count = 0;
+        for (SourceRows source : sources) {
+            for (int block = source.getFirstBlock(); block < source.getEndBlock(); block += BlockMasks.CAPACITY) {
+                source.listRows(block, Math.min(source.getEndBlock(), block + BlockMasks.CAPACITY), buffer);
+                for (int i = 0; i < buffer.count; i++) {
+                    count += source.isMatch(buffer.rows[i]) ? 1 : 0;
+                }
+                if (count >= requiredCount) {
+                    return true;
                 }
             }
         }
+        return false;
     }
 
-    private void offerRow(SourceSearch source, int row, float score) {
-        SourceRows rows = source.rows();
-        if (score >= topHits.getMinimumScore()
-                && rows.isMatch(row)
-                && source.eligibility().isEligible(scorer, rows.getStorage(), row, score)
-                && topHits.offerHit(score, rows.getRows(), row)) {
-            predictor.addHit(score);
+    /** Scores what the previous pass collected, and returns the searches of the next pass; none at the end. */
+    List<SourceSearch> startPass() {
+        // The partitions take turns, so that each stops as early as the hits of all allow.
+        for (boolean hasProgressed = true; hasProgressed; ) {
+            hasProgressed = false;
+            for (ApproximateSearch search : approximateSearches) {
+                hasProgressed |= search.scoreLevels();
+            }
         }
+        List<SourceSearch> searches = new ArrayList<>(exactSearches);
+        exactSearches.clear();
+        approximateSearches.removeIf(search -> !searches.addAll(search.startScan()));
+        return searches;
+    }
+
+    Hits toHits() {
+        return hits.toHits();
     }
 }

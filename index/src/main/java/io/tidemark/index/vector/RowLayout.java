@@ -1,71 +1,53 @@
 package io.tidemark.index.vector;
 
-import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
+import io.tidemark.index.spi.Rows.RowRange;
 
-import java.lang.foreign.MemorySegment;
-import org.apache.lucene.util.FixedBitSet;
+/**
+ * The layout of every source's embeddings: a slot's number is its row's, so the filter's bit set selects blocks.
+ *
+ * @param usesLists whether other sources of the partition can have a {@link ListLayout}, whose levels must be equalled
+ */
+record RowLayout(SourceRows source, EmbeddingScorer scorer, boolean usesLists) implements BlockLayout {
+    private record ScanKey(VectorIndex index, RowRange range) {}
 
-/** The layout of every source: a slot's number is its row's, so the filter's bit set selects blocks. */
-record RowLayout(SourceRows source) implements BlockLayout {
     @Override
-    public MemorySegment getCodes() {
-        return source.getStorage().codes();
+    public Object getScanKey() {
+        return new ScanKey(source.getIndex(), source.getRange());
     }
 
     @Override
     public int getFirstBlock() {
-        return source.getRange().startRow() / BLOCK_ROW_COUNT;
+        return source.getFirstBlock();
     }
 
     @Override
     public int getEndBlock() {
-        return Math.ceilDiv(source.getRange().endRow(), BLOCK_ROW_COUNT);
+        return source.getEndBlock();
     }
 
     @Override
-    public int selectBlocks(int firstBlock, int endBlock, int maxBlockCount, float minimumScore, BlockMasks selection) {
-        selection.count = 0;
-        FixedBitSet filterBits = source.getFilterBits();
-        if (filterBits != null) {
-            return selectMatches(filterBits.getBits(), firstBlock, endBlock, maxBlockCount, selection);
+    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer) {
+        int matchCount = source.selectRows(firstBlock, endBlock, buffer.selection);
+        CodeScanKernel.scanBlocks(source.getStorage().codes(), scorer.getTables(), (byte) minimumLevel, buffer);
+        buffer.expandSelection();
+        if (usesLists) {
+            applyListLevels(minimumLevel, buffer);
         }
-        int stopBlock = Math.min(endBlock, firstBlock + maxBlockCount);
-        selection.addBlocks(firstBlock, stopBlock);
-        selection.restrictToRange(
-                source.getRange().startRow(), source.getRange().endRow());
-        return stopBlock;
+        return matchCount;
     }
 
-    /** Bit 0 of {@code words} is the range's start row, which need not start a block. */
-    private int selectMatches(long[] words, int firstBlock, int endBlock, int maxBlockCount, BlockMasks selection) {
-        int shift = source.getRange().startRow() % BLOCK_ROW_COUNT;
-        int baseBlock = getFirstBlock();
-        long previous = firstBlock > baseBlock ? words[firstBlock - baseBlock - 1] : 0;
-        int block = firstBlock;
-        for (; block < endBlock && selection.count < maxBlockCount; block++) {
-            long word = block - baseBlock < words.length ? words[block - baseBlock] : 0;
-            selection.addBlock(block, (word << shift) | (previous >>> 1 >>> (Long.SIZE - 1 - shift)));
-            previous = word;
-        }
-        return block;
-    }
-
-    @Override
-    public double estimateMatchCount(int firstBlock, int endBlock, BlockMasks selection) {
-        return selection.countRows();
-    }
-
-    @Override
-    public int resolveRows(int[] slots, int slotCount) {
-        if (source.getIndex().isSortedByCollection()) {
-            return slotCount;
-        }
-        int rowCount = 0;
-        for (int i = 0; i < slotCount; i++) {
-            if (source.isInCollection(slots[i])) {
-                slots[rowCount++] = slots[i];
+    private void applyListLevels(int minimumLevel, RowBuffer buffer) {
+        int keptCount = 0;
+        for (int i = 0; i < buffer.count; i++) {
+            int row = buffer.rows[i];
+            // Finding a row's list costs far more than testing the row.
+            if (source.isMatch(row)) {
+                int level = Math.min(buffer.levels[i], scorer.computeListLevel(source.getStorage(), row));
+                buffer.rows[keptCount] = row;
+                buffer.levels[keptCount] = (byte) level;
+                keptCount += level >= minimumLevel ? 1 : 0;
             }
         }
-        return rowCount;
+        buffer.count = keptCount;
     }
 }

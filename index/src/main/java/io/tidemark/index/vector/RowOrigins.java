@@ -13,6 +13,7 @@ import org.apache.lucene.store.IndexOutput;
 
 /** Reads the rows of a new segment from its inputs, through the inverse of their row maps. */
 final class RowOrigins {
+    private final List<Input<VectorIndex>> inputs;
     private final VectorStorage[] storages;
     private final char[] inputIndexes;
     private final int[] inputRows;
@@ -21,6 +22,7 @@ final class RowOrigins {
         if (inputs.size() > Character.MAX_VALUE) {
             throw new IllegalArgumentException("inputs has " + inputs.size() + " elements; the limit is 65535");
         }
+        this.inputs = inputs;
         storages = inputs.stream().map(input -> input.index().getStorage()).toArray(VectorStorage[]::new);
         inputIndexes = new char[rowCount];
         inputRows = new int[rowCount];
@@ -33,6 +35,14 @@ final class RowOrigins {
                 }
             }
         }
+    }
+
+    VectorIndex getInputIndex(int row) {
+        return inputs.get(inputIndexes[row]).index();
+    }
+
+    int getInputRow(int row) {
+        return inputRows[row];
     }
 
     void readVector(int row, byte[] destination, int destinationOffset) {

@@ -1,5 +1,7 @@
 package io.tidemark.index.vector;
 
+import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
+
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.Rows.RowFilter;
@@ -9,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one source that one query can return: in its collection, matching its filter and visible. */
 final class SourceRows {
-    /** Below one filter match in this many rows, scoring every match costs less than scanning the codes. */
-    private static final int MAX_SCAN_ROWS_PER_MATCH = 200;
-
     private final Rows rows;
     private final VectorIndex index;
     private final long collectionId;
@@ -45,6 +44,10 @@ final class SourceRows {
         return index;
     }
 
+    long getCollectionId() {
+        return collectionId;
+    }
+
     VectorStorage getStorage() {
         return storage;
     }
@@ -53,13 +56,21 @@ final class SourceRows {
         return range;
     }
 
+    int getFirstBlock() {
+        return range.startRow() / BLOCK_ROW_COUNT;
+    }
+
+    int getEndBlock() {
+        return Math.ceilDiv(range.endRow(), BLOCK_ROW_COUNT);
+    }
+
     /** Returns an upper bound. */
     int getEstimatedMatchCount() {
         return estimatedMatchCount;
     }
 
-    boolean isScanCheaper() {
-        return estimatedMatchCount > range.getRowCount() / MAX_SCAN_ROWS_PER_MATCH;
+    int countVisibleRows() {
+        return rows.countVisibleRows(collectionId, snapshotTs);
     }
 
     /** Returns the filter's matches, with bit 0 for the range's start row; null without a filter and in a head. */
@@ -68,12 +79,30 @@ final class SourceRows {
         return filterBits;
     }
 
-    boolean isInCollection(int row) {
-        return rows.getCollectionId(row) == collectionId;
+    /** Selects the rows of blocks [firstBlock, endBlock) that are in the range and the filter's bit set. */
+    int selectRows(int firstBlock, int endBlock, BlockMasks selection) {
+        return selection.selectSlots(firstBlock, endBlock, range.startRow(), range.endRow(), filterBits);
     }
 
-    /** Applies the remaining, more expensive conditions to a row that {@link BlockLayout#resolveRows} kept. */
+    /** Fills {@code buffer} with the selected rows of blocks [firstBlock, endBlock) that are in the collection. */
+    void listRows(int firstBlock, int endBlock, RowBuffer buffer) {
+        selectRows(firstBlock, endBlock, buffer.selection);
+        buffer.expandSelection();
+        if (!index.isSortedByCollection()) {
+            int keptCount = 0;
+            for (int i = 0; i < buffer.count; i++) {
+                if (rows.getCollectionId(buffer.rows[i]) == collectionId) {
+                    buffer.rows[keptCount++] = buffer.rows[i];
+                }
+            }
+            buffer.count = keptCount;
+        }
+    }
+
+    /** Applies the remaining conditions to a row that is in the range and in the filter's bit set. */
     boolean isMatch(int row) {
-        return rows.isVisible(row, snapshotTs) && (filter == null || filterBits != null || filter.test(row));
+        return rows.isVisible(row, snapshotTs)
+                && (index.isSortedByCollection()
+                        || (rows.getCollectionId(row) == collectionId && (filter == null || filter.test(row))));
     }
 }

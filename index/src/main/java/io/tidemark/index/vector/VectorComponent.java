@@ -6,12 +6,12 @@ import static io.tidemark.text.Embedding.DIMENSION_COUNT;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.Rows.RowRange;
-import io.tidemark.text.Embedding;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.IndexOutput;
 
@@ -34,12 +34,18 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
     /** The version covers the layout, the rotation and both codebooks. */
     @Override
     public int getFormatVersion() {
+        return 3;
+    }
+
+    /** Version 2 ends before the {@link FloatSection}. */
+    @Override
+    public int getMinFormatVersion() {
         return 2;
     }
 
     @Override
     public Head<VectorIndex> createHead(Rows rows) {
-        return new VectorHead(Embedding::embedText);
+        return new VectorHead();
     }
 
     @Override
@@ -55,31 +61,43 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
             }
             output.writeBytes(vectors, blockRowCount * DIMENSION_COUNT);
         }
-        for (RowRange range : listLargeRanges(rows)) {
+        Map<Long, Integer> dimensionCounts =
+                inputs.stream().anyMatch(input -> input.index().hasFloatTables())
+                        ? FloatSection.findDimensionCounts(rows, origins)
+                        : Map.of();
+        for (RowRange range : listLargeRanges(rows, dimensionCounts.keySet())) {
             InvertedLists.writeLists(range, origins, output);
         }
+        FloatSection.writeSection(rows, dimensionCounts, origins, output);
     }
 
     @Override
-    @SuppressWarnings("restricted")
-    public VectorIndex openSegment(Rows rows, MemorySegment mappedBody) {
-        // The same memory and scope, but the class of a head's storage. With two classes, the compiler allocates the
-        // slice of each scanned block.
-        MemorySegment body = mappedBody.reinterpret(mappedBody.byteSize());
+    public VectorIndex openSegment(Rows rows, MemorySegment body) {
+        return openSegment(rows, body, getFormatVersion());
+    }
+
+    @Override
+    public VectorIndex openSegment(Rows rows, MemorySegment body, int formatVersion) {
+        Map<Long, FloatTable> floatTables = formatVersion == 2 ? Map.of() : FloatSection.openTables(rows, body);
         Map<RowRange, InvertedLists> listsByRange = new HashMap<>();
         long offset = VectorStorage.computeBodyBytes(rows.getRowCount());
-        for (RowRange range : listLargeRanges(rows)) {
+        for (RowRange range : listLargeRanges(rows, floatTables.keySet())) {
             listsByRange.put(range, new InvertedLists(body.asSlice(offset), range.getRowCount()));
             offset += InvertedLists.computeSizeBytes(range.getRowCount());
         }
         return new VectorIndex(
-                VectorStorage.wrapBody(body, rows.getRowCount()), /* sortedByCollection= */ true, listsByRange);
+                VectorStorage.wrapBody(body, rows.getRowCount()),
+                /* sortedByCollection= */ true,
+                listsByRange,
+                floatTables);
     }
 
     /** Every range of {@code minListRowCount} rows contains a multiple of that number. */
-    private List<RowRange> listLargeRanges(Rows rows) {
+    private List<RowRange> listLargeRanges(Rows rows, Set<Long> floatCollectionIds) {
         return IntStream.range(0, Math.ceilDiv(rows.getRowCount(), minListRowCount))
-                .mapToObj(i -> rows.getRange(rows.getCollectionId(i * minListRowCount)))
+                .mapToObj(i -> rows.getCollectionId(i * minListRowCount))
+                .filter(collectionId -> !floatCollectionIds.contains(collectionId))
+                .map(rows::getRange)
                 .filter(range -> range.getRowCount() >= minListRowCount)
                 .distinct()
                 .toList();

@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
 public final class VectorIndex {
     private final boolean sortedByCollection;
     private final Map<RowRange, InvertedLists> listsByRange;
+    private final Map<Long, FloatTable> floatTables;
     private volatile VectorStorage storage;
 
-    VectorIndex(VectorStorage storage, boolean sortedByCollection, Map<RowRange, InvertedLists> listsByRange) {
+    VectorIndex(
+            VectorStorage storage,
+            boolean sortedByCollection,
+            Map<RowRange, InvertedLists> listsByRange,
+            Map<Long, FloatTable> floatTables) {
+        this.floatTables = floatTables;
         this.listsByRange = listsByRange;
         this.storage = storage;
         this.sortedByCollection = sortedByCollection;
@@ -29,6 +35,16 @@ public final class VectorIndex {
     @Nullable
     InvertedLists findLists(RowRange range) {
         return listsByRange.get(range);
+    }
+
+    boolean hasFloatTables() {
+        return !floatTables.isEmpty();
+    }
+
+    /** Returns null unless the collection has client vectors and a row here. It holds every row published so far. */
+    @Nullable
+    FloatTable findFloatTable(long collectionId) {
+        return floatTables.get(collectionId);
     }
 
     /** Returns false for a head, where a collection's row range includes rows of other collections. */

@@ -1,7 +1,6 @@
 package io.tidemark.index.vector;
 
 import io.tidemark.api.proto.Hits;
-import io.tidemark.index.spi.Rows.RowRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,33 +33,34 @@ public final class VectorSearch {
             throw new IllegalArgumentException(
                     "queries has " + queries.size() + " elements; the limit is " + MAX_BATCH_SIZE);
         }
-        Candidates candidates = new Candidates();
-        List<QuerySearch> searches = new ArrayList<>();
-        Map<SharedRange, List<SourceSearch>> groups = new LinkedHashMap<>();
+        RowBuffer buffer = new RowBuffer();
+        List<QuerySearch> searches = new ArrayList<>(queries.size());
         for (VectorQuery query : queries) {
-            QuerySearch search = new QuerySearch(query, candidates, minListDocumentCount);
-            searches.add(search);
-            for (SourceSearch source : search.getSources()) {
-                SharedRange range = new SharedRange(
-                        source.rows().getIndex(), source.rows().getRange(), source.layout() instanceof ListLayout);
-                groups.computeIfAbsent(range, _ -> new ArrayList<>()).add(source);
-            }
+            searches.add(new QuerySearch(query, buffer, minListDocumentCount));
         }
-        groups.values().forEach(VectorSearch::searchGroup);
-        return searches.stream().map(QuerySearch::finishSearch).toList();
+        Map<Object, List<SourceSearch>> groups = new LinkedHashMap<>();
+        do {
+            groups.clear();
+            for (QuerySearch search : searches) {
+                for (SourceSearch source : search.startPass()) {
+                    groups.computeIfAbsent(source.getScanKey(), _ -> new ArrayList<>())
+                            .add(source);
+                }
+            }
+            groups.values().forEach(VectorSearch::searchGroup);
+        } while (!groups.isEmpty());
+        return searches.stream().map(QuerySearch::toHits).toList();
     }
 
-    /** The queries take turns on each window of blocks, whose codes stay in the level 2 cache. */
+    /** The queries take turns on each window of blocks. */
     private static void searchGroup(List<SourceSearch> group) {
-        BlockLayout layout = group.getFirst().layout();
-        for (int block = layout.getFirstBlock(); block < layout.getEndBlock(); block += BlockMasks.CAPACITY) {
-            int endBlock = Math.min(layout.getEndBlock(), block + BlockMasks.CAPACITY);
+        SourceSearch first = group.getFirst();
+        int windowBlockCount = first.getWindowBlockCount();
+        int endBlock = first.getEndBlock();
+        for (int block = first.getFirstBlock(); block < endBlock; block += windowBlockCount) {
             for (SourceSearch source : group) {
-                source.query().searchBlocks(source, block, endBlock);
+                source.searchBlocks(block, Math.min(endBlock, block + windowBlockCount));
             }
         }
     }
-
-    /** Indexes are compared by identity. */
-    private record SharedRange(VectorIndex index, RowRange range, boolean isListLayout) {}
 }

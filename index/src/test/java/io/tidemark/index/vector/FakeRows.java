@@ -53,7 +53,7 @@ final class FakeRows implements Rows {
             storage.writeRow(row, ordered.get(row).vector());
         }
         Rows rows = new FakeRows(ordered, head);
-        VectorIndex index = new VectorIndex(storage, false, Map.of());
+        VectorIndex index = new VectorIndex(storage, false, Map.of(), Map.of());
         int[] rowMap = IntStream.range(0, ordered.size()).toArray();
         return new Source<>(rows, head ? index : writeSegment(rows, List.of(new Input<>(index, rowMap))));
     }
@@ -163,6 +163,11 @@ final class FakeRows implements Rows {
                 return head ? null : bits;
             }
         };
+    }
+
+    @Override
+    public ByteString getAttributes(int row) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -3,10 +3,12 @@ package io.tidemark.index.vector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.index.spi.IndexComponent.Head;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Embedding;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -45,6 +47,23 @@ class VectorComponentTest {
         assertThat(merged.getStorage().vectors().mismatch(expected.vectors())).isEqualTo(-1);
     }
 
+    /** A version 2 body is the codes and then the vectors. */
+    @Test
+    void opensAndMergesVersion2() {
+        VectorStorage storage = writeSegment(
+                        100,
+                        List.of(new Input<>(
+                                createHead(0, 100), IntStream.range(0, 100).toArray())))
+                .getStorage();
+        MemorySegment body = Arena.ofAuto().allocate(2 * 1024 + 100 * 64, 64).copyFrom(storage.codes());
+        body.asSlice(2 * 1024).copyFrom(storage.vectors());
+        VectorIndex released = VectorComponent.INSTANCE.openSegment(createRows(100), body, 2);
+        VectorIndex merged = writeSegment(
+                100, List.of(new Input<>(released, IntStream.range(0, 100).toArray())));
+        assertThat(merged.getStorage().codes().mismatch(storage.codes())).isEqualTo(-1);
+        assertThat(merged.getStorage().vectors().mismatch(storage.vectors())).isEqualTo(-1);
+    }
+
     @Test
     void writesAndOpensSegmentWithoutRows() {
         assertThat(writeSegment(0, List.of()).getStorage().getRowCapacity()).isZero();
@@ -56,15 +75,12 @@ class VectorComponentTest {
         VectorStorage storage = createHead(0, 1024).getStorage();
         CRC32 checksum = new CRC32();
         checksum.update(storage.codes().asByteBuffer());
-        BlockMasks selection = new BlockMasks();
-        selection.addBlocks(0, 16);
+        RowBuffer buffer = new RowBuffer();
+        buffer.selection.selectSlots(0, 16, 0, 1024, null);
         CodeScanKernel.scanBlocks(
-                storage.codes(),
-                ProductQuantizer.buildTables(Embedding.embedText(createText(7))),
-                Eligibility.CODES.computeMinimumSum(0.3f),
-                selection);
+                storage.codes(), ProductQuantizer.buildTables(Embedding.embedText(createText(7))), (byte) -24, buffer);
         checksum.update(
-                MemorySegment.ofArray(Arrays.copyOf(selection.masks, 16)).toArray(ValueLayout.JAVA_BYTE));
+                MemorySegment.ofArray(Arrays.copyOf(buffer.selection.masks, 16)).toArray(ValueLayout.JAVA_BYTE));
         assertThat(checksum.getValue()).isEqualTo(609760274L);
     }
 
@@ -89,7 +105,7 @@ class VectorComponentTest {
     private static VectorIndex createHead(int startNumber, int endNumber) {
         Head<VectorIndex> head = VectorComponent.INSTANCE.createHead(createRows(0));
         for (int number = startNumber; number < endNumber; number++) {
-            head.appendRow(1, createText(number));
+            head.appendRow(1, Operation.newBuilder().setText(createText(number)).build());
         }
         return head.getIndex();
     }

@@ -1,17 +1,24 @@
 package io.tidemark.index.vector;
 
-import static io.tidemark.index.vector.VectorLaneBenchmark.computeRecall;
-import static io.tidemark.index.vector.VectorLaneBenchmark.searchInBatches;
+import static io.tidemark.index.vector.Searches.computeRecall;
+import static io.tidemark.index.vector.Searches.rankHits;
+import static io.tidemark.index.vector.Searches.readPages;
+import static io.tidemark.index.vector.Searches.search;
+import static io.tidemark.index.vector.Searches.searchExactly;
+import static io.tidemark.index.vector.Searches.searchInBatches;
+import static io.tidemark.index.vector.Searches.streamHits;
+import static io.tidemark.index.vector.Searches.withPartitions;
+import static io.tidemark.index.vector.Searches.withRequest;
 import static io.tidemark.text.Embedding.DIMENSION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Hits;
-import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.vector.Searches.Hit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -93,7 +100,7 @@ class VectorSearchTest {
             List<Hits> partitionHits = VectorSearch.searchBatch(tieredLayout.stream()
                     .map(partition -> withPartitions(query, List.of(partition)))
                     .toList());
-            assertThat(rankHits(partitionHits.stream().flatMap(VectorSearchTest::streamHits), query))
+            assertThat(rankHits(partitionHits.stream().flatMap(Searches::streamHits), query))
                     .isEqualTo(expected.get(i));
         }
     }
@@ -124,12 +131,7 @@ class VectorSearchTest {
                         createRequest(createVector(random, 3), 10).build()))
                 .limit(600)
                 .toList();
-        List<Hits> expected = searchInBatches(
-                queries.stream()
-                        .map(query ->
-                                withRequest(query, query.request().toBuilder().setExact(true)))
-                        .toList(),
-                64);
+        List<Hits> expected = searchExactly(queries);
         assertThat(computeRecall(searchWithLists(queries, mergedLayout, 64), expected, 10))
                 .isBetween(0.95, 0.999);
     }
@@ -139,7 +141,7 @@ class VectorSearchTest {
         Random random = new Random(5);
         for (int i = 0; i < 20; i++) {
             VectorQuery query = createQuery(random, LARGE_COLLECTION, 400);
-            assertThat(readPages(query, 3 + random.nextInt(60), 400))
+            assertThat(readPages(query, 3 + random.nextInt(60), 400, List.of(mergedLayout, tieredLayout)))
                     .isEqualTo(streamHits(search(query)).toList());
         }
     }
@@ -154,13 +156,13 @@ class VectorSearchTest {
                         .setFilter(FakeRows.createRangeFilter(0, 199))
                         .build());
         List<Hit> expected = streamHits(searchNaively(query)).toList();
-        List<Hit> actual = readPages(query, 1000, DOCUMENT_COUNT);
+        List<Hit> actual = readPages(query, 1000, DOCUMENT_COUNT, List.of(mergedLayout, tieredLayout));
         assertThat(actual).doesNotHaveDuplicates().hasSizeGreaterThan((int) (0.995 * expected.size()));
         assertThat(actual.stream()
-                        .filter(hit -> hit.score() <= Eligibility.ALWAYS_ELIGIBLE_SCORE)
+                        .filter(hit -> hit.score() <= EmbeddingScorer.ALWAYS_ELIGIBLE_SCORE)
                         .toList())
                 .isEqualTo(expected.stream()
-                        .filter(hit -> hit.score() <= Eligibility.ALWAYS_ELIGIBLE_SCORE)
+                        .filter(hit -> hit.score() <= EmbeddingScorer.ALWAYS_ELIGIBLE_SCORE)
                         .toList());
     }
 
@@ -175,12 +177,7 @@ class VectorSearchTest {
                             createRequest(createVector(random, tokenCount), 100).build()))
                     .limit(250)
                     .toList();
-            List<Hits> expected = searchInBatches(
-                    queries.stream()
-                            .map(query -> withRequest(
-                                    query, query.request().toBuilder().setExact(true)))
-                            .toList(),
-                    64);
+            List<Hits> expected = searchExactly(queries);
             List<Hits> actual = searchInBatches(queries, 64);
             assertThat(computeRecall(actual, expected, 10))
                     .as("recall at 10, %d tokens", tokenCount)
@@ -196,14 +193,12 @@ class VectorSearchTest {
     void fillsPageWhenFilterMatchesOnlyDuplicatesOfAnIneligibleRow() {
         Random random = new Random(8);
         byte[] queryVector = createVector(random, 3);
-        QueryScorer scorer = new QueryScorer(queryVector);
-        VectorStorage storage = VectorStorage.allocateRows(1);
-        byte[] duplicate;
-        do {
-            duplicate = createVector(random, 30);
-            storage.writeRow(0, duplicate);
-        } while (Eligibility.CODES.isEligible(
-                scorer, storage, 0, scorer.computeScore(scorer.computeProducts(storage.vectors(), 0))));
+        byte[] duplicate = Stream.generate(() -> createVector(random, 30))
+                .filter(vector -> computeLevel(queryVector, vector)
+                        < new EmbeddingScorer(queryVector)
+                                .computeMinimumLevel(computeCosine(queryVector, vector), QueryScorer.Margin.DEEP))
+                .findFirst()
+                .orElseThrow();
         List<TestDocument> rows = new ArrayList<>();
         for (int number = 0; number < 8000; number++) {
             int attribute = number / PARTITION_COUNT % 2;
@@ -237,6 +232,21 @@ class VectorSearchTest {
                         .getIdsList())
                 .isEqualTo(
                         IntStream.range(0, 100).mapToObj(TestDocument::formatId).toList());
+    }
+
+    /** The duplicates exceed what one scan may hold, at one level. */
+    @Test
+    void pagesThroughVeryManyDuplicates() {
+        Random random = new Random(12);
+        byte[] queryVector = createVector(random, 3);
+        List<TestDocument> rows = IntStream.range(0, 300_000)
+                .mapToObj(number -> new TestDocument(
+                        1, number, number % 50 == 49 ? createVector(random, 9) : queryVector, 0, 1, Long.MAX_VALUE))
+                .toList();
+        VectorQuery query = new VectorQuery(
+                buildLayout(rows, 0.7, 1), 1, 1, createRequest(queryVector, 120).build());
+        assertThat(readPages(query, 40, 120, List.of(query.partitions())))
+                .isEqualTo(streamHits(searchExactly(List.of(query)).getFirst()).toList());
     }
 
     @Test
@@ -315,14 +325,6 @@ class VectorSearchTest {
         return new VectorQuery(tieredLayout, collectionId, 1 + 33 * random.nextInt(4), request.build());
     }
 
-    private static VectorQuery withRequest(VectorQuery query, VectorRequest.Builder request) {
-        return new VectorQuery(query.partitions(), query.collectionId(), query.snapshotTs(), request.build());
-    }
-
-    private static VectorQuery withPartitions(VectorQuery query, List<PartitionSources<VectorIndex>> partitions) {
-        return new VectorQuery(partitions, query.collectionId(), query.snapshotTs(), query.request());
-    }
-
     private static List<Hits> searchWithLists(
             List<VectorQuery> queries, List<PartitionSources<VectorIndex>> layout, int batchSize) {
         return queries.stream()
@@ -330,29 +332,6 @@ class VectorSearchTest {
                 .gather(Gatherers.windowFixed(batchSize))
                 .flatMap(batch -> VectorSearch.searchBatch(batch, /* minListDocumentCount= */ 0).stream())
                 .toList();
-    }
-
-    private static Hits search(VectorQuery query) {
-        return VectorSearch.searchBatch(List.of(query)).getFirst();
-    }
-
-    /** Alternates between the layouts, like replicas that serve successive pages. */
-    private static List<Hit> readPages(VectorQuery query, int pageSize, int hitCount) {
-        List<Hit> hits = new ArrayList<>();
-        VectorRequest.Builder request = query.request().toBuilder();
-        for (int page = 0; hits.size() < hitCount; page++) {
-            request.setHitCount(Math.min(pageSize, hitCount - hits.size()));
-            Hits pageHits =
-                    search(withPartitions(withRequest(query, request), page % 2 == 0 ? mergedLayout : tieredLayout));
-            streamHits(pageHits).forEach(hits::add);
-            if (pageHits.getIdsCount() < request.getHitCount()) {
-                break;
-            }
-            request.setAfter(SearchAfter.newBuilder()
-                    .setScore(hits.getLast().score())
-                    .setId(hits.getLast().id()));
-        }
-        return hits;
     }
 
     private static Hits searchNaively(VectorQuery query) {
@@ -373,6 +352,14 @@ class VectorSearchTest {
                 query);
     }
 
+    private static byte computeLevel(byte[] query, byte[] row) {
+        byte[] tables = ProductQuantizer.buildTables(query);
+        byte[] codes = ProductQuantizer.encodeVector(row);
+        return (byte) IntStream.range(0, codes.length)
+                .map(subspace -> tables[subspace * ProductQuantizer.ENTRY_COUNT + codes[subspace]])
+                .sum();
+    }
+
     private static float computeCosine(byte[] query, byte[] row) {
         return (float) (computeDot(query, row) / Math.sqrt(computeDot(query, query) * computeDot(row, row)));
     }
@@ -384,21 +371,4 @@ class VectorSearchTest {
         }
         return sum;
     }
-
-    private static Hits rankHits(Stream<Hit> hits, VectorQuery query) {
-        Hits.Builder ranking = Hits.newBuilder();
-        hits.sorted(Comparator.comparingDouble(Hit::score)
-                        .reversed()
-                        .thenComparing(Hit::id, ByteString.unsignedLexicographicalComparator()))
-                .limit(query.request().getHitCount())
-                .forEach(hit -> ranking.addIds(hit.id()).addScores(hit.score()).addCommitTimestamps(hit.commitTs()));
-        return ranking.build();
-    }
-
-    private static Stream<Hit> streamHits(Hits hits) {
-        return IntStream.range(0, hits.getIdsCount())
-                .mapToObj(i -> new Hit(hits.getIds(i), hits.getScores(i), hits.getCommitTimestamps(i)));
-    }
-
-    private record Hit(ByteString id, float score, long commitTs) {}
 }

@@ -1,0 +1,235 @@
+package io.tidemark.index.vector;
+
+import static io.tidemark.index.vector.QueryScorer.END_LEVEL;
+import static io.tidemark.index.vector.QueryScorer.MIN_LEVEL;
+
+import io.tidemark.index.vector.QueryScorer.Margin;
+import java.util.List;
+
+/**
+ * One query's approximate search of one partition. It scores the matches level by level, from the highest.
+ *
+ * <p>The <em>leading levels</em> end where {@link LeadingScores} requires no more, and all their rows are eligible. A row
+ * of a lower level is eligible if it scores below the last leading hit and its level is within {@link Margin#DEEP} of its
+ * score. Both rules depend only on the query and the partition's live matches.
+ *
+ * <p>A scan collects the candidates above a predicted level. If lower levels turn out to be required, another scan
+ * collects them, so predictions never change the result.
+ */
+final class ApproximateSearch {
+    /** Bounds the memory of a scan that meets a very large number of duplicates. */
+    private static final int MAX_CANDIDATE_COUNT = 1 << 16;
+
+    private static final int TARGET_COUNT_FACTOR = 4;
+    private static final double PREDICTION_INTERVAL_FACTOR = 1.4;
+
+    private final QueryScorer scorer;
+    private final HitCollector hits;
+    private final RowBuffer buffer;
+    private final LeadingScores leadingScores;
+    private final List<SourceScan> scans;
+    private final LevelHistogram histogram = new LevelHistogram();
+    private final double totalMatchCount;
+
+    private boolean isInLeadingLevels = true;
+    /** The rows of this level and above have been scored. */
+    private int endLevel = END_LEVEL;
+
+    // The state of the current scan. The candidates include every match with a level in [minimumLevel, endLevel).
+    private int minimumLevel = END_LEVEL;
+    private int targetCount;
+    private int candidateCount;
+    private boolean isLevelPartlyScored;
+    private double scannedMatchCount;
+    private double nextPredictionMatchCount;
+
+    /** @param targetCount the number of candidates that the first scan aims for */
+    ApproximateSearch(
+            List<BlockLayout> layouts,
+            QueryScorer scorer,
+            LeadingScores leadingScores,
+            int targetCount,
+            HitCollector hits,
+            RowBuffer buffer) {
+        this.scorer = scorer;
+        this.leadingScores = leadingScores;
+        this.targetCount = Math.min(MAX_CANDIDATE_COUNT, targetCount);
+        this.hits = hits;
+        this.buffer = buffer;
+        scans = layouts.stream().map(SourceScan::new).toList();
+        double matchCount = 0;
+        for (SourceScan scan : scans) {
+            matchCount += scan.matchWeight * scan.layout.source().getEstimatedMatchCount();
+        }
+        totalMatchCount = matchCount;
+    }
+
+    /** Returns the searches of the next scan, or none if the partition is finished. Call {@link #scoreLevels} first. */
+    List<? extends SourceSearch> startScan() {
+        int requiredLevel = computeRequiredLevel();
+        if (requiredLevel >= endLevel) {
+            return List.of();
+        }
+        if (endLevel < END_LEVEL) {
+            targetCount = Math.min(MAX_CANDIDATE_COUNT, TARGET_COUNT_FACTOR * targetCount);
+            removeCandidatesBelow(END_LEVEL);
+            histogram.clear();
+        }
+        minimumLevel = requiredLevel;
+        scannedMatchCount = 0;
+        nextPredictionMatchCount = 0;
+        return scans;
+    }
+
+    /** Scores the next levels. Returns false if none is required, or if they need another scan. */
+    boolean scoreLevels() {
+        if (!isLevelPartlyScored && Math.max(minimumLevel, computeRequiredLevel()) >= endLevel) {
+            return false;
+        }
+        // The required level cannot rise until no row is missing, so the levels up to then need no order.
+        int level = histogram.findLevel(minimumLevel, endLevel, leadingScores.countMissingRows());
+        if (level < endLevel - 1 || histogram.getCount(level) > 0) {
+            scoreCandidates(level);
+        }
+        endLevel = level;
+        isLevelPartlyScored = false;
+        if (isInLeadingLevels && leadingScores.computeRequiredLevel(scorer) >= endLevel) {
+            isInLeadingLevels = false;
+        }
+        return true;
+    }
+
+    private int computeRequiredLevel() {
+        if (isInLeadingLevels) {
+            return leadingScores.computeRequiredLevel(scorer);
+        }
+        return hits.getMinimumScore() >= leadingScores.getLastScore()
+                ? END_LEVEL
+                : scorer.computeMinimumLevel(hits.getMinimumScore(), Margin.DEEP);
+    }
+
+    /** Scores the candidates in [level, endLevel), which is a single level after the leading ones. */
+    private void scoreCandidates(int level) {
+        for (SourceScan scan : scans) {
+            for (int index = 0; index < scan.candidates.getCount(); ) {
+                index = scan.candidates.selectRows(index, (byte) level, (byte) (endLevel - 1), buffer);
+                if (isInLeadingLevels) {
+                    offerLeadingRows(scan.layout.source());
+                } else {
+                    offerDeepRows(scan.layout.source(), level);
+                }
+            }
+        }
+    }
+
+    private void offerLeadingRows(SourceRows source) {
+        scorer.scoreRows(source, Float.NEGATIVE_INFINITY, buffer);
+        for (int i = 0; i < buffer.count; i++) {
+            float score = buffer.scores[i];
+            if (!Float.isNaN(score)) {
+                leadingScores.addScore(score);
+            }
+            if (score >= hits.getMinimumScore()) {
+                hits.offerHit(score, source, buffer.rows[i]);
+            }
+        }
+    }
+
+    private void offerDeepRows(SourceRows source, int level) {
+        scorer.scoreRows(source, hits.getMinimumScore(), buffer);
+        for (int i = 0; i < buffer.count; i++) {
+            float score = buffer.scores[i];
+            if (score >= hits.getMinimumScore()
+                    && score < leadingScores.getLastScore()
+                    && level >= scorer.computeMinimumLevel(score, Margin.DEEP)) {
+                hits.offerHit(score, source, buffer.rows[i]);
+            }
+        }
+    }
+
+    private void removeCandidatesBelow(int level) {
+        candidateCount = 0;
+        for (SourceScan scan : scans) {
+            scan.candidates.removeRowsBelow(level);
+            candidateCount += scan.candidates.getCount();
+        }
+    }
+
+    /** Leaves the lower levels to a later scan. If only one level is left, its rows need no order and are scored now. */
+    private void shrinkCandidates() {
+        if (minimumLevel == endLevel - 1) {
+            isLevelPartlyScored = true;
+            scoreCandidates(minimumLevel);
+            removeCandidatesBelow(END_LEVEL);
+        } else {
+            minimumLevel =
+                    Math.min(endLevel - 1, histogram.findLevel(minimumLevel, endLevel, MAX_CANDIDATE_COUNT / 2) + 1);
+            removeCandidatesBelow(minimumLevel);
+        }
+    }
+
+    private final class SourceScan implements SourceSearch {
+        final BlockLayout layout;
+        final CandidateList candidates = new CandidateList();
+        /** A head has no weight in the scan's progress, because its number of matches is unknown. */
+        final int matchWeight;
+
+        SourceScan(BlockLayout layout) {
+            this.layout = layout;
+            matchWeight = layout.source().getIndex().isSortedByCollection() ? 1 : 0;
+        }
+
+        @Override
+        public Object getScanKey() {
+            return layout.getScanKey();
+        }
+
+        @Override
+        public int getFirstBlock() {
+            return layout.getFirstBlock();
+        }
+
+        @Override
+        public int getEndBlock() {
+            return layout.getEndBlock();
+        }
+
+        @Override
+        public int getWindowBlockCount() {
+            return BlockMasks.CAPACITY;
+        }
+
+        @Override
+        public void searchBlocks(int firstBlock, int endBlock) {
+            for (int block = firstBlock; block < endBlock; ) {
+                // The first rows would all become candidates, so they are taken in small steps.
+                int stopBlock = minimumLevel == MIN_LEVEL && totalMatchCount > targetCount
+                        ? Math.min(endBlock, block + 2)
+                        : endBlock;
+                scannedMatchCount += matchWeight * layout.scanBlocks(block, stopBlock, minimumLevel, buffer);
+                addCandidates();
+                if (scannedMatchCount > nextPredictionMatchCount) {
+                    nextPredictionMatchCount = PREDICTION_INTERVAL_FACTOR * scannedMatchCount;
+                    minimumLevel = histogram.predictLevel(
+                            minimumLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount));
+                }
+                if (candidateCount > MAX_CANDIDATE_COUNT) {
+                    shrinkCandidates();
+                }
+                block = stopBlock;
+            }
+        }
+
+        private void addCandidates() {
+            SourceRows source = layout.source();
+            for (int i = 0; i < buffer.count; i++) {
+                byte level = buffer.levels[i];
+                if (level < endLevel && source.isMatch(buffer.rows[i])) {
+                    candidates.addRow(buffer.rows[i], level);
+                    histogram.addRow(level);
+                    candidateCount++;
+                }
+            }
+        }
+    }
+}

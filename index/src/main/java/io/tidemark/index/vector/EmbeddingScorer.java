@@ -1,0 +1,200 @@
+package io.tidemark.index.vector;
+
+import static io.tidemark.text.Embedding.DIMENSION_COUNT;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
+
+/** Scores the built-in embedding. A row's level is its table sum, or the level of its list if that is lower. */
+final class EmbeddingScorer implements QueryScorer {
+    /** Below the leading hits, rows that score at most this are always eligible. */
+    static final float ALWAYS_ELIGIBLE_SCORE = 0.25f;
+
+    private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
+    /** Higher scores require no higher level, so that near duplicates of the query are always found. */
+    private static final float SCORE_CAP = 0.7f;
+    /** The expected estimate for a score of 1. The standard deviation of an estimate is about 0.044. */
+    private static final double CODE_SLOPE = 0.82;
+
+    private static final double NARROW_MARGIN = 0.05;
+    private static final double WIDE_MARGIN = 0.085;
+    private static final double DEEP_MARGIN = 0.09;
+    /** A list's level is that of the estimate {@code LIST_SLOPE * cosine + LIST_OFFSET}. */
+    private static final double LIST_SLOPE = 1.41;
+
+    private static final double LIST_OFFSET = 0.36;
+
+    private static final int SQUARED_BOUND_SCALE = 256;
+    private static final long LOW_BITS = 0xFFFF_FFFFL;
+    private static final int PAIR_COUNT = DIMENSION_COUNT / 2;
+    private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED.length() > PAIR_COUNT
+            ? ShortVector.SPECIES_512
+            : ShortVector.SPECIES_PREFERRED;
+
+    private final byte[] vector;
+    private final short[] evenComponents = new short[PAIR_COUNT];
+    private final short[] oddComponents = new short[PAIR_COUNT];
+    private final double squaredNorm;
+    private byte @Nullable [] tables;
+    private byte @Nullable [] listLevels;
+    private short @Nullable [] scratchListScores;
+    private byte @Nullable [] lastListVector;
+    private int lastList;
+
+    EmbeddingScorer(byte[] vector) {
+        if (vector.length != DIMENSION_COUNT) {
+            throw new IllegalArgumentException(
+                    "vector has " + vector.length + " components; expected " + DIMENSION_COUNT);
+        }
+        this.vector = vector;
+        int sum = 0;
+        for (int pair = 0; pair < PAIR_COUNT; pair++) {
+            evenComponents[pair] = vector[2 * pair];
+            oddComponents[pair] = vector[2 * pair + 1];
+            sum += evenComponents[pair] * evenComponents[pair] + oddComponents[pair] * oddComponents[pair];
+        }
+        squaredNorm = sum;
+    }
+
+    /** Builds the tables on first use, because an exact search needs none. */
+    byte[] getTables() {
+        if (tables == null) {
+            tables = ProductQuantizer.buildTables(vector);
+        }
+        return tables;
+    }
+
+    byte[] getListLevels() {
+        if (listLevels == null) {
+            short[] scores = ListQuantizer.computeScores(vector, ListQuantizer.allocateScores());
+            listLevels = new byte[ListQuantizer.LIST_COUNT];
+            for (int list = 0; list < listLevels.length; list++) {
+                double cosine = ListQuantizer.getListScore(scores, list) * (1.0 / ListQuantizer.SCORE_SCALE);
+                listLevels[list] = (byte) convertToLevel(LIST_SLOPE * cosine + LIST_OFFSET);
+            }
+        }
+        return listLevels;
+    }
+
+    /** Returns the level of the row's list. Few rows need it, so their lists are not stored. */
+    int computeListLevel(VectorStorage storage, int row) {
+        byte[] rowVector = new byte[DIMENSION_COUNT];
+        storage.readVector(row, rowVector, 0);
+        // A hit can have thousands of duplicates, which come one after another.
+        if (!Arrays.equals(rowVector, lastListVector)) {
+            if (scratchListScores == null) {
+                scratchListScores = ListQuantizer.allocateScores();
+            }
+            lastListVector = rowVector;
+            lastList = ListQuantizer.findList(rowVector, scratchListScores);
+        }
+        return getListLevels()[lastList];
+    }
+
+    @Override
+    public int getMaxExactDocumentCount() {
+        return MAX_EXACT_DOCUMENT_COUNT;
+    }
+
+    @Override
+    public int getExactWindowBlockCount() {
+        return 8;
+    }
+
+    @Override
+    public int computeMinimumLevel(float score, Margin margin) {
+        if (margin == Margin.DEEP && score <= ALWAYS_ELIGIBLE_SCORE) {
+            return MIN_LEVEL;
+        }
+        double error = switch (margin) {
+            case NARROW -> NARROW_MARGIN;
+            case WIDE -> WIDE_MARGIN;
+            case DEEP -> DEEP_MARGIN;
+        };
+        return convertToLevel(CODE_SLOPE * Math.min(score, SCORE_CAP) - error);
+    }
+
+    private static int convertToLevel(double estimate) {
+        return Math.clamp(ProductQuantizer.convertToTableSum(estimate), MIN_LEVEL, END_LEVEL - 1);
+    }
+
+    @Override
+    public BlockLayout createLayout(SourceRows source, boolean usesLists) {
+        InvertedLists lists = usesLists ? source.getIndex().findLists(source.getRange()) : null;
+        return lists == null ? new RowLayout(source, this, usesLists) : new ListLayout(source, lists, this);
+    }
+
+    @Override
+    public void scoreRows(SourceRows source, float minimumScore, RowBuffer buffer) {
+        MemorySegment vectors = source.getStorage().vectors();
+        int[] rows = buffer.rows;
+        // Java has no prefetch instruction; a short loop of independent loads overlaps the cache misses.
+        int checksum = 0;
+        for (int i = 0; i < buffer.count; i++) {
+            checksum += vectors.get(JAVA_BYTE, (long) rows[i] * DIMENSION_COUNT);
+        }
+        buffer.prefetchChecksum = checksum;
+        long squaredBound = computeSquaredBound(minimumScore);
+        for (int i = 0; i < buffer.count; i++) {
+            long products = computeProducts(vectors, rows[i]);
+            buffer.scores[i] = canReachScore(products, squaredBound) ? computeScore(products) : Float.NaN;
+        }
+    }
+
+    /**
+     * Returns the row's dot product with the query in the high 32 bits and its squared norm in the low 32 bits, so that
+     * one reduction yields both. Row components are at least -127, so the sum of two products fits a short.
+     */
+    private long computeProducts(MemorySegment vectors, int row) {
+        IntVector dots = ShortVector.zero(SHORTS).reinterpretAsInts();
+        IntVector squares = dots;
+        for (int pair = 0; pair < PAIR_COUNT; pair += SHORTS.length()) {
+            ShortVector pairs = ShortVector.fromMemorySegment(
+                    SHORTS, vectors, (long) row * DIMENSION_COUNT + 2L * pair, ByteOrder.LITTLE_ENDIAN);
+            ShortVector even = pairs.lanewise(LSHL, 8).lanewise(ASHR, 8);
+            ShortVector odd = pairs.lanewise(ASHR, 8);
+            IntVector pairDots = even.mul(ShortVector.fromArray(SHORTS, evenComponents, pair))
+                    .add(odd.mul(ShortVector.fromArray(SHORTS, oddComponents, pair)))
+                    .reinterpretAsInts();
+            IntVector pairSquares = even.mul(even).add(odd.mul(odd)).reinterpretAsInts();
+            dots = dots.add(pairDots.lanewise(ASHR, 16))
+                    .add(pairDots.lanewise(LSHL, 16).lanewise(ASHR, 16));
+            squares = squares.add(pairSquares.lanewise(LSHR, 16)).add(pairSquares.and(0xFFFF));
+        }
+        LongVector dotPairs = dots.reinterpretAsLongs();
+        LongVector squarePairs = squares.reinterpretAsLongs();
+        return dotPairs.lanewise(LSHL, Integer.SIZE)
+                .add(dotPairs.and(~LOW_BITS))
+                .add(squarePairs.lanewise(LSHR, Integer.SIZE))
+                .add(squarePairs.and(LOW_BITS))
+                .reduceLanes(ADD);
+    }
+
+    /** Returns the cosine for a result of {@link #computeProducts}, or NaN if either vector is zero. */
+    private float computeScore(long products) {
+        return (float) ((products >> Integer.SIZE) / Math.sqrt(squaredNorm * (int) products));
+    }
+
+    /** Converts {@code minimumScore} for {@link #canReachScore}, rounding down by more than a score's rounding error. */
+    private long computeSquaredBound(float minimumScore) {
+        double score = Math.max(minimumScore, -2);
+        return (long) Math.floor((score * Math.abs(score) - 1e-6) * squaredNorm * SQUARED_BOUND_SCALE);
+    }
+
+    /** Compares signed squares, which avoids a square root and a division for most rows. It has no false negatives. */
+    private static boolean canReachScore(long products, long squaredBound) {
+        long dot = products >> Integer.SIZE;
+        return dot * Math.abs(dot) * SQUARED_BOUND_SCALE >= squaredBound * (int) products;
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidemark.index.vector;
+
+import io.tidemark.api.Limits;
+import io.tidemark.index.vector.QueryScorer.Margin;
+import java.util.Arrays;
+
+/**
+ * The best scores that a search has seen in one partition, and the rule for how far down the levels it must go. Ids hash
+ * uniformly, so a partition's part of the collection's top hits is binomial. The constants determine results.
+ */
+final class LeadingScores {
+    /** The default rank window. */
+    private static final int COLLECTION_HIT_COUNT = 100;
+
+    private static final int COLLECTION_TOP_HIT_COUNT = 10;
+    private static final int MIN_NARROW_RANK = 6;
+    private static final int MIN_WIDE_RANK = 3;
+    private static final int MIN_SCORED_COUNT = 64;
+
+    private final int narrowRank;
+    private final int wideRank;
+    private final int requiredCount;
+    /** Descending. */
+    private final float[] scores;
+
+    private long scoredCount;
+
+    LeadingScores(int partitionCount) {
+        narrowRank = Math.max(MIN_NARROW_RANK, Math.ceilDiv(COLLECTION_HIT_COUNT, partitionCount));
+        wideRank = Math.max(MIN_WIDE_RANK, Math.ceilDiv(COLLECTION_TOP_HIT_COUNT, partitionCount));
+        scores = new float[Math.max(narrowRank, computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2)];
+        Arrays.fill(scores, Float.NEGATIVE_INFINITY);
+        requiredCount = Math.max(MIN_SCORED_COUNT, computeShareBound(Limits.MAX_HIT_COUNT, partitionCount, 6));
+    }
+
+    private static int computeShareBound(int count, int partitionCount, int standardDeviations) {
+        double mean = (double) count / partitionCount;
+        return (int) Math.ceil(mean + standardDeviations * Math.sqrt(mean * (1 - 1.0 / partitionCount)));
+    }
+
+    /** Returns the number of leading hits. It covers what a broker asks of one partition for a default query. */
+    int getCapacity() {
+        return scores.length;
+    }
+
+    /** Returns the number of further matches that must be scored, so that they can fill this share of the largest page. */
+    long countMissingRows() {
+        return Math.max(0, requiredCount - scoredCount);
+    }
+
+    /** Returns the score of the last leading hit. */
+    float getLastScore() {
+        return scores[scores.length - 1];
+    }
+
+    void addScore(float score) {
+        scoredCount++;
+        int index = scores.length - 1;
+        if (score > scores[index]) {
+            for (; index > 0 && scores[index - 1] < score; index--) {
+                scores[index] = scores[index - 1];
+            }
+            scores[index] = score;
+        }
+    }
+
+    /** Returns the lowest level that must be scored, given the scores so far. Further scores never lower it. */
+    int computeRequiredLevel(QueryScorer scorer) {
+        return countMissingRows() > 0
+                ? QueryScorer.MIN_LEVEL
+                : Math.min(
+                        scorer.computeMinimumLevel(scores[narrowRank - 1], Margin.NARROW),
+                        scorer.computeMinimumLevel(scores[wideRank - 1], Margin.WIDE));
+    }
+}

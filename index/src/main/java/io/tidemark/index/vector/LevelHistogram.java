@@ -1,0 +1,58 @@
+package io.tidemark.index.vector;
+
+import static io.tidemark.index.vector.QueryScorer.END_LEVEL;
+import static io.tidemark.index.vector.QueryScorer.MIN_LEVEL;
+
+import java.util.Arrays;
+
+/** Counts a partition's candidates by level, and predicts from them which levels the rest of the scan can skip. */
+final class LevelHistogram {
+    /** The allowance for sampling error, in standard deviations and again in rows. */
+    private static final double SAFETY_FACTOR = 2.5;
+    /** A level that multiplies the count above it by more than this holds duplicates, which may all score too low. */
+    private static final double MAX_LEVEL_GROWTH = 1.5;
+
+    private static final int MAX_LEVEL_EXCESS = 3;
+
+    private final int[] counts = new int[END_LEVEL - MIN_LEVEL];
+
+    void clear() {
+        Arrays.fill(counts, 0);
+    }
+
+    void addRow(int level) {
+        counts[level - MIN_LEVEL]++;
+    }
+
+    int getCount(int level) {
+        return counts[level - MIN_LEVEL];
+    }
+
+    /** Returns the highest level from which the levels below {@code endLevel} hold {@code rowCount} rows, or the minimum. */
+    int findLevel(int minimumLevel, int endLevel, long rowCount) {
+        int level = endLevel - 1;
+        for (long count = getCount(level); count < rowCount && level > minimumLevel; ) {
+            count += getCount(--level);
+        }
+        return level;
+    }
+
+    /**
+     * Predicts a level, at least {@code minimumLevel}, that {@code targetCount} rows will reach, assuming that the {@code
+     * scannedFraction} of the rows so far is a random sample.
+     */
+    int predictLevel(int minimumLevel, double targetCount, double scannedFraction) {
+        double expectedCount = targetCount * scannedFraction;
+        double requiredCount = expectedCount + SAFETY_FACTOR * (Math.sqrt(expectedCount * (1 - scannedFraction)) + 1);
+        double count = 0;
+        for (int level = END_LEVEL - 1; level > minimumLevel; level--) {
+            if (getCount(level) > 0) {
+                count = Math.min(count + getCount(level), MAX_LEVEL_GROWTH * count + MAX_LEVEL_EXCESS);
+                if (count >= requiredCount) {
+                    return level;
+                }
+            }
+        }
+        return minimumLevel;
+    }
+}

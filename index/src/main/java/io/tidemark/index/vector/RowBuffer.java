@@ -1,0 +1,35 @@
+package io.tidemark.index.vector;
+
+import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
+
+/** The rows of one source that pass from one stage of a search to the next. One thread reuses it for a whole batch. */
+final class RowBuffer {
+    static final int CAPACITY = BlockMasks.CAPACITY * BLOCK_ROW_COUNT;
+
+    final BlockMasks selection = new BlockMasks();
+    /** The level of each slot of each block in {@link #selection}. */
+    final byte[] blockLevels = new byte[CAPACITY];
+
+    final int[] rows = new int[CAPACITY];
+    final byte[] levels = new byte[CAPACITY];
+    final float[] scores = new float[CAPACITY];
+    int count;
+
+    /** Written only so that the compiler keeps loads whose purpose is to fill the cache. */
+    int prefetchChecksum;
+
+    /** Replaces the rows and levels with those of the slots in {@link #selection}. */
+    void expandSelection() {
+        int slotCount = 0;
+        for (long blocks = selection.activeBlocks; blocks != 0; blocks &= blocks - 1) {
+            int i = Long.numberOfTrailingZeros(blocks);
+            int firstSlot = (selection.firstBlock + i) * BLOCK_ROW_COUNT;
+            for (long mask = selection.masks[i]; mask != 0; mask &= mask - 1) {
+                int lane = Long.numberOfTrailingZeros(mask);
+                rows[slotCount] = firstSlot + lane;
+                levels[slotCount++] = blockLevels[i * BLOCK_ROW_COUNT + lane];
+            }
+        }
+        count = slotCount;
+    }
+}

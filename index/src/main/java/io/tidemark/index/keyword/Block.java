@@ -18,8 +18,6 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
      */
     static final int MAX_SIZE = 1 << 22;
 
-    static final int LOOKUP_STEP_COUNT = 3;
-
     final Rows rows;
     final LiveCounts liveCounts = new LiveCounts();
 
@@ -46,16 +44,10 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Returns a non-negative key. Rows with equal keys have equal term vectors. */
     abstract int getTermVectorKey(int row);
 
-    /** Loads the start of the term vector with {@code key} into the CPU cache, and returns an arbitrary value. */
-    abstract int prefetchTermVector(int key);
+    /** Returns a number of rows that includes all that are committed at {@code snapshotTs}. */
+    abstract int countSearchedRows(long snapshotTs);
 
-    abstract BlockTerms createTerms(long snapshotTs, int termCount);
-
-    /**
-     * Runs one of the {@link #LOOKUP_STEP_COUNT} steps that fill {@code terms}. The caller runs each step for all blocks
-     * before the next one, so that their cache misses overlap.
-     */
-    abstract void findTerms(TermKey[] keys, BlockTerms terms, int step);
+    abstract void findTerms(TermKey[] keys, BlockTerms terms);
 
     /** Returns the number of rows, visible or not, with a query term that is present. The caller holds the monitor. */
     abstract int getPostingCount(BlockTerms terms, int term);
@@ -66,8 +58,11 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Returns the average length that this block's impacts assume, for a query with {@code averageLength}. */
     abstract double getReferenceLength(double averageLength);
 
-    /** Adds the weighted impacts of a query term that is present and not dense to the sums in {@code buffers}. */
-    abstract void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers);
+    /**
+     * Copies the postings of a query term that is present and not dense, in a segment's layout, and returns their size in
+     * bytes. Reading a copy is faster than reading a file in place (journal/keyword-lane.md).
+     */
+    abstract int copyPostings(BlockTerms terms, int term, double averageLength, byte[] postings);
 
     /** Sets the bits of the rows below {@code bits.length()} that have the term with {@code ordinal}. */
     abstract void addTermRows(int ordinal, FixedBitSet bits);
@@ -82,7 +77,7 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
         for (int i = 0; i < corrections.getCount(); i++) {
             readTermVector(corrections.getRow(i), vector);
             int sign = corrections.getSign(i);
-            counts.totalLength += (long) sign * vector.computeLength();
+            counts.totalLength += (long) sign * vector.length;
             terms.findFrequencies(vector, frequencies);
             for (int term = 0; term < frequencies.length; term++) {
                 counts.documentFrequencies[term] += (long) sign * Integer.signum(frequencies[term]);

@@ -3,66 +3,84 @@ package io.tidemark.index.keyword;
 import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
 
 import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.TopHits;
 import io.tidemark.text.Bm25Formula;
-import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
- * Finds the rows whose upper bound reaches the collector's threshold, one block at a time. It adds all sparse terms to
- * an array of sums, then dense terms by descending idf until few rows can still reach the threshold, and probes the
- * remaining dense terms for those rows only.
+ * Finds the rows whose upper bound reaches the collector's threshold, one block at a time. Terms are taken by descending
+ * idf, sparse before dense. A term is <i>essential</i> if a row can reach the threshold without any earlier term.
+ *
+ * <p>If the essential terms are sparse and have few postings, only their rows are candidates, and each further term
+ * narrows those. Otherwise it adds all sparse terms to an array of sums, then dense terms until few rows can still reach
+ * the threshold. Either way, the remaining dense terms are probed for the candidates only.
  */
 final class BlockScanner {
     /** Covers float32 rounding in impacts and scores, so that a tie is never skipped. */
     private static final double ROUNDING_MARGIN = 1 + 1e-5;
     /** Adding a dense term to this many rows costs about as much as extracting and probing one candidate. */
     private static final int ROWS_PER_CANDIDATE = 128;
-    /** Comparing this many sums costs about as much as visiting one posting again. */
-    private static final int ROWS_PER_POSTING = 64;
+    /** Comparing and clearing this many sums costs about as much as listing and pruning one row. */
+    private static final int ROWS_PER_POSTING = 16;
 
     private static final int SAMPLE_ROWS = 2048;
+    /** The sums of this many rows stay in the L1 cache while dense terms are added. */
+    private static final int CHUNK_ROWS = 8192;
     /** Without a threshold every match is a candidate, so the scan starts with a short range. */
     private static final int FIRST_RANGE_ROWS = 256;
+    /** The hardware prefetches the rest of a longer postings list. */
+    private static final int MAX_PREFETCHED_LIST_BYTES = 2048;
 
-    private static final ThreadLocal<ScanBuffers> BUFFERS = ThreadLocal.withInitial(ScanBuffers::new);
+    private static final int PREFETCH_BATCH_BYTES = 32 << 10;
 
-    private final ScanBuffers buffers = BUFFERS.get();
+    private final ScanBuffers buffers = ScanBuffers.getForThread();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final List<QueryBlock> blocks;
-    private final Bm25 scorer;
+    private final double averageLength;
     private final HitCollector collector;
     private final int[] termsByIdf;
+    private final int[] weights;
+    private final double sumPerScore;
+    private final int prefixSum;
     private double totalRows;
     private double scannedRows;
+    private int prefetchedBlockCount;
 
-    // The remaining fields describe the current block. Dense terms are listed by descending idf.
+    // The remaining fields describe the current block.
     private int blockIndex;
-    private MemorySegment data = MemorySegment.NULL;
-    private final int[] denseOffsets;
-    private final int[] denseWeights;
-    /** The most that the dense terms from each index on can add to a sum. */
+    /** The terms that are present: {@code sparseCount} sparse ones, then the dense ones. */
+    private final int[] presentTerms;
+    /** The most that the present terms from each index on can add to a sum. */
     private final int[] remainingSums;
 
-    private int denseCount;
+    private int sparseCount;
+    private int presentCount;
     private double boundPerSum;
     private double scorePerSum;
+    private int minimumSum;
 
     private BlockScanner(List<QueryBlock> blocks, Bm25 scorer, HitCollector collector) {
         this.blocks = blocks;
-        this.scorer = scorer;
         this.collector = collector;
+        averageLength = scorer.getAverageLength();
         termsByIdf = scorer.sortTermsByIdf();
-        denseOffsets = new int[termsByIdf.length];
-        denseWeights = new int[termsByIdf.length];
+        sumPerScore = (MAX_SUM - 2 * termsByIdf.length - 1) / (1.01 * collector.getMaxScore());
+        weights = new int[termsByIdf.length];
+        for (int term = 0; term < weights.length; term++) {
+            weights[term] = ImpactKernels.createWeight(scorer.getIdf(term) * sumPerScore / Bm25.MAX_IMPACT);
+        }
+        prefixSum = (int) Math.ceil(Bm25Formula.PREFIX_SCORE * sumPerScore);
+        presentTerms = new int[termsByIdf.length];
         remainingSums = new int[termsByIdf.length + 1];
     }
 
-    /** Sorts {@code blocks}, largest first, and returns the best of their rows that have a query term. */
+    /** Sorts {@code blocks}, large ones first, and returns the best of their rows that have a query term. */
     static TopHits findTopHits(List<QueryBlock> blocks, Bm25 scorer, KeywordRequest request) {
-        blocks.sort(Comparator.comparingInt(block -> -block.terms().rowCount));
+        // The sort is stable, so a segment's blocks usually stay in id order, which resolves ties early.
+        blocks.sort((left, right) -> Integer.numberOfLeadingZeros(left.terms().rowCount)
+                - Integer.numberOfLeadingZeros(right.terms().rowCount));
         HitCollector firstPass = new HitCollector(blocks, scorer, request);
         new BlockScanner(blocks, scorer, firstPass).scanBlocks();
         if (firstPass.isExact()) {
@@ -81,148 +99,192 @@ final class BlockScanner {
         try {
             for (blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
                 QueryBlock block = blocks.get(blockIndex);
+                if (blockIndex == prefetchedBlockCount) {
+                    prefetchPostings();
+                }
                 scanBlock(block);
                 scannedRows += block.estimateRows(block.terms().rowCount);
             }
         } catch (RuntimeException | Error e) {
-            BUFFERS.remove(); // Its sums may not be 0.
+            ScanBuffers.discardForThread();
             throw e;
         }
-        collector.scoreDeferred();
+        collector.scoreCandidates();
+    }
+
+    /** Loads the sparse postings of the next blocks together. */
+    private void prefetchPostings() {
+        for (int byteCount = 0; byteCount < PREFETCH_BATCH_BYTES && prefetchedBlockCount < blocks.size(); ) {
+            BlockTerms terms = blocks.get(prefetchedBlockCount++).terms();
+            if (terms.block instanceof SegmentBlock block) {
+                for (int term = 0; term < weights.length; term++) {
+                    if (terms.ordinals[term] >= 0 && !terms.isDense(term)) {
+                        int listBytes = Math.min(
+                                MAX_PREFETCHED_LIST_BYTES, SegmentBlock.POSTING_BYTES * terms.postingCounts[term]);
+                        prefetcher.addRange(block.data, terms.postingOffsets[term], listBytes);
+                        byteCount += listBytes + Prefetcher.LINE_BYTES;
+                    }
+                }
+            }
+        }
+        prefetcher.loadLines();
     }
 
     private void scanBlock(QueryBlock block) {
         BlockTerms terms = block.terms();
-        double maxScore = 0;
-        for (int term = 0; term < termsByIdf.length; term++) {
-            maxScore += scorer.getIdf(term) * terms.maxImpacts[term];
-        }
-        FixedBitSet prefixRows = block.selection().getPrefixRows();
-        maxScore = maxScore / Bm25.MAX_IMPACT + (prefixRows == null ? 0 : Bm25Formula.PREFIX_SCORE);
+        listPresentTerms(terms);
         // An average length above the reference raises the frequency factor by at most their ratio.
-        double lengthRatio = scorer.getAverageLength() / terms.block.getReferenceLength(scorer.getAverageLength());
-        double boundFactor = ROUNDING_MARGIN * Math.max(1, lengthRatio);
-        if (maxScore == 0 || maxScore * boundFactor < collector.getThreshold()) {
+        double lengthRatio = averageLength / terms.block.getReferenceLength(averageLength);
+        boundPerSum = ROUNDING_MARGIN * Math.max(1, lengthRatio) / sumPerScore;
+        scorePerSum = Math.min(1, Math.sqrt(lengthRatio)) / sumPerScore;
+        updateMinimumSum();
+        FixedBitSet prefixRows = block.selection().getPrefixRows();
+        if (remainingSums[0] + (prefixRows == null ? 0 : prefixSum) < minimumSum) {
             return;
         }
-        double sumPerScore = (MAX_SUM - 2 * termsByIdf.length - 1) / (1.01 * maxScore);
-        boundPerSum = boundFactor / sumPerScore;
-        scorePerSum = Math.min(1, Math.sqrt(lengthRatio)) / sumPerScore;
-        int postingCount = addSparseTerms(terms, sumPerScore);
+        RowMask mask = block.selection().getMask(terms);
+        if (prefixRows == null && hasFewEssentialPostings(block)) {
+            collectFromPostings(block, mask);
+            return;
+        }
+        for (int index = 0; index < sparseCount; index++) {
+            PostingKernels.addToAllRows(buffers, copyPostings(terms, index), weights[presentTerms[index]]);
+        }
         if (prefixRows != null) {
-            ImpactKernels.addConstant(
-                    prefixRows.getBits(), (int) Math.ceil(Bm25Formula.PREFIX_SCORE * sumPerScore), buffers.sums);
+            ImpactKernels.addConstant(prefixRows.getBits(), prefixSum, buffers.sums);
         }
-        if (terms.block instanceof SegmentBlock
-                && prefixRows == null
-                && computeCutoff(0) > 0
-                && postingCount * (long) ROWS_PER_POSTING < terms.rowCount
-                && (postingCount < FIRST_RANGE_ROWS || collector.getThreshold() > 0)) {
-            collectFromPostings(block);
-        } else {
-            collectFromSums(block);
+        collectFromSums(block, mask, sparseCount > 0 || prefixRows != null);
+    }
+
+    private void listPresentTerms(BlockTerms terms) {
+        presentCount = 0;
+        for (int term : termsByIdf) {
+            if (terms.ordinals[term] >= 0 && !terms.isDense(term)) {
+                presentTerms[presentCount++] = term;
+            }
+        }
+        sparseCount = presentCount;
+        for (int term : termsByIdf) {
+            if (terms.isDense(term)) {
+                presentTerms[presentCount++] = term;
+            }
+        }
+        remainingSums[presentCount] = 0;
+        for (int index = presentCount - 1; index >= 0; index--) {
+            int term = presentTerms[index];
+            remainingSums[index] =
+                    remainingSums[index + 1] + ImpactKernels.weighImpact(terms.maxImpacts[term], weights[term]);
         }
     }
 
-    /** Also lists the dense terms. Returns the number of postings added. */
-    private int addSparseTerms(BlockTerms terms, double sumPerScore) {
+    private void updateMinimumSum() {
+        minimumSum = Math.clamp((long) (collector.getThreshold() / boundPerSum), 1, MAX_SUM);
+    }
+
+    /** Returns the sum that a row needs before the present terms from {@code index} on are added. */
+    private int computeCutoff(int index) {
+        return Math.max(0, minimumSum - remainingSums[index]);
+    }
+
+    private boolean hasFewEssentialPostings(QueryBlock block) {
+        if (computeCutoff(sparseCount) == 0) {
+            return false;
+        }
         int postingCount = 0;
-        denseCount = 0;
-        for (int term : termsByIdf) {
-            if (terms.ordinals[term] < 0) {
-                continue;
-            }
-            int weight = ImpactKernels.createWeight(scorer.getIdf(term) * sumPerScore / Bm25.MAX_IMPACT);
-            if (terms.block instanceof SegmentBlock
-                    && SegmentBlock.isDense(terms.postingCounts[term], terms.rowCount)) {
-                denseOffsets[denseCount] = terms.postingOffsets[term];
-                denseWeights[denseCount] = weight;
-                remainingSums[denseCount++] = ImpactKernels.weighImpact(terms.maxImpacts[term], weight);
-            } else {
-                terms.block.addImpacts(terms, term, weight, scorer.getAverageLength(), buffers);
-                postingCount += terms.postingCounts[term];
-            }
+        for (int index = 0; computeCutoff(index) == 0; index++) {
+            postingCount += block.terms().postingCounts[presentTerms[index]];
         }
-        remainingSums[denseCount] = 0;
-        for (int dense = denseCount - 1; dense >= 0; dense--) {
-            remainingSums[dense] += remainingSums[dense + 1];
-        }
-        data = terms.block instanceof SegmentBlock segmentBlock ? segmentBlock.data : MemorySegment.NULL;
-        return postingCount;
+        return postingCount <= FIRST_RANGE_ROWS + block.terms().rowCount / ROWS_PER_POSTING
+                && (collector.getThreshold() > 0 || block.estimateRows(postingCount) <= 4 * FIRST_RANGE_ROWS);
     }
 
-    /** Returns the sum that a row needs before the dense terms from {@code firstDense} on are added. */
-    private int computeCutoff(int firstDense) {
-        int minimumSum = Math.clamp((long) (collector.getThreshold() / boundPerSum), 1, MAX_SUM);
-        return Math.max(0, minimumSum - remainingSums[firstDense]);
+    private int copyPostings(BlockTerms terms, int index) {
+        return terms.block.copyPostings(terms, presentTerms[index], averageLength, buffers.postings);
     }
 
-    /** For a few postings in a large block: every candidate has a sparse term, so the other sums are never read. */
-    private void collectFromPostings(QueryBlock block) {
+    private void collectFromPostings(QueryBlock block, RowMask mask) {
         BlockTerms terms = block.terms();
-        int cutoff = computeCutoff(0);
-        int count = 0;
-        for (int term : termsByIdf) {
-            int postingCount = terms.postingCounts[term];
-            if (!SegmentBlock.isDense(postingCount, terms.rowCount)) {
-                count = ImpactKernels.drainPostings(
-                        data,
-                        terms.postingOffsets[term],
-                        postingCount,
-                        cutoff,
-                        buffers.sums,
-                        buffers.candidates,
-                        count);
-            }
+        int count =
+                PostingKernels.listRows(buffers, copyPostings(terms, 0), weights[presentTerms[0]], computeCutoff(1));
+        int index = 1;
+        for (; computeCutoff(index) == 0; index++) {
+            count = PostingKernels.addAndListRows(
+                    buffers, copyPostings(terms, index), weights[presentTerms[index]], computeCutoff(index + 1), count);
         }
-        count = probeDenseTerms(0, count);
-        Arrays.sort(buffers.candidates, 0, count);
-        collectCandidates(count, block.estimateRows(terms.rowCount));
+        count = PostingKernels.pruneRows(buffers, computeCutoff(index), mask, count);
+        for (; index < sparseCount && count > 0; index++) {
+            PostingKernels.addToListedRows(buffers, copyPostings(terms, index), weights[presentTerms[index]]);
+            count = PostingKernels.pruneRows(buffers, computeCutoff(index + 1), mask, count);
+        }
+        PostingKernels.drainRows(buffers, count);
+        collectCandidates(block, sparseCount, count, terms.rowCount);
     }
 
-    private void collectFromSums(QueryBlock block) {
+    private void collectFromSums(QueryBlock block, RowMask mask, boolean hasSums) {
         int rowCount = block.terms().rowCount;
-        block.selection().fillRowMask(block.terms(), buffers.rowMask);
-        int sampleRows = Math.min(rowCount, SAMPLE_ROWS);
-        int dense = 0;
-        while (dense < denseCount
-                && ImpactKernels.countCandidates(buffers.sums, sampleRows, computeCutoff(dense), buffers.rowMask)
-                        > sampleRows / ROWS_PER_CANDIDATE) {
-            ImpactKernels.addDenseImpacts(data, denseOffsets[dense], rowCount, denseWeights[dense], buffers.sums);
-            dense++;
-        }
         for (int startRow = 0; startRow < rowCount; ) {
             int endRow = collector.getThreshold() == 0 || blockIndex == 0
                     ? Math.min(rowCount, 4 * startRow + FIRST_RANGE_ROWS)
                     : rowCount;
-            int count = ImpactKernels.listCandidates(
-                    buffers.sums, startRow, endRow, computeCutoff(dense), buffers.rowMask, buffers.candidates);
-            collectCandidates(probeDenseTerms(dense, count), block.estimateRows(endRow));
+            collectRange(block, mask, hasSums, startRow, endRow);
+            updateMinimumSum();
             startRow = endRow;
         }
-        Arrays.fill(buffers.sums, 0, rowCount, (short) 0);
     }
 
-    private int probeDenseTerms(int firstDense, int candidateCount) {
+    /** A sample at the start of the range decides how many dense terms are added to every row. */
+    private void collectRange(QueryBlock block, RowMask mask, boolean hasSums, int startRow, int endRow) {
+        int sampleEnd = Math.min(endRow, startRow + SAMPLE_ROWS);
+        int addedEnd = sparseCount;
+        while (addedEnd < presentCount
+                && DenseKernels.countCandidates(buffers.sums, 0, startRow, sampleEnd, computeCutoff(addedEnd), mask)
+                        > (sampleEnd - startRow) / ROWS_PER_CANDIDATE) {
+            addDenseTerm(block.terms(), addedEnd++, startRow, sampleEnd, 0);
+        }
+        int cutoff = computeCutoff(addedEnd);
+        int count = DenseKernels.drainCandidates(buffers, 0, startRow, sampleEnd, cutoff, mask, 0);
+        for (int chunkStart = sampleEnd; chunkStart < endRow; chunkStart += CHUNK_ROWS) {
+            int chunkEnd = Math.min(endRow, chunkStart + CHUNK_ROWS);
+            // If all sums are 0, every chunk can use the same ones.
+            int sumsOffset = hasSums ? 0 : -chunkStart;
+            for (int index = sparseCount; index < addedEnd; index++) {
+                addDenseTerm(block.terms(), index, chunkStart, chunkEnd, sumsOffset);
+            }
+            count = DenseKernels.drainCandidates(buffers, sumsOffset, chunkStart, chunkEnd, cutoff, mask, count);
+        }
+        collectCandidates(block, addedEnd, count, endRow);
+    }
+
+    private void addDenseTerm(BlockTerms terms, int index, int startRow, int endRow, int sumsOffset) {
+        int term = presentTerms[index];
+        DenseKernels.addImpacts(
+                ((SegmentBlock) terms.block).data,
+                terms.postingOffsets[term],
+                startRow,
+                endRow,
+                weights[term],
+                buffers.sums,
+                sumsOffset);
+    }
+
+    /** Probes the dense terms from {@code firstIndex} on, and passes the remaining candidates to the collector. */
+    private void collectCandidates(QueryBlock block, int firstIndex, int candidateCount, int endRow) {
+        BlockTerms terms = block.terms();
         int count = candidateCount;
-        for (int dense = firstDense; dense < denseCount && count > 0; dense++) {
+        for (int index = firstIndex; index < presentCount && count > 0; index++) {
+            int term = presentTerms[index];
             count = ImpactKernels.probeDenseImpacts(
-                    data,
-                    denseOffsets[dense],
-                    denseWeights[dense],
-                    computeCutoff(dense + 1),
+                    ((SegmentBlock) terms.block).data,
+                    terms.postingOffsets[term],
+                    weights[term],
+                    computeCutoff(index + 1),
                     buffers.candidates,
                     count);
         }
-        return count;
-    }
-
-    private void collectCandidates(int count, double scannedBlockRows) {
-        if (count == 0) {
-            return;
+        if (count > 0) {
+            count = block.selection().retainEligible(terms, buffers.candidates, count);
+            double scannedShare = totalRows == 0 ? 1 : (scannedRows + block.estimateRows(endRow)) / totalRows;
+            collector.addCandidates(blockIndex, buffers.candidates, count, boundPerSum, scorePerSum, scannedShare);
         }
-        collector.setScannedShare(totalRows == 0 ? 1 : (scannedRows + scannedBlockRows) / totalRows);
-        collector.collectCandidates(blockIndex, buffers.candidates, count, boundPerSum, scorePerSum);
-        collector.updateThreshold();
     }
 }

@@ -11,6 +11,8 @@ final class BlockTerms {
 
     final Block block;
     final long snapshotTs;
+    /** The length of the source's end log at the snapshot. */
+    final int endedCount;
     /** No row at or above this one is visible at the snapshot. */
     final int rowCount;
     /** -1 for a term that is absent. */
@@ -19,16 +21,22 @@ final class BlockTerms {
     final int[] postingCounts;
     /** 0 for a term that is absent. */
     final int[] maxImpacts;
-    /** Set only by a segment. */
+    /** The offset in a segment's data, or the index in a head's postings. */
     final int[] postingOffsets;
+
+    /** A term with at least this many postings is dense. */
+    private final int densePostingCount;
 
     /** A hash table from ordinal to query term plus 1, built on first use and sparse enough to rarely collide. */
     private int[] slots = NO_SLOTS;
 
-    BlockTerms(Block block, long snapshotTs, int rowCount, int termCount) {
+    BlockTerms(Block block, long snapshotTs, int endedCount, int termCount) {
         this.block = block;
         this.snapshotTs = snapshotTs;
-        this.rowCount = rowCount;
+        this.endedCount = endedCount;
+        rowCount = block.countSearchedRows(snapshotTs);
+        densePostingCount =
+                block instanceof SegmentBlock ? SegmentBlock.computeDensePostingCount(rowCount) : Integer.MAX_VALUE;
         ordinals = new int[termCount];
         postingCounts = new int[termCount];
         maxImpacts = new int[termCount];
@@ -71,5 +79,9 @@ final class BlockTerms {
             slot = (slot + 1) & mask;
         }
         return slot;
+    }
+
+    boolean isDense(int term) {
+        return postingCounts[term] >= densePostingCount;
     }
 }

@@ -65,7 +65,7 @@ final class BlockWriter {
             vectors[vectorIntCount + 1 + i] = TermVector.createEntry(ordinal, TermVector.getFrequency(entry));
             hash = 31 * hash + ordinal;
         }
-        int length = vector.computeLength();
+        int length = vector.length;
         rowTable[2 * rowCount] = internVector(hash + length, 1 + vector.entryCount);
         rowTable[2 * rowCount + 1] = length;
         rowCount++;
@@ -162,9 +162,7 @@ final class BlockWriter {
                 if (offset < 0) {
                     data[~offset + denseIndex] = (byte) impact;
                 } else {
-                    data[offset] = (byte) row;
-                    data[offset + 1] = (byte) (row >>> Byte.SIZE);
-                    data[offset + 2] = (byte) impact;
+                    PostingKernels.writePosting(data, offset, row, impact);
                     cursors[cursor] = offset + SegmentBlock.POSTING_BYTES;
                 }
             }

@@ -64,7 +64,7 @@ final class Bm25 {
     float scoreRow(BlockTerms terms, int row, double prefixScore) {
         terms.block.readTermVector(row, vector);
         terms.findFrequencies(vector, frequencies);
-        int length = vector.computeLength();
+        int length = vector.length;
         double lengthNorm = Bm25Formula.computeLengthNorm(length, averageLength);
         double score = 0;
         for (int term = 0; term < idfs.length; term++) {

@@ -7,6 +7,8 @@ final class CollectionCounts {
     final long[] documentFrequencies;
     long documentCount;
     long totalLength;
+    /** Stored so that the compiler cannot remove the loads. */
+    int prefetchResult;
 
     CollectionCounts(int termCount) {
         documentFrequencies = new long[termCount];

@@ -98,10 +98,9 @@ final class ConditionMatcher {
     /** Removes the rows that postings rule out, and returns those whose text must decide. */
     private FixedBitSet applyPhrases(BlockTerms queryTerms, FixedBitSet rows) {
         FixedBitSet unverifiedRows = new FixedBitSet(rows.length());
-        BlockTerms terms = new BlockTerms(queryTerms.block, queryTerms.snapshotTs, rows.length(), phraseKeys.length);
-        for (int step = 0; step < Block.LOOKUP_STEP_COUNT; step++) {
-            terms.block.findTerms(phraseKeys, terms, step);
-        }
+        BlockTerms terms =
+                new BlockTerms(queryTerms.block, queryTerms.snapshotTs, queryTerms.endedCount, phraseKeys.length);
+        terms.block.findTerms(phraseKeys, terms);
         for (int[] phrase : requiredPhrases) {
             retainRowsWithTerms(terms, phrase, rows);
             if (phrase.length > 1) {

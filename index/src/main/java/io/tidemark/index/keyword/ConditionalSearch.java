@@ -57,7 +57,7 @@ final class ConditionalSearch {
                 if (terms.rowCount > 0 && !filter.isEmpty()) {
                     BlockMatches block = matcher.matchRows(
                             terms,
-                            source.findVisibleRows(terms),
+                            terms.block.liveCounts.findVisibleRows(terms),
                             filter,
                             source.source().textReader());
                     if (!block.rows.scanIsEmpty()) {

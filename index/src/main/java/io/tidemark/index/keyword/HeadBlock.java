@@ -165,6 +165,7 @@ final class HeadBlock extends Block {
     @Override
     synchronized void readTermVector(int row, TermVector vector) {
         vector.resize(entryStarts[row + 1] - entryStarts[row]);
+        vector.length = lengths[row];
         System.arraycopy(entries, entryStarts[row], vector.entries, 0, vector.entryCount);
     }
 
@@ -174,35 +175,21 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    int prefetchTermVector(int key) {
-        return 0;
-    }
-
-    @Override
-    synchronized BlockTerms createTerms(long snapshotTs, int termCount) {
-        return new BlockTerms(this, snapshotTs, countCommittedRows(snapshotTs), termCount);
-    }
-
-    /** Every term of the rows that {@code terms} counts is already in the dictionary. */
-    @Override
-    void findTerms(TermKey[] keys, BlockTerms terms, int step) {
-        if (step == LOOKUP_STEP_COUNT - 1) {
-            findTerms(keys, terms);
-        }
-    }
-
-    private synchronized void findTerms(TermKey[] keys, BlockTerms terms) {
+    synchronized void findTerms(TermKey[] keys, BlockTerms terms) {
+        // Every term of the rows that `terms` counts is already in the dictionary.
+        dictionary.findTerms(keys, keys.length, terms.ordinals);
         for (int term = 0; term < keys.length; term++) {
-            int ordinal = dictionary.findTerm(keys[term]);
-            terms.ordinals[term] = ordinal;
+            int ordinal = terms.ordinals[term];
             if (ordinal >= 0) {
-                terms.postingCounts[term] = getPostingCount(terms, term);
+                terms.postingCounts[term] = termStates[STATE_INTS * ordinal + POSTING_COUNT];
+                terms.postingOffsets[term] = termStates[STATE_INTS * ordinal + POSTINGS_START];
                 terms.maxImpacts[term] = Bm25.MAX_IMPACT;
             }
         }
     }
 
-    private int countCommittedRows(long snapshotTs) {
+    @Override
+    synchronized int countSearchedRows(long snapshotTs) {
         int publishedCount = rows.getRowCount();
         int count = rowCount;
         while (count > 0
@@ -230,9 +217,8 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers) {
-        short[] sums = buffers.sums;
-        int start = termStates[STATE_INTS * terms.ordinals[term] + POSTINGS_START];
+    synchronized int copyPostings(BlockTerms terms, int term, double averageLength, byte[] output) {
+        int start = terms.postingOffsets[term];
         float inverseAverageLength = (float) (1 / averageLength);
         int end = start + terms.postingCounts[term];
         while (end > start && postings[end - 1] >>> Character.SIZE >= terms.rowCount) {
@@ -244,8 +230,9 @@ final class HeadBlock extends Block {
             int impact = frequency == SATURATED_FREQUENCY
                     ? Bm25.MAX_IMPACT
                     : Bm25.computeImpact((float) frequency, Bm25.computeLengthNorm(lengths[row], inverseAverageLength));
-            sums[row] = (short) (sums[row] + ImpactKernels.weighImpact(impact, weight));
+            PostingKernels.writePosting(output, SegmentBlock.POSTING_BYTES * (i - start), row, impact);
         }
+        return SegmentBlock.POSTING_BYTES * (end - start);
     }
 
     @Override

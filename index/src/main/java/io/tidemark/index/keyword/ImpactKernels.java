@@ -1,8 +1,6 @@
 package io.tidemark.index.keyword;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static jdk.incubator.vector.VectorOperators.GE;
-import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -22,11 +20,11 @@ final class ImpactKernels {
     static final int SUM_BITS = 15;
     static final int MAX_SUM = (1 << SUM_BITS) - 1;
 
-    private static final int HALF_GROUP_ROWS = GROUP_ROWS / 2;
-    private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED.length() > HALF_GROUP_ROWS
+    static final int HALF_GROUP_ROWS = GROUP_ROWS / 2;
+    static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED.length() > HALF_GROUP_ROWS
             ? ShortVector.SPECIES_512
             : ShortVector.SPECIES_PREFERRED;
-    private static final int LANES = SHORTS.length();
+    static final int LANES = SHORTS.length();
 
     private ImpactKernels() {}
 
@@ -60,46 +58,6 @@ final class ImpactKernels {
         return data.get(ValueLayout.JAVA_BYTE, offset + getDenseIndex(row)) & 0xFF;
     }
 
-    /** Copies the postings first: that is faster than reading them in place (journal/keyword-lane.md). */
-    static void addSparseImpacts(MemorySegment data, long offset, int postingCount, int weight, ScanBuffers buffers) {
-        byte[] postings = buffers.postings;
-        short[] sums = buffers.sums;
-        int byteCount = SegmentBlock.POSTING_BYTES * postingCount;
-        MemorySegment.copy(data, ValueLayout.JAVA_BYTE, offset, postings, 0, byteCount);
-        for (int i = 0; i < byteCount; i += SegmentBlock.POSTING_BYTES) {
-            int row = (postings[i] & 0xFF) | ((postings[i + 1] & 0xFF) << Byte.SIZE);
-            sums[row] = (short) (sums[row] + weighImpact(postings[i + 2] & 0xFF, weight));
-        }
-    }
-
-    static void addDenseImpacts(MemorySegment data, long offset, int rowCount, int weight, short[] sums) {
-        // Without its trailing zeros, the weight gives the result of weighImpact in 16-bit arithmetic.
-        int zeroCount = Math.min(Byte.SIZE, Integer.numberOfTrailingZeros(weight));
-        int shift = Byte.SIZE - zeroCount;
-        ShortVector multiplier = ShortVector.broadcast(SHORTS, (short) (weight >>> zeroCount));
-        ShortVector rounding = ShortVector.broadcast(SHORTS, (short) ((1 << shift) - 1));
-        for (int group = 0; group < rowCount; group += GROUP_ROWS) {
-            for (int lane = 0; lane < HALF_GROUP_ROWS; lane += LANES) {
-                ShortVector pairs =
-                        ShortVector.fromMemorySegment(SHORTS, data, offset + group + 2L * lane, LITTLE_ENDIAN);
-                int low = group + lane;
-                int high = low + HALF_GROUP_ROWS;
-                pairs.and((short) 0xFF)
-                        .mul(multiplier)
-                        .add(rounding)
-                        .lanewise(LSHR, shift)
-                        .add(ShortVector.fromArray(SHORTS, sums, low))
-                        .intoArray(sums, low);
-                pairs.lanewise(LSHR, Byte.SIZE)
-                        .mul(multiplier)
-                        .add(rounding)
-                        .lanewise(LSHR, shift)
-                        .add(ShortVector.fromArray(SHORTS, sums, high))
-                        .intoArray(sums, high);
-            }
-        }
-    }
-
     /** Adds {@code addend} to the sum of each row that is set in {@code words}. */
     static void addConstant(long[] words, int addend, short[] sums) {
         for (int index = 0; index < words.length; index++) {
@@ -130,42 +88,6 @@ final class ImpactKernels {
         }
     }
 
-    /** Counts the rows below {@code endRow} that are set in {@code rowMask} and whose sum reaches {@code cutoff}. */
-    static int countCandidates(short[] sums, int endRow, int cutoff, long[] rowMask) {
-        int count = 0;
-        for (int group = 0; group < endRow; group += GROUP_ROWS) {
-            count += Long.bitCount(compareGroup(sums, group, (short) cutoff) & rowMask[group / GROUP_ROWS]);
-        }
-        return count;
-    }
-
-    /** Lists the rows of a range that {@link #countCandidates} counts, and returns their number. */
-    static int listCandidates(short[] sums, int startRow, int endRow, int cutoff, long[] rowMask, int[] candidates) {
-        int count = 0;
-        for (int group = startRow; group < endRow; group += GROUP_ROWS) {
-            long bits = compareGroup(sums, group, (short) cutoff) & rowMask[group / GROUP_ROWS];
-            for (; bits != 0; bits &= bits - 1) {
-                int row = group + Long.numberOfTrailingZeros(bits);
-                candidates[count++] = (row << SUM_BITS) | sums[row];
-            }
-        }
-        return count;
-    }
-
-    /** Clears the sums of a term's rows and appends those that reach a positive {@code cutoff}. Returns the new count. */
-    static int drainPostings(
-            MemorySegment data, long offset, int postingCount, int cutoff, short[] sums, int[] candidates, int count) {
-        int newCount = count;
-        for (int i = 0; i < postingCount; i++) {
-            int row = readPosting(data, offset, i) & 0xFFFF;
-            int sum = sums[row];
-            sums[row] = 0;
-            candidates[newCount] = (row << SUM_BITS) | sum;
-            newCount += (cutoff - 1 - sum) >>> 31;
-        }
-        return newCount;
-    }
-
     /** Adds a dense term to each candidate, retains those that reach {@code cutoff}, and returns their number. */
     static int probeDenseImpacts(MemorySegment data, long offset, int weight, int cutoff, int[] candidates, int count) {
         for (int i = 0; i < count; i++) {
@@ -178,16 +100,5 @@ final class ImpactKernels {
             retainedCount += (cutoff - 1 - (candidate & MAX_SUM)) >>> 31;
         }
         return retainedCount;
-    }
-
-    private static long compareGroup(short[] sums, int group, short cutoff) {
-        long bits = 0;
-        for (int lane = 0; lane < GROUP_ROWS; lane += LANES) {
-            bits |= ShortVector.fromArray(SHORTS, sums, group + lane)
-                            .compare(GE, cutoff)
-                            .toLong()
-                    << lane;
-        }
-        return bits;
     }
 }

@@ -1,6 +1,8 @@
 package io.tidemark.index.keyword;
 
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.spi.IndexComponent.Head;
+import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -34,8 +36,11 @@ public final class KeywordComponent implements IndexComponent<KeywordIndex> {
     }
 
     @Override
+    @SuppressWarnings("restricted")
     public KeywordIndex openSegment(Rows rows, MemorySegment body) {
-        SegmentIndex index = new SegmentIndex(rows, body);
+        // The caller keeps the file mapped while it is in use, so no access needs to load the arena's state.
+        SegmentIndex index =
+                new SegmentIndex(rows, MemorySegment.ofAddress(body.address()).reinterpret(body.byteSize()));
         index.subtractEndedRows();
         return index;
     }

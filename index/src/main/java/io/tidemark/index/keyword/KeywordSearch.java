@@ -8,9 +8,7 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.index.spi.PartitionSources;
-import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Exact BM25 statistics and top-k over any number of partitions. Both methods run on the calling thread. */
@@ -23,7 +21,7 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             List<ByteString> terms) {
-        return countVisibleRows(findTerms(partitions, collectionId, snapshotTs, terms), terms.size());
+        return countVisibleRows(SourceTerms.findTerms(partitions, collectionId, snapshotTs, terms), terms.size());
     }
 
     /** Returns the best hits of all partitions, scored with the request's statistics or else with their own. */
@@ -38,7 +36,7 @@ public final class KeywordSearch {
                 "The request has %s terms; the limit is %s",
                 termCount,
                 Limits.MAX_QUERY_TOKEN_COUNT);
-        List<SourceTerms> sources = findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
+        List<SourceTerms> sources = SourceTerms.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
         Statistics statistics =
                 request.hasStatistics() ? request.getStatistics() : countVisibleRows(sources, termCount);
         checkArgument(
@@ -61,39 +59,17 @@ public final class KeywordSearch {
                 : hits;
     }
 
-    private static List<SourceTerms> findTerms(
-            List<PartitionSources<KeywordIndex>> partitions,
-            long collectionId,
-            long snapshotTs,
-            List<ByteString> terms) {
-        TermKey[] keys = new TermKey[terms.size()];
-        Arrays.setAll(keys, term -> TermKey.copyOf(terms.get(term)));
-        List<BlockTerms> allBlocks = new ArrayList<>();
-        List<SourceTerms> sources = new ArrayList<>();
-        for (PartitionSources<KeywordIndex> partition : partitions) {
-            for (Source<KeywordIndex> source : partition.sources()) {
-                List<BlockTerms> blocks = new ArrayList<>();
-                for (Block block : source.index().listBlocks(collectionId)) {
-                    blocks.add(block.createTerms(snapshotTs, keys.length));
-                    allBlocks.add(blocks.getLast());
-                }
-                if (!blocks.isEmpty()) {
-                    sources.add(new SourceTerms(source, blocks));
-                }
-            }
-        }
-        for (int step = 0; step < Block.LOOKUP_STEP_COUNT; step++) {
-            for (BlockTerms blockTerms : allBlocks) {
-                blockTerms.block.findTerms(keys, blockTerms, step);
-            }
-        }
-        return sources;
-    }
-
     private static Statistics countVisibleRows(List<SourceTerms> sources, int termCount) {
         CollectionCounts counts = new CollectionCounts(termCount);
         for (SourceTerms source : sources) {
-            source.countVisibleRows(counts);
+            for (BlockTerms terms : source.blocks()) {
+                counts.prefetchResult += terms.block.liveCounts.prefetchFrequencies(terms.ordinals);
+            }
+        }
+        for (SourceTerms source : sources) {
+            for (BlockTerms terms : source.blocks()) {
+                terms.block.liveCounts.countVisibleRows(terms, counts);
+            }
         }
         return counts.toStatistics();
     }

@@ -15,6 +15,8 @@ final class LiveCounts {
     private int endLogSize;
     /** The fields below sum this many entries of endLog. */
     private int subtractedCount;
+    /** The index in the whole log of the last of those entries. */
+    private int lastSubtractedIndex = -1;
 
     /** One bit for each row. */
     private long[] subtractedRows = {};
@@ -39,9 +41,10 @@ final class LiveCounts {
         TermVector vector = new TermVector();
         for (; hasEntryBelow(subtractedCount, endedCount); subtractedCount++) {
             int row = (int) endLog[subtractedCount];
+            lastSubtractedIndex = (int) (endLog[subtractedCount] >>> Integer.SIZE);
             block.readTermVector(row, vector);
             subtractedRows[row >>> 6] |= 1L << row;
-            subtractedLength += vector.computeLength();
+            subtractedLength += vector.length;
             for (int i = 0; i < vector.entryCount; i++) {
                 if (TermVector.isFinal(vector.entries[i])) {
                     subtractedFrequencies[TermVector.getOrdinal(vector.entries[i])]++;
@@ -50,9 +53,47 @@ final class LiveCounts {
         }
     }
 
-    /** Adds the rows that are visible at the snapshot of {@code terms}, at which the end log has {@code endedCount}. */
-    void countVisibleRows(BlockTerms terms, int endedCount, CollectionCounts counts) {
+    /** Adds the rows that are visible at the snapshot of {@code terms}. */
+    void countVisibleRows(BlockTerms terms, CollectionCounts counts) {
+        synchronized (terms.block) {
+            addVisibleRows(terms, counts);
+        }
+    }
+
+    /** Loads the counters of {@code ordinals} into the CPU cache without the monitor, and returns an arbitrary value. */
+    int prefetchFrequencies(int[] ordinals) {
+        char[] frequencies = subtractedFrequencies;
+        int sum = 0;
+        for (int i = 0; i < ordinals.length && frequencies.length > 0; i++) {
+            sum += frequencies[Math.min(Math.max(0, ordinals[i]), frequencies.length - 1)];
+        }
+        return sum;
+    }
+
+    /** Retains the visible ones among {@code count} candidates, and returns their number. */
+    int retainVisibleRows(BlockTerms terms, int[] candidates, int count) {
         Block block = terms.block;
+        boolean hasUncommittedRows = block instanceof SegmentBlock && terms.snapshotTs < block.rows.getMaxCommitTs();
+        int retainedCount = 0;
+        synchronized (block) {
+            subtractEndedRows(block, terms.endedCount);
+            boolean hasLaterEnds = lastSubtractedIndex >= terms.endedCount;
+            for (int i = 0; i < count; i++) {
+                int row = candidates[i] >>> ImpactKernels.SUM_BITS;
+                int hiddenBit = getSubtractedBit(row);
+                if (hasUncommittedRows || (hasLaterEnds && hiddenBit != 0)) {
+                    hiddenBit = block.rows.isVisible(block.toSourceRow(row), terms.snapshotTs) ? 0 : 1;
+                }
+                candidates[retainedCount] = candidates[i];
+                retainedCount += 1 - hiddenBit;
+            }
+        }
+        return retainedCount;
+    }
+
+    private void addVisibleRows(BlockTerms terms, CollectionCounts counts) {
+        Block block = terms.block;
+        int endedCount = terms.endedCount;
         subtractEndedRows(block, endedCount);
         counts.documentCount += block.getRowCount() - subtractedCount;
         counts.totalLength += block.getTotalLength() - subtractedLength;
@@ -73,7 +114,13 @@ final class LiveCounts {
     }
 
     /** Returns the rows that {@link #countVisibleRows} counts. */
-    FixedBitSet findVisibleRows(BlockTerms terms, int endedCount) {
+    FixedBitSet findVisibleRows(BlockTerms terms) {
+        synchronized (terms.block) {
+            return findVisibleRows(terms, terms.endedCount);
+        }
+    }
+
+    private FixedBitSet findVisibleRows(BlockTerms terms, int endedCount) {
         subtractEndedRows(terms.block, endedCount);
         FixedBitSet bits = new FixedBitSet(terms.rowCount);
         bits.set(0, terms.rowCount);
@@ -90,21 +137,23 @@ final class LiveCounts {
         return bits;
     }
 
-    private boolean isSubtracted(int row) {
-        return row >>> 6 < subtractedRows.length && (subtractedRows[row >>> 6] & (1L << row)) != 0;
+    private int getSubtractedBit(int row) {
+        return row >>> 6 < subtractedRows.length ? (int) (subtractedRows[row >>> 6] >>> row) & 1 : 0;
     }
 
     private RowCorrections listCorrections(BlockTerms terms, int endedCount) {
         Block block = terms.block;
         RowCorrections corrections = new RowCorrections();
-        for (int i = subtractedCount - 1; i >= 0 && !hasEntryBelow(i, endedCount); i--) {
+        for (int i = subtractedCount - 1;
+                lastSubtractedIndex >= endedCount && i >= 0 && !hasEntryBelow(i, endedCount);
+                i--) {
             int row = (int) endLog[i];
             if (block.rows.getCommitTs(block.toSourceRow(row)) <= terms.snapshotTs) {
                 corrections.addRow(row, 1);
             }
         }
         block.visitUncommittedRows(terms, row -> {
-            if (!isSubtracted(row)) {
+            if (getSubtractedBit(row) == 0) {
                 corrections.addRow(row, -1);
             }
         });

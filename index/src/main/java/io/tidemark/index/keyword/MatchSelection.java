@@ -26,12 +26,17 @@ final class MatchSelection implements RowSelection {
     }
 
     @Override
-    public void fillRowMask(BlockTerms terms, long[] rowMask) {
-        System.arraycopy(rows.getBits(), 0, rowMask, 0, rows.getBits().length);
+    public RowMask getMask(BlockTerms terms) {
+        return new RowMask(rows.getBits(), 0, rows.length());
     }
 
     @Override
-    public boolean isEligible(BlockTerms terms, int row) {
+    public int retainEligible(BlockTerms terms, int[] candidates, int count) {
+        return count;
+    }
+
+    @Override
+    public boolean verifyRow(int row) {
         return matches.verifyRow(row);
     }
 

@@ -10,10 +10,6 @@ record QueryBlock(BlockTerms terms, RowSelection selection) {
         return rowCount * selection.getMatchingShare();
     }
 
-    boolean isEligible(int row) {
-        return selection.isEligible(terms, row);
-    }
-
     double getPrefixScore(int row) {
         FixedBitSet prefixRows = selection.getPrefixRows();
         return prefixRows != null && prefixRows.get(row) ? Bm25Formula.PREFIX_SCORE : 0;

@@ -8,15 +8,20 @@ sealed interface RowSelection permits SourceFilter, MatchSelection {
     /** Returns the estimated share of rows that are selected. */
     double getMatchingShare();
 
-    /** Sets one bit for each row of the block that may be selected, and clears the rest of the last word. */
-    void fillRowMask(BlockTerms terms, long[] rowMask);
+    /** Returns the rows that may be selected. */
+    RowMask getMask(BlockTerms terms);
 
-    /** Returns true if the row is selected and visible. */
-    boolean isEligible(BlockTerms terms, int row);
+    /** Retains those of {@code count} candidates from the mask that are selected and visible, and returns their number. */
+    int retainEligible(BlockTerms terms, int[] candidates, int count);
 
-    /** Returns true if {@link #isEligible} may read a row's text, so that it should follow scoring. */
+    /** Returns true if {@link #verifyRow} can fail. */
     default boolean readsText() {
         return false;
+    }
+
+    /** Returns true if an eligible row passes the conditions on its text. */
+    default boolean verifyRow(int row) {
+        return true;
     }
 
     /** Returns the selected rows that get the prefix score, or null if there are none. */

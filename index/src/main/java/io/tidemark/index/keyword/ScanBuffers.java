@@ -3,12 +3,21 @@ package io.tidemark.index.keyword;
 /** One thread's memory for scanning a block. */
 final class ScanBuffers {
     private static final int CAPACITY = Block.MAX_ROW_COUNT + 1;
+    private static final ThreadLocal<ScanBuffers> BUFFERS = ThreadLocal.withInitial(ScanBuffers::new);
 
     /** All 0 between blocks. */
     final short[] sums = new short[CAPACITY];
 
     final int[] candidates = new int[CAPACITY];
-    final long[] rowMask = new long[CAPACITY / Long.SIZE];
-    /** Holds any sparse postings list. */
-    final byte[] postings = new byte[SegmentBlock.POSTING_BYTES * CAPACITY / SegmentBlock.MAX_ROWS_PER_DENSE_POSTING];
+    /** Holds any postings list, and one more byte so that the last posting can be read as an int. */
+    final byte[] postings = new byte[SegmentBlock.POSTING_BYTES * CAPACITY];
+
+    static ScanBuffers getForThread() {
+        return BUFFERS.get();
+    }
+
+    /** Discards the calling thread's buffers after a failure, which may have left sums that are not 0. */
+    static void discardForThread() {
+        BUFFERS.remove();
+    }
 }

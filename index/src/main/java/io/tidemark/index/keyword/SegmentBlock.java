@@ -2,6 +2,7 @@ package io.tidemark.index.keyword;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -31,9 +32,9 @@ final class SegmentBlock extends Block {
     static final int HEADER_BYTES = 24;
     static final int RECORD_HEADER_BYTES = 8;
     static final int POSTING_BYTES = 3;
-    static final int MAX_ROWS_PER_DENSE_POSTING = 16;
+    private static final int MAX_ROWS_PER_DENSE_POSTING = 16;
 
-    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_PREFETCHED_ENTRY_COUNT = 96;
     /** Reading one term vector costs about as much as reading this many postings. */
     private static final int POSTINGS_PER_TERM_VECTOR = 128;
 
@@ -67,7 +68,11 @@ final class SegmentBlock extends Block {
 
     /** A dense term stores one byte for each row: it is added with SIMD, or probed for single rows. */
     static boolean isDense(int postingCount, int rowCount) {
-        return rowCount >= 256 && postingCount * MAX_ROWS_PER_DENSE_POSTING >= rowCount;
+        return postingCount >= computeDensePostingCount(rowCount);
+    }
+
+    static int computeDensePostingCount(int rowCount) {
+        return rowCount >= 256 ? Math.ceilDiv(rowCount, MAX_ROWS_PER_DENSE_POSTING) : Integer.MAX_VALUE;
     }
 
     static double computeReferenceLength(long totalLength, int rowCount) {
@@ -121,6 +126,7 @@ final class SegmentBlock extends Block {
     void readTermVector(int row, TermVector vector) {
         long offset = vectorsStart + (long) Integer.BYTES * getTermVectorKey(row);
         vector.resize(data.get(INT, offset));
+        vector.length = getLength(row);
         MemorySegment.copy(data, INT, offset + Integer.BYTES, vector.entries, 0, vector.entryCount);
     }
 
@@ -129,44 +135,55 @@ final class SegmentBlock extends Block {
         return data.get(INT, rowsStart + (long) Long.BYTES * row);
     }
 
-    @Override
-    int prefetchTermVector(int key) {
-        long offset = vectorsStart + (long) Integer.BYTES * key;
-        long limit = data.byteSize() - Integer.BYTES;
-        return data.get(INT, offset)
-                + data.get(INT, Math.min(offset + CACHE_LINE_BYTES, limit))
-                + data.get(INT, Math.min(offset + 2 * CACHE_LINE_BYTES, limit));
+    void prefetchRow(int row, Prefetcher prefetcher) {
+        prefetcher.addLine(data, rowsStart + (long) Long.BYTES * row);
+    }
+
+    /** Follows {@link #prefetchRow}. A row has at most one entry for each token. */
+    void prefetchTermVector(int row, Prefetcher prefetcher) {
+        prefetcher.addRange(
+                data,
+                vectorsStart + (long) Integer.BYTES * getTermVectorKey(row),
+                Integer.BYTES * Math.min(1 + getLength(row), MAX_PREFETCHED_ENTRY_COUNT));
+    }
+
+    int getLength(int row) {
+        return data.get(INT, rowsStart + (long) Long.BYTES * row + Integer.BYTES);
     }
 
     @Override
-    BlockTerms createTerms(long snapshotTs, int termCount) {
-        return new BlockTerms(this, snapshotTs, rowCount, termCount);
+    int countSearchedRows(long snapshotTs) {
+        return rowCount;
     }
 
-    /** The first two steps only load the slots and the records into the CPU cache. */
-    @Override
-    void findTerms(TermKey[] keys, BlockTerms terms, int step) {
-        int[] loaded = terms.ordinals;
-        for (int term = 0; term < keys.length; term++) {
-            switch (step) {
-                case 0 -> loaded[term] = (int) readSlot(TermKey.getFirstSlot(keys[term].hash, slotCount));
-                case 1 -> loaded[term] = prefetchRecord(keys[term].hash);
-                default -> findTerm(keys[term], terms, term);
+    void prefetchSlots(TermKey[] keys, Prefetcher prefetcher) {
+        for (TermKey key : keys) {
+            // Most probe sequences end within three slots.
+            prefetcher.addRange(
+                    data, HEADER_BYTES + (long) Long.BYTES * TermKey.getFirstSlot(key.hash, slotCount), 3 * Long.BYTES);
+        }
+    }
+
+    /** Follows {@link #prefetchSlots}, and queues the first record whose slot has the low bits of each hash. */
+    void prefetchRecords(TermKey[] keys, Prefetcher prefetcher) {
+        for (TermKey key : keys) {
+            int slot = TermKey.getFirstSlot(key.hash, slotCount);
+            long value = readSlot(slot);
+            while (value != 0 && (byte) value != (byte) key.hash) {
+                slot = TermKey.getNextSlot(slot, slotCount);
+                value = readSlot(slot);
+            }
+            if (value != 0) {
+                prefetcher.addRange(data, value >>> Integer.SIZE, RECORD_HEADER_BYTES + key.byteCount + Long.BYTES);
             }
         }
     }
 
-    /** Loads the start of the first record whose slot has the low bits of {@code hash}, and returns an arbitrary value. */
-    private int prefetchRecord(int hash) {
-        int slot = TermKey.getFirstSlot(hash, slotCount);
-        long value = readSlot(slot);
-        while (value != 0 && (byte) value != (byte) hash) {
-            slot = TermKey.getNextSlot(slot, slotCount);
-            value = readSlot(slot);
+    @Override
+    void findTerms(TermKey[] keys, BlockTerms terms) {
+        for (int term = 0; term < keys.length; term++) {
+            findTerm(keys[term], terms, term);
         }
-        long record = value >>> Integer.SIZE;
-        return data.get(INT, record)
-                + data.get(INT, Math.min(record + CACHE_LINE_BYTES, data.byteSize() - Integer.BYTES));
     }
 
     private void findTerm(TermKey key, BlockTerms terms, int term) {
@@ -238,8 +255,7 @@ final class SegmentBlock extends Block {
         for (int i = 0; i < corrections.getCount(); i++) {
             int row = corrections.getRow(i);
             signs[row] = (byte) corrections.getSign(i);
-            counts.totalLength +=
-                    (long) signs[row] * data.get(INT, rowsStart + (long) Long.BYTES * row + Integer.BYTES);
+            counts.totalLength += (long) signs[row] * getLength(row);
         }
         for (int term = 0; term < terms.ordinals.length; term++) {
             int offset = terms.postingOffsets[term];
@@ -264,8 +280,10 @@ final class SegmentBlock extends Block {
     }
 
     @Override
-    void addImpacts(BlockTerms terms, int term, int weight, double averageLength, ScanBuffers buffers) {
-        ImpactKernels.addSparseImpacts(data, terms.postingOffsets[term], terms.postingCounts[term], weight, buffers);
+    int copyPostings(BlockTerms terms, int term, double averageLength, byte[] postings) {
+        int byteCount = POSTING_BYTES * terms.postingCounts[term];
+        MemorySegment.copy(data, ValueLayout.JAVA_BYTE, terms.postingOffsets[term], postings, 0, byteCount);
+        return byteCount;
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.tidemark.index.keyword;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.RowSet;
 import io.tidemark.index.spi.Rows;
-import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,40 +42,38 @@ final class SourceFilter implements RowSelection {
     }
 
     @Override
-    public boolean isEligible(BlockTerms terms, int row) {
-        int sourceRow = terms.block.toSourceRow(row);
-        return testRow(sourceRow) && terms.block.rows.isVisible(sourceRow, terms.snapshotTs);
-    }
-
-    private boolean testRow(int sourceRow) {
-        return filter == null || filter.test(sourceRow);
+    public RowMask getMask(BlockTerms terms) {
+        return bits == null
+                ? new RowMask(null, 0, terms.rowCount)
+                : new RowMask(bits.getBits(), terms.block.toSourceRow(0) - startRow, terms.rowCount);
     }
 
     @Override
-    public void fillRowMask(BlockTerms terms, long[] rowMask) {
-        int wordCount = FixedBitSet.bits2words(terms.rowCount);
-        if (bits == null) {
-            Arrays.fill(rowMask, 0, wordCount, -1L);
-        } else {
-            long[] words = bits.getBits();
-            int firstBit = terms.block.toSourceRow(0) - startRow;
-            for (int i = 0, word = firstBit / Long.SIZE; i < wordCount; i++, word++) {
-                long nextWord = word + 1 < words.length ? words[word + 1] : 0;
-                rowMask[i] = (words[word] >>> firstBit) | (nextWord << 1 << ~firstBit);
+    public int retainEligible(BlockTerms terms, int[] candidates, int count) {
+        int visibleCount = terms.block.liveCounts.retainVisibleRows(terms, candidates, count);
+        if (filter == null || bits != null) {
+            return visibleCount;
+        }
+        int retainedCount = 0;
+        for (int i = 0; i < visibleCount; i++) {
+            if (filter.test(terms.block.toSourceRow(candidates[i] >>> ImpactKernels.SUM_BITS))) {
+                candidates[retainedCount++] = candidates[i];
             }
         }
-        rowMask[wordCount - 1] &= -1L >>> -terms.rowCount;
+        return retainedCount;
     }
 
     /** Clears the bits of the block's rows that do not match. */
     void retainMatches(BlockTerms terms, FixedBitSet rows) {
         if (bits != null) {
-            FixedBitSet mask = new FixedBitSet(terms.rowCount);
-            fillRowMask(terms, mask.getBits());
-            rows.and(mask);
+            RowMask mask = getMask(terms);
+            long[] words = rows.getBits();
+            for (int i = 0; i < words.length; i++) {
+                words[i] &= mask.getWord(Long.SIZE * i);
+            }
         } else if (filter != null) {
             RowSet.visitBits(rows, row -> {
-                if (!testRow(terms.block.toSourceRow(row))) {
+                if (!filter.test(terms.block.toSourceRow(row))) {
                     rows.clear(row);
                 }
                 return true;

@@ -30,21 +30,19 @@ final class TermTable {
         return poolSize;
     }
 
-    /** Returns the ordinal of {@code key}, or -1. */
-    int findTerm(TermKey key) {
-        long value = slots[findSlot(key)];
-        return value == 0 ? -1 : getOrdinal(value);
+    /** Sets the ordinal of each of {@code count} keys, or -1. */
+    void findTerms(TermKey[] keys, int count, int[] ordinals) {
+        prefetchTerms(keys, count, ordinals);
+        for (int i = 0; i < count; i++) {
+            long value = slots[findSlot(keys[i])];
+            ordinals[i] = value == 0 ? -1 : getOrdinal(value);
+        }
     }
 
     /** Sets the ordinal of each key of {@code batch}, and adds those that are absent. */
     void internTerms(TermBatch batch) {
         int[] ordinals = batch.ordinals;
-        for (int i = 0; i < batch.count; i++) {
-            ordinals[i] = (int) slots[TermKey.getFirstSlot(batch.keys[i].hash, slots.length)];
-        }
-        for (int i = 0; i < batch.count; i++) {
-            ordinals[i] = (int) pool[ordinals[i]];
-        }
+        prefetchTerms(batch.keys, batch.count, ordinals);
         for (int i = 0; i < batch.count; i++) {
             int slot = findSlot(batch.keys[i]);
             ordinals[i] = slots[slot] != 0 ? getOrdinal(slots[slot]) : addTerm(batch.keys[i], slot);
@@ -65,6 +63,16 @@ final class TermTable {
             if (value != 0) {
                 visitor.visitTerm(getHash(value), getOrdinal(value));
             }
+        }
+    }
+
+    /** Loads each key's first slot and its term into the CPU cache. */
+    private void prefetchTerms(TermKey[] keys, int count, int[] results) {
+        for (int i = 0; i < count; i++) {
+            results[i] = (int) slots[TermKey.getFirstSlot(keys[i].hash, slots.length)];
+        }
+        for (int i = 0; i < count; i++) {
+            results[i] = (int) pool[results[i]];
         }
     }
 

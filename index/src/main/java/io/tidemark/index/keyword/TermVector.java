@@ -18,6 +18,8 @@ final class TermVector {
     int[] entries = new int[128];
 
     int entryCount;
+    /** The row's token count. */
+    int length;
 
     static int createEntry(int ordinal, int frequency) {
         return (ordinal << Byte.SIZE) | frequency;
@@ -42,22 +44,14 @@ final class TermVector {
         IntVector.zero(INTS).intoArray(entries, newEntryCount);
     }
 
-    /** Returns the row's token count. */
-    int computeLength() {
-        return sumFrequencies(0, 0);
-    }
-
     /** Returns the frequency of the term with {@code ordinal}, without a branch on any entry. */
     int findFrequency(int ordinal) {
-        return sumFrequencies(~0xFF, createEntry(ordinal, 0));
-    }
-
-    /** Sums the frequencies of the entries whose bits in {@code mask} equal {@code bits}. */
-    private int sumFrequencies(int mask, int bits) {
         IntVector sums = IntVector.zero(INTS);
         for (int i = 0; i < entryCount; i += INTS.length()) {
             IntVector group = IntVector.fromArray(INTS, entries, i);
-            sums = sums.add(group.and(0xFF), group.and(mask).eq(bits));
+            sums = sums.add(
+                    group.and(0xFF),
+                    group.lanewise(VectorOperators.LSHR, Byte.SIZE).eq(ordinal));
         }
         return sums.reduceLanes(VectorOperators.ADD);
     }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.SearchAfter;
 import java.util.Arrays;
+import java.util.Comparator;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * hit, so the offered rows must stay open until {@link #toHits()}. Not thread-safe.
  */
 public final class TopHits {
+    private static final Comparator<ByteString> ID_ORDER = ByteString.unsignedLexicographicalComparator();
+
     private final @Nullable SearchAfter after;
-    /** A binary heap with the worst hit at index 0. */
+    /** Once it is full, a binary heap with the worst hit at index 0. */
     private final Hit[] heap;
 
     private int size;
@@ -43,49 +47,69 @@ public final class TopHits {
         if (!isCompetitive(score, rows, row)) {
             return false;
         }
-        if (size < heap.length) {
-            siftUp(new Hit(score, rows, row));
-        } else {
-            siftDown(new Hit(score, rows, row));
-        }
-        if (size == heap.length) {
-            minimumScore = heap[0].score;
-        }
+        addHit(score, rows, row);
         return true;
     }
 
-    public Hits toHits() {
-        Hit[] ranking = Arrays.copyOf(heap, size);
-        Arrays.sort(ranking, TopHits::compareRanks);
-        // A row's id shares a cache line with its timestamp, and the misses of this short loop overlap.
-        long[] commitTimestamps = new long[size];
-        for (int i = 0; i < size; i++) {
-            commitTimestamps[i] = ranking[i].rows.getCommitTs(ranking[i].row);
+    /** Adds a hit for which {@link #isCompetitive} has just returned true. */
+    public void addHit(float score, Rows rows, int row) {
+        Hit hit = new Hit(score, rows, row);
+        if (size == heap.length) {
+            siftDown(0, hit);
+        } else {
+            heap[size++] = hit;
+            if (size < heap.length) {
+                return;
+            }
+            for (int index = size / 2 - 1; index >= 0; index--) {
+                siftDown(index, heap[index]);
+            }
         }
-        Hits.Builder hits = Hits.newBuilder();
-        for (int i = 0; i < size; i++) {
-            hits.addIds(ranking[i].getId()).addScores(ranking[i].score).addCommitTimestamps(commitTimestamps[i]);
-        }
-        return hits.build();
+        minimumScore = heap[0].score;
     }
 
-    private boolean isOnEarlierPage(float score, Rows rows, int row) {
+    public boolean isOnEarlierPage(float score, Rows rows, int row) {
         return after != null
                 && (score > after.getScore() || (score == after.getScore() && rows.compareId(row, after.getId()) <= 0));
     }
 
-    private void siftUp(Hit hit) {
-        int index = size++;
-        while (index > 0 && compareRanks(hit, heap[(index - 1) / 2]) > 0) {
-            heap[index] = heap[(index - 1) / 2];
-            index = (index - 1) / 2;
+    public Hits toHits() {
+        // A row's id shares a cache line with its timestamp, and the misses of this short loop overlap.
+        for (int i = 0; i < size; i++) {
+            heap[i].commitTs = heap[i].rows.getCommitTs(heap[i].row);
         }
-        heap[index] = hit;
+        Hits.Builder hits = Hits.newBuilder();
+        for (Hit hit : sortHits()) {
+            hits.addIds(hit.getId()).addScores(hit.score).addCommitTimestamps(hit.commitTs);
+        }
+        return hits.build();
     }
 
-    private void siftDown(Hit hit) {
-        int index = 0;
-        for (int child = 1; child < size; child = 2 * index + 1) {
+    /** Sorts the scores as integers, which is several times faster than with a comparator, and then each tie. */
+    private Hit[] sortHits() {
+        long[] keys = new long[size];
+        for (int i = 0; i < size; i++) {
+            // Adding 0 turns -0 into 0.
+            keys[i] = ((long) ~NumericUtils.floatToSortableInt(heap[i].score + 0f) << Integer.SIZE) | i;
+        }
+        Arrays.sort(keys);
+        Hit[] ranking = new Hit[size];
+        int tieStart = 0;
+        for (int i = 0; i < size; i++) {
+            ranking[i] = heap[(int) keys[i]];
+            if (i + 1 == size || (keys[i] ^ keys[i + 1]) >>> Integer.SIZE != 0) {
+                if (i > tieStart) {
+                    Arrays.sort(ranking, tieStart, i + 1, TopHits::compareIds);
+                }
+                tieStart = i + 1;
+            }
+        }
+        return ranking;
+    }
+
+    private void siftDown(int startIndex, Hit hit) {
+        int index = startIndex;
+        for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
             if (child + 1 < size && compareRanks(heap[child + 1], heap[child]) > 0) {
                 child++;
             }
@@ -103,14 +127,22 @@ public final class TopHits {
         if (left.score != right.score) {
             return left.score > right.score ? -1 : 1;
         }
-        return left.rows.compareId(left.row, right.getId());
+        return compareIds(left, right);
+    }
+
+    private static int compareIds(Hit left, Hit right) {
+        int order = Long.compareUnsigned(left.getIdPrefix(), right.getIdPrefix());
+        return order != 0 ? order : ID_ORDER.compare(left.getId(), right.getId());
     }
 
     private static final class Hit {
         final float score;
         final Rows rows;
         final int row;
+        long commitTs;
         private @Nullable ByteString id;
+        /** 0 until it is computed. */
+        private long idPrefix;
 
         Hit(float score, Rows rows, int row) {
             this.score = score;
@@ -123,6 +155,17 @@ public final class TopHits {
                 id = rows.getId(row);
             }
             return id;
+        }
+
+        /** Returns the id's first 8 bytes as a big-endian number, padded with zeros. */
+        long getIdPrefix() {
+            if (idPrefix == 0) {
+                ByteString bytes = getId();
+                for (int i = 0; i < Long.BYTES; i++) {
+                    idPrefix = (idPrefix << Byte.SIZE) | (i < bytes.size() ? bytes.byteAt(i) & 0xFF : 0);
+                }
+            }
+            return idPrefix;
         }
     }
 }

@@ -79,7 +79,7 @@ final class FakeRows implements Rows {
             KeywordComponent.INSTANCE.writeSegment(rows, inputs, output);
         }
         MemorySegment body =
-                Arena.ofAuto().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toArrayCopy()));
+                Arena.global().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toArrayCopy()));
         return new Source<>(rows, KeywordComponent.INSTANCE.openSegment(rows, body));
     }
 

@@ -1,0 +1,130 @@
+package io.tidemark.index.keyword;
+
+import io.tidemark.index.memory.Prefetcher;
+import io.tidemark.index.spi.Rows;
+import io.tidemark.index.spi.TopHits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes exact scores and offers the hits, in batches whose cache misses overlap. Not thread-safe. */
+final class CandidateScorer {
+    private static final int BATCH_SIZE = 128;
+    private static final int SCORE_CACHE_SIZE = 64;
+
+    private final QueryBlock[] blocks;
+    private final Bm25 bm25;
+    private final TopHits topHits;
+    private final Prefetcher prefetcher = new Prefetcher();
+
+    private final int[] blockIndexes = new int[BATCH_SIZE];
+    private final int[] rows = new int[BATCH_SIZE];
+    private final float[] scores = new float[BATCH_SIZE];
+    /** Stored so that the compiler cannot remove the loads. */
+    private final int[] prefetchResults = new int[BATCH_SIZE];
+
+    private int count;
+
+    /** A direct-mapped cache from block index and term vector key, complemented, to the exact score. */
+    private final long[] cachedKeys = new long[SCORE_CACHE_SIZE];
+
+    private final float[] cachedScores = new float[SCORE_CACHE_SIZE];
+
+    /** The segment of the last row that lost. Its later rows have higher ids, so they lose a tie. */
+    private @Nullable Rows rejectedRows;
+
+    private int rejectedRow;
+    private float rejectedScore;
+
+    CandidateScorer(List<QueryBlock> blocks, Bm25 bm25, TopHits topHits) {
+        this.blocks = blocks.toArray(new QueryBlock[0]);
+        this.bm25 = bm25;
+        this.topHits = topHits;
+    }
+
+    void addCandidate(int blockIndex, int row) {
+        blockIndexes[count] = blockIndex;
+        rows[count++] = row;
+        if (count == BATCH_SIZE) {
+            scoreBatch();
+        }
+    }
+
+    void scoreBatch() {
+        prefetchTermVectors();
+        int retainedCount = 0;
+        for (int i = 0; i < count; i++) {
+            float score = scoreRow(blockIndexes[i], rows[i]);
+            if (score >= topHits.getMinimumScore() && !isRejected(getBlock(i), rows[i], score)) {
+                blockIndexes[retainedCount] = blockIndexes[i];
+                rows[retainedCount] = rows[i];
+                scores[retainedCount++] = score;
+            }
+        }
+        for (int i = 0; i < retainedCount; i++) {
+            // A segment keeps the row's id in the cache line of its commit timestamp.
+            Block block = getBlock(i);
+            prefetchResults[i] = (int) block.rows.getCommitTs(block.toSourceRow(rows[i]));
+        }
+        for (int i = 0; i < retainedCount; i++) {
+            offerRow(blocks[blockIndexes[i]], rows[i], scores[i]);
+        }
+        count = 0;
+    }
+
+    private void prefetchTermVectors() {
+        for (int i = 0; i < count; i++) {
+            if (getBlock(i) instanceof SegmentBlock block) {
+                block.prefetchRow(rows[i], prefetcher);
+            }
+        }
+        prefetcher.loadLines();
+        int previousKey = -1;
+        for (int i = 0; i < count; i++) {
+            if (getBlock(i) instanceof SegmentBlock block && block.getTermVectorKey(rows[i]) != previousKey) {
+                previousKey = block.getTermVectorKey(rows[i]);
+                block.prefetchTermVector(rows[i], prefetcher);
+            }
+        }
+        prefetcher.loadLines();
+    }
+
+    private float scoreRow(int blockIndex, int row) {
+        QueryBlock block = blocks[blockIndex];
+        int vectorKey = block.terms().block.getTermVectorKey(row);
+        long key = ~(((long) blockIndex << Integer.SIZE) | vectorKey);
+        int slot = (vectorKey + blockIndex) & (SCORE_CACHE_SIZE - 1);
+        if (cachedKeys[slot] != key) {
+            cachedKeys[slot] = key;
+            cachedScores[slot] = bm25.scoreRow(block.terms(), row, block.getPrefixScore(row));
+        }
+        return cachedScores[slot];
+    }
+
+    private void offerRow(QueryBlock queryBlock, int row, float score) {
+        Block block = queryBlock.terms().block;
+        int sourceRow = block.toSourceRow(row);
+        if (isRejected(block, row, score)) {
+            return;
+        }
+        if (topHits.isCompetitive(score, block.rows, sourceRow)) {
+            if (queryBlock.selection().verifyRow(row)) {
+                topHits.addHit(score, block.rows, sourceRow);
+            }
+        } else if (score == topHits.getMinimumScore()
+                && block instanceof SegmentBlock
+                && !topHits.isOnEarlierPage(score, block.rows, sourceRow)) {
+            rejectedRows = block.rows;
+            rejectedRow = sourceRow;
+            rejectedScore = score;
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isRejected(Block block, int row, float score) {
+        return block.rows == rejectedRows && score <= rejectedScore && block.toSourceRow(row) > rejectedRow;
+    }
+
+    private Block getBlock(int index) {
+        return blocks[blockIndexes[index]].terms().block;
+    }
+}

@@ -129,6 +129,18 @@ class ReaderFaultTest extends BrokerFixture {
     }
 
     @Test
+    void timeoutNeverNamesAPartitionThatAnotherReplicaAnswers() throws IOException {
+        replaceReaders(List.of(ALL_PARTITIONS, LOW_PARTITIONS));
+        vectorReaders.getFirst().interceptor = (request, response) -> null;
+
+        waitUntil(() -> {
+            String body = sendSearch(Map.of("timeout_ms", 600)).raw().body();
+            assertThat(body).doesNotContainPattern("partition [0-3] \\(vector");
+            return body.contains("partition 4 (vector lane)");
+        });
+    }
+
+    @Test
     void laggingPartitionStallsOnlyTheReadsThatNeedIt() throws IOException {
         replaceReaders(List.of(LOW_PARTITIONS, HIGH_PARTITIONS));
         vectorReaders.getLast().maxAppliedTs = commitTs;

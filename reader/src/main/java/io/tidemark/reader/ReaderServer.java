@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class ReaderServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReaderServer.class);
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
-    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(150);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(50);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final ReaderLane lane;
@@ -74,6 +74,7 @@ public final class ReaderServer implements AutoCloseable {
             throws IOException {
         ReaderServer server = new ReaderServer(context.getConfig(), controller, log, store, warmUpDuration);
         controller.addReportContributor(server.replicas::fillReport);
+        controller.addReportContributor(server.service::fillReport);
         context.addService(server.service);
         server.supervisor.start();
         server.progressThread.start();
@@ -105,6 +106,11 @@ public final class ReaderServer implements AutoCloseable {
     private void publishProgress() {
         gate.releaseCalls(System.nanoTime());
         service.publishProgress();
+    }
+
+    /** Moves the brokers' calls to other replicas before the process exits. Blocks for a few seconds at most. */
+    public void drainCalls() {
+        service.drainCalls();
     }
 
     @Override

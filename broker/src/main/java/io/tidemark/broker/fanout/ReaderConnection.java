@@ -22,16 +22,17 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stream to one reader. Requests that arrive during a send, or while flow control blocks the stream, leave in one
+ * The stream to one reader. A virtual thread sends, so the requests of all threads that run before it leave in one
  * batch. A call's callback runs at most once.
  */
 final class ReaderConnection {
-    /** A reader sends progress at least every 200 ms. */
+    /** A reader sends a message at least every 200 ms. */
     private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
 
     /** A restarted reader is slow until its JIT has compiled the lane, so its share of calls grows over this time. */
@@ -47,12 +48,17 @@ final class ReaderConnection {
     private final AtomicLong lastCallId = new AtomicLong();
     private final Map<Long, Consumer<ReaderResponse>> callbacks = new ConcurrentHashMap<>();
 
+    private final Thread sender = Thread.ofVirtual().unstarted(this::runSender);
+
     // Guarded by this.
     private final Map<Long, ReaderRequest> unsentRequests = new LinkedHashMap<>();
     private final List<Long> unsentCancellations = new ArrayList<>();
     private @Nullable Stream stream;
-    private boolean isSending;
+    private boolean isStreamStarted;
     private boolean isClosed;
+    private boolean hasUnsentDemand;
+    private long awaitedTs;
+    private int progressIntervalMs;
 
     private volatile ServedPartitions servedPartitions = ServedPartitions.NONE;
     private volatile long lastMessageNanos = System.nanoTime() - SILENCE_TIMEOUT_NANOS;
@@ -65,6 +71,10 @@ final class ReaderConnection {
         this.lane = lane;
         this.channelSupplier = channelSupplier;
         this.progressListener = progressListener;
+    }
+
+    void startSender() {
+        sender.start();
     }
 
     String getName() {
@@ -111,12 +121,36 @@ final class ReaderConnection {
             opened = new Stream(
                     channelSupplier.get().newCall(ReaderServiceGrpc.getExchangeMethod(), CallOptions.DEFAULT));
             stream = opened;
-            isSending = true;
+            isStreamStarted = false;
+            hasUnsentDemand = progressIntervalMs > 0;
         }
         opened.call.start(opened, new Metadata());
         opened.call.request(INBOUND_MESSAGE_WINDOW);
-        finishSending();
-        sendBatches();
+        synchronized (this) {
+            isStreamStarted = true;
+        }
+        LockSupport.unpark(sender);
+    }
+
+    /** Lets the reader hold back progress for {@code intervalMs}, unless a response can carry it. */
+    void setProgressInterval(int intervalMs) {
+        synchronized (this) {
+            hasUnsentDemand |= intervalMs != progressIntervalMs;
+            progressIntervalMs = intervalMs;
+        }
+        LockSupport.unpark(sender);
+    }
+
+    /** Makes the reader hold back no progress until it has reported {@code targetTs}. */
+    void requestProgress(long targetTs) {
+        synchronized (this) {
+            if (progressIntervalMs == 0 || targetTs <= awaitedTs) {
+                return;
+            }
+            awaitedTs = targetTs;
+            hasUnsentDemand = true;
+        }
+        LockSupport.unpark(sender);
     }
 
     /** Returns the call id. A broken stream is reported to {@code callback} as {@code unavailable}. */
@@ -132,7 +166,7 @@ final class ReaderConnection {
             }
         }
         if (isConnected) {
-            sendBatches();
+            LockSupport.unpark(sender);
         } else {
             callback.accept(createDisconnectedResponse());
         }
@@ -148,7 +182,7 @@ final class ReaderConnection {
                 unsentCancellations.add(callId);
             }
         }
-        sendBatches();
+        LockSupport.unpark(sender);
     }
 
     void close() {
@@ -157,43 +191,44 @@ final class ReaderConnection {
             isClosed = true;
             closing = stream;
         }
+        LockSupport.unpark(sender);
         if (closing != null) {
             closing.call.cancel("The broker no longer uses this reader", null);
         }
     }
 
-    /** At most one thread sends at a time; the others leave their requests to it. */
-    private void sendBatches() {
+    private void runSender() {
         while (true) {
             Stream current;
-            ReaderRequestBatch batch;
+            ReaderRequestBatch batch = null;
             synchronized (this) {
-                current = stream;
-                boolean isEmpty = unsentRequests.isEmpty() && unsentCancellations.isEmpty();
-                if (isEmpty || isSending || isClosed || current == null || !current.call.isReady()) {
+                if (isClosed) {
                     return;
                 }
-                isSending = true;
-                batch = takeBatch();
+                current = stream;
+                boolean hasOutput = hasUnsentDemand || !unsentRequests.isEmpty() || !unsentCancellations.isEmpty();
+                if (hasOutput && isStreamStarted && current != null && current.call.isReady()) {
+                    batch = takeBatch();
+                }
+            }
+            if (current == null || batch == null) {
+                LockSupport.park();
+                continue;
             }
             try {
                 current.call.sendMessage(batch);
-            } catch (IllegalStateException e) {
-                // close() cancelled the stream concurrently. Cancelling is idempotent, and onClose fails the calls.
+            } catch (RuntimeException e) {
+                // Usually close() has cancelled the stream. Cancelling is idempotent, and onClose fails the calls.
                 current.call.cancel("Cannot send a request batch", e);
-            } finally {
-                finishSending();
             }
         }
-    }
-
-    private synchronized void finishSending() {
-        isSending = false;
     }
 
     private ReaderRequestBatch takeBatch() {
         ReaderRequestBatch.Builder batch = ReaderRequestBatch.newBuilder().addAllCancelledCallIds(unsentCancellations);
         unsentCancellations.clear();
+        batch.setProgressIntervalMs(progressIntervalMs).setAwaitedTs(hasUnsentDemand ? awaitedTs : 0);
+        hasUnsentDemand = false;
         int sizeBytes = 0;
         for (var requests = unsentRequests.values().iterator(); requests.hasNext() && sizeBytes < MAX_BATCH_BYTES; ) {
             ReaderRequest request = requests.next();
@@ -243,7 +278,7 @@ final class ReaderConnection {
 
         @Override
         public void onReady() {
-            sendBatches();
+            LockSupport.unpark(sender);
         }
 
         @Override

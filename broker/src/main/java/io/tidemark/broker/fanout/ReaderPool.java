@@ -11,6 +11,7 @@ import io.tidemark.api.proto.ReaderProgress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -19,12 +20,17 @@ public final class ReaderPool implements AutoCloseable {
     public static final List<Lane> LANES = List.of(Lane.KEYWORD, Lane.VECTOR);
     private static final Map<String, Lane> LANES_BY_ROLE =
             Map.of(Role.KEYWORD_READER.getWireName(), Lane.KEYWORD, Role.VECTOR_READER.getWireName(), Lane.VECTOR);
+    /** Up to this size, every reader reports every cut. */
+    private static final int MAX_UNPACED_READER_COUNT = 32;
+    /** The budget for messages that carry only progress. Heartbeats, about 7 a second from each reader, can exceed it. */
+    private static final int PROGRESS_MESSAGES_PER_SECOND = 2_000;
 
     private final int partitionCount;
     private final Function<String, Channel> channelsByAddress;
     private final List<ReplicaSet> replicaSets;
     private final HedgePolicy keywordHedgePolicy = new HedgePolicy();
     private final HedgePolicy vectorHedgePolicy = new HedgePolicy();
+    private final LongAdder roundCount = new LongAdder();
 
     // Guarded by this.
     private Map<Endpoint, ReaderConnection> connections = Map.of();
@@ -50,6 +56,15 @@ public final class ReaderPool implements AutoCloseable {
 
     public HedgePolicy getHedgePolicy(Lane lane) {
         return lane == Lane.KEYWORD ? keywordHedgePolicy : vectorHedgePolicy;
+    }
+
+    /** Returns how many rounds of calls this broker has started. */
+    public long getRoundCount() {
+        return roundCount.sum();
+    }
+
+    void countRound() {
+        roundCount.increment();
     }
 
     /** Follows the placement and reopens broken streams. Call it periodically. */
@@ -89,13 +104,20 @@ public final class ReaderPool implements AutoCloseable {
         }
         replicaSets.forEach(replicaSet -> replicaSet.setReaders(readers.get(replicaSet)));
         unused.values().forEach(ReaderConnection::close);
+        used.values().forEach(connection -> connection.setProgressInterval(computeProgressIntervalMs(used.size())));
         connections = used;
         assignments = currentAssignments;
     }
 
+    private static int computeProgressIntervalMs(int readerCount) {
+        return readerCount <= MAX_UNPACED_READER_COUNT ? 0 : readerCount * 1000 / PROGRESS_MESSAGES_PER_SECOND;
+    }
+
     private ReaderConnection createConnection(Endpoint endpoint) {
-        return new ReaderConnection(
+        ReaderConnection connection = new ReaderConnection(
                 endpoint.name(), endpoint.lane(), () -> channelsByAddress.apply(endpoint.address()), this::wakeWaiters);
+        connection.startSender();
+        return connection;
     }
 
     private void wakeWaiters(ReaderProgress progress) {

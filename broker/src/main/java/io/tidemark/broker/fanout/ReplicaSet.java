@@ -60,18 +60,37 @@ public final class ReplicaSet {
         return secondTs;
     }
 
+    /** Makes the replicas report each cut at once until they have {@code targetTs}. */
+    public void requestProgress(long targetTs) {
+        for (ReaderConnection reader : readers) {
+            reader.requestProgress(targetTs);
+        }
+    }
+
     /** Parks until a responsive replica has {@code targetTs} or the timeout passes; it may return spuriously. */
     public void awaitTimestamp(long targetTs, long timeoutNanos) {
-        boolean hasNoReplica = getServableTs(System.nanoTime()) == 0;
+        long startNanos = System.nanoTime();
+        boolean hasNoReplica = getServableTs(startNanos) == 0;
         waiters.awaitTimestamp(targetTs, timeoutNanos, () -> getServableTs(System.nanoTime()) >= targetTs);
-        if (hasNoReplica) {
+        if (hasNoReplica || System.nanoTime() - startNanos >= timeoutNanos) {
             lastOutageNanos = System.nanoTime();
         }
     }
 
-    /** Returns true if a read has waited for a responsive replica after {@code startNanos}. */
+    /** Returns true if a read has waited, after {@code startNanos}, for a replica that was missing or far behind. */
     boolean hadOutageSince(long startNanos) {
         return lastOutageNanos - startNanos > 0;
+    }
+
+    /** Counts the responsive replicas that have {@code minimumTs}, which must be positive. */
+    public int countReplicas(long minimumTs, long nowNanos) {
+        return (int) readers.stream()
+                .filter(reader -> getResponsiveTs(reader, nowNanos) >= minimumTs)
+                .count();
+    }
+
+    public List<String> listReaderNames() {
+        return readers.stream().map(ReaderConnection::getName).toList();
     }
 
     /** Returns true if some replica is responsive, and the partition's write volume makes each of those lag. */

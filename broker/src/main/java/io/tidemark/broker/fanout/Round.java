@@ -9,6 +9,7 @@ import io.tidemark.broker.fanout.ReplicaChooser.Target;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -40,6 +41,7 @@ public final class Round {
         this.requiresSingleReader = requiresSingleReader;
         this.hedgePolicy = fanOut.getPool().getHedgePolicy(lane);
         this.root = new Call(null, null, partitions, System.nanoTime());
+        fanOut.getPool().countRound();
     }
 
     /** Returns true if the round requires a single reader, and had to stop because none could serve it. */
@@ -72,8 +74,9 @@ public final class Round {
         }
     }
 
-    /** Describes a partition without a serving replica, or else the first one that has no answer. */
+    /** Names what used up the timeout. It names no partition that has answered, or that was given too little time. */
     TidemarkException createTimeoutFailure(int timeoutMs) {
+        Call call = Objects.requireNonNullElse(findUnansweredCall(root), root);
         ReplicaSet suspect = describePartition(root);
         if (suspect.getServableTs(System.nanoTime()) < fanOut.getSnapshotTs()) {
             return new TidemarkException(
@@ -81,22 +84,41 @@ public final class Round {
                     "No replica of " + suspect + " serves snapshot " + fanOut.getSnapshotTs() + " after " + timeoutMs
                             + " ms; retry, and check its readers in GET /v1/status");
         }
-        for (int partition : root.partitions.stream().toArray()) {
-            ReplicaSet replicas = fanOut.getPool().getReplicaSet(lane, partition);
-            if (replicas.hadOutageSince(fanOut.getDeadline().arrivalNanos())) {
-                return new TidemarkException(
-                        ErrorCode.DEADLINE_EXCEEDED,
-                        "The wait for a replica of " + replicas + " used up timeout_ms " + timeoutMs + "; retry");
-            }
+        if (call.reader == null || !call.isPending()) {
+            return describeFailure(call, ErrorCode.UNAVAILABLE);
         }
-        Call call = findUnansweredCall(root);
-        if (call != null && call.reader != null && call.isPending()) {
+        Deadline deadline = fanOut.getDeadline();
+        Call firstAttempt = findFirstAttempt(call);
+        if (firstAttempt.startNanos - deadline.arrivalNanos() < deadline.getTimeoutNanos() / 2) {
+            ReaderConnection first = Objects.requireNonNullElse(firstAttempt.reader, call.reader);
             return new TidemarkException(
                     ErrorCode.DEADLINE_EXCEEDED,
-                    "Reader " + call.reader.getName() + " did not answer for " + describePartition(call)
+                    "Reader " + first.getName() + " did not answer for " + describePartition(call)
                             + " within timeout_ms " + timeoutMs + "; retry, or raise timeout_ms");
         }
-        return describeFailure(call == null ? root : call, ErrorCode.UNAVAILABLE);
+        return describeLateStart(deadline);
+    }
+
+    private TidemarkException describeLateStart(Deadline deadline) {
+        for (int partition : root.partitions.stream().toArray()) {
+            for (Lane candidate : ReaderPool.LANES) {
+                ReplicaSet replicas = fanOut.getPool().getReplicaSet(candidate, partition);
+                if (replicas.hadOutageSince(deadline.arrivalNanos())) {
+                    return new TidemarkException(
+                            ErrorCode.DEADLINE_EXCEEDED,
+                            "The wait for a replica of " + replicas + " used up timeout_ms " + deadline.timeoutMs()
+                                    + "; retry");
+                }
+            }
+        }
+        return new TidemarkException(
+                ErrorCode.DEADLINE_EXCEEDED,
+                "The broker's queue and the read's earlier rounds used most of timeout_ms " + deadline.timeoutMs()
+                        + "; retry, or raise timeout_ms");
+    }
+
+    private static Call findFirstAttempt(Call call) {
+        return call.parent == null || call.parent.reader == null ? call : findFirstAttempt(call.parent);
     }
 
     /** Returns true if the call's partitions are answered. */
@@ -237,16 +259,14 @@ public final class Round {
                 "Cannot read " + describePartition(call) + " at snapshot " + fanOut.getSnapshotTs() + ": " + cause);
     }
 
-    /** Names a partition without a serving replica if there is one, because that is the one to repair. */
+    /** Names the partition with the fewest serving replicas, because that is the one to repair. */
     private ReplicaSet describePartition(Call call) {
         long nowNanos = System.nanoTime();
-        ReaderPool pool = fanOut.getPool();
-        int partition = call.partitions.stream()
-                .filter(candidate ->
-                        pool.getReplicaSet(lane, candidate).getServableTs(nowNanos) < fanOut.getSnapshotTs())
-                .findFirst()
-                .orElse(call.partitions.nextSetBit(0));
-        return pool.getReplicaSet(lane, partition);
+        return call.partitions.stream()
+                .mapToObj(partition -> fanOut.getPool().getReplicaSet(lane, partition))
+                .min(Comparator.comparingInt(
+                        replicas -> replicas.countReplicas(Math.max(1, fanOut.getSnapshotTs()), nowNanos)))
+                .orElseThrow();
     }
 
     private static boolean hasPendingAncestor(Call call) {
@@ -257,13 +277,15 @@ public final class Round {
         if (call.hasSucceeded()) {
             return null;
         }
-        if (call.isPending() || call.replacements.isEmpty()) {
+        if (call.replacements.isEmpty()) {
             return call;
         }
+        // A replacement narrows the partitions down, unless it has failed while this call is still pending.
         return call.replacements.stream()
                 .map(Round::findUnansweredCall)
                 .filter(Objects::nonNull)
                 .findFirst()
+                .map(replacement -> call.isPending() && !replacement.isPending() ? call : replacement)
                 .orElse(null);
     }
 

@@ -10,16 +10,19 @@ import io.tidemark.broker.json.AdminParser;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.StatusResponse;
 import io.tidemark.broker.snapshot.SnapshotSelector;
+import java.util.ArrayList;
 import java.util.List;
 
-/** The handlers for operators: status, probes and indexing control. */
+/** The handlers for operators: status, probes, indexing control and topology. */
 public record AdminRoutes(ControllerClient controller, ReaderPool readers, SnapshotSelector selector) {
     public List<Route> listRoutes() {
-        return List.of(
+        List<Route> routes = new ArrayList<>(List.of(
                 new Route(Method.GET, "/healthz", "healthz", exchange -> describeProbe("alive")),
                 new Route(Method.GET, "/readyz", "readyz", exchange -> checkReady()),
                 new Route(Method.GET, "/v1/status", "status", this::getStatus),
-                new Route(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing));
+                new Route(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing)));
+        routes.addAll(new TopologyRoutes(controller).listRoutes());
+        return routes;
     }
 
     private static JsonBody describeProbe(String status) {

@@ -1,7 +1,6 @@
 package io.tidemark.broker.json;
 
 import io.tidemark.api.cluster.ClusterView;
-import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Lane;
@@ -9,12 +8,15 @@ import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.PartitionBacklog;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.fanout.ReplicaSet;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 
@@ -24,12 +26,14 @@ public final class StatusResponse implements JsonBody {
 
     private final ClusterStatus status;
     private final ClusterView view;
+    private final ReaderPool readers;
     private final List<PartitionStatus> partitions;
     private final long[] deltaRowCounts;
 
     public StatusResponse(ClusterStatus status, ClusterView view, ReaderPool readers) {
         this.status = status;
         this.view = view;
+        this.readers = readers;
         this.partitions = IntStream.range(0, view.getPartitionCount())
                 .mapToObj(partition -> new PartitionStatus(
                         partition,
@@ -64,6 +68,10 @@ public final class StatusResponse implements JsonBody {
         json.writeNumberProperty("deleted_file_count", status.getDeletedFileCount());
         json.writeNumberProperty("pin_count", status.getPinsCount());
         json.writeNumberProperty("partition_count", partitions.size());
+        json.writeNumberProperty("keyword_replica_count", status.getTopology().getKeywordReplicaCount());
+        json.writeNumberProperty("vector_replica_count", status.getTopology().getVectorReplicaCount());
+        json.writeNumberProperty("under_replicated_partition_count", countUnderReplicatedPartitions());
+        json.writeNumberProperty("log_shard_count", view.getLogShards().size());
         json.writeBooleanProperty("indexing_paused", view.isIndexingPaused());
         Responses.writeObjects(
                 json,
@@ -77,7 +85,34 @@ public final class StatusResponse implements JsonBody {
                     writeLag(json, partition);
                 });
         Responses.writeObjects(json, "partitions", partitions, partition -> writePartition(json, partition));
-        Responses.writeObjects(json, "nodes", status.getNodesList(), node -> writeNode(json, node));
+        Map<String, Integer> assignedCounts = view.getAssignments().stream()
+                .collect(Collectors.toMap(
+                        assignment -> assignment.getNode().getName(), Assignment::getPartitionsCount, Integer::sum));
+        Responses.writeObjects(json, "nodes", status.getNodesList(), node -> {
+            String name = node.getReport().getNode().getName();
+            writeNode(json, node);
+            json.writeNumberProperty("assigned_partition_count", assignedCounts.getOrDefault(name, 0));
+            json.writeBooleanProperty(
+                    "draining", status.getTopology().getDrainingNodesList().contains(name));
+        });
+    }
+
+    public long getDeltaRowCount(int partition) {
+        return deltaRowCounts[partition];
+    }
+
+    /** Counts the partitions for which this broker has fewer caught-up replicas in some lane than requested. */
+    public long countUnderReplicatedPartitions() {
+        long nowNanos = System.nanoTime();
+        long minimumTs = Math.max(1, status.getLatestTs() - TimeUnit.MILLISECONDS.toMicros(LAGGING_THRESHOLD_MS));
+        return readers.getReplicaSets().stream()
+                .filter(replicas -> replicas.countReplicas(minimumTs, nowNanos)
+                        < (replicas.getLane() == Lane.KEYWORD
+                                ? status.getTopology().getKeywordReplicaCount()
+                                : status.getTopology().getVectorReplicaCount()))
+                .mapToInt(ReplicaSet::getPartition)
+                .distinct()
+                .count();
     }
 
     private void writePartition(JsonGenerator json, PartitionStatus partition) {
@@ -89,18 +124,18 @@ public final class StatusResponse implements JsonBody {
         json.writeNumberProperty("flushed_ts", manifest.getFlushedTs());
         json.writeNumberProperty("delta_row_count", deltaRowCounts[partition.index()]);
         json.writeNumberProperty("segment_count", manifest.getSegmentsCount());
-        writeReaderNames(json, "keyword_readers", Role.KEYWORD_READER, partition.index());
-        writeReaderNames(json, "vector_readers", Role.VECTOR_READER, partition.index());
+        json.writeNumberProperty(
+                "row_count",
+                manifest.getSegmentsList().stream()
+                        .mapToLong(SegmentInfo::getRowCount)
+                        .sum());
+        writeReaderNames(json, "keyword_readers", Lane.KEYWORD, partition.index());
+        writeReaderNames(json, "vector_readers", Lane.VECTOR, partition.index());
     }
 
-    private void writeReaderNames(JsonGenerator json, String fieldName, Role role, int partition) {
+    private void writeReaderNames(JsonGenerator json, String fieldName, Lane lane, int partition) {
         json.writeArrayPropertyStart(fieldName);
-        for (Assignment assignment : view.getAssignments()) {
-            if (assignment.getRole().equals(role.getWireName())
-                    && assignment.getPartitionsList().contains(partition)) {
-                json.writeString(assignment.getNode().getName());
-            }
-        }
+        readers.getReplicaSet(lane, partition).listReaderNames().forEach(json::writeString);
         json.writeEndArray();
     }
 

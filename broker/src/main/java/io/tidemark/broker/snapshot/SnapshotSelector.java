@@ -136,6 +136,11 @@ public final class SnapshotSelector {
             if (waitNanos <= 0) {
                 throw describeLag(slowest, targetTs, lagCode, deadline);
             }
+            for (ReplicaSet replicaSet : needed) {
+                if (replicaSet.getServableTs(nowNanos) < targetTs) {
+                    replicaSet.requestProgress(targetTs);
+                }
+            }
             slowest.awaitTimestamp(targetTs, waitNanos);
         }
     }

@@ -167,7 +167,7 @@ public final class ControllerMember {
                 || current.pending.hasDemand()
                 || current.newPlacement != null
                 || !current.newLogShards.isEmpty();
-        long dueMicros = hasDemand ? pacer.getNextDemandCutMicros() : pacer.getNextIdleCutMicros();
+        long dueMicros = hasDemand ? pacer.scheduleDemandCut(nowMicros) : pacer.getNextIdleCutMicros();
         if (nowMicros < dueMicros) {
             return dueMicros;
         }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One broker's stream. Output accumulates while the transport is not ready or another thread is sending, and leaves as
- * one message. Only the latest progress is kept, and no request is read while output is congested.
+ * one message. The latest progress joins it, and no request is read while output is congested.
  */
 final class BrokerStream implements StreamObserver<ReaderRequestBatch>, ResponseSink {
     private static final int TRANSPORT_BUFFER_BYTES = 1 << 20;
@@ -32,6 +32,9 @@ final class BrokerStream implements StreamObserver<ReaderRequestBatch>, Response
 
     @GuardedBy("this")
     private ReaderResponseBatch.@Nullable Builder pendingBatch;
+
+    @GuardedBy("this")
+    private final ProgressPacer pacer = new ProgressPacer(System.nanoTime());
 
     @GuardedBy("this")
     private long bufferedBytes;
@@ -81,6 +84,12 @@ final class BrokerStream implements StreamObserver<ReaderRequestBatch>, Response
             }
         }
         callConsumer.accept(newCalls);
+        synchronized (this) {
+            pacer.setDemand(batch.getProgressIntervalMs(), batch.getAwaitedTs());
+        }
+        if (batch.getAwaitedTs() > 0) {
+            sendDueProgress();
+        }
         consumedMessageCount++;
         requestMessages();
     }
@@ -130,7 +139,21 @@ final class BrokerStream implements StreamObserver<ReaderRequestBatch>, Response
     }
 
     synchronized void setProgress(ReaderProgress progress) {
-        getPendingBatch().setProgress(progress);
+        pacer.setProgress(progress);
+    }
+
+    void sendDueProgress() {
+        synchronized (this) {
+            if (!pacer.isMessageDue(System.nanoTime())) {
+                return;
+            }
+            var _ = getPendingBatch();
+        }
+        flushResponses();
+    }
+
+    boolean hasCalls() {
+        return !calls.isEmpty();
     }
 
     @GuardedBy("this")
@@ -169,6 +192,10 @@ final class BrokerStream implements StreamObserver<ReaderRequestBatch>, Response
         pendingBatch = null;
         bufferedBytes = 0;
         isCongested = false;
+        ReaderProgress progress = pacer.takeProgress(System.nanoTime());
+        if (progress != null) {
+            batch.setProgress(progress);
+        }
         return batch.build();
     }
 

@@ -1,11 +1,14 @@
 package io.tidemark.reader.rpc;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.ReaderProgress;
 import io.tidemark.api.proto.ReaderRequestBatch;
 import io.tidemark.api.proto.ReaderResponseBatch;
 import io.tidemark.api.proto.ReaderServiceGrpc;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -13,9 +16,17 @@ import java.util.function.Supplier;
 
 /** Accepts the brokers' streams and sends progress to all of them. */
 public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplBase {
+    /** Long enough for the brokers to learn that the reader serves nothing, and for their last calls to arrive. */
+    private static final Duration MIN_DRAIN_DURATION = Duration.ofMillis(400);
+
+    private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(3);
+    private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final CallRates callRates = new CallRates(System.nanoTime());
     private final Consumer<List<Call>> callConsumer;
     private final Supplier<ReaderProgress> progressSupplier;
     private final List<BrokerStream> streams = new CopyOnWriteArrayList<>();
+    private volatile boolean isDraining;
 
     /** Neither parameter may block. */
     public ReaderRpcService(Consumer<List<Call>> callConsumer, Supplier<ReaderProgress> progressSupplier) {
@@ -25,20 +36,41 @@ public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplB
 
     @Override
     public StreamObserver<ReaderRequestBatch> exchange(StreamObserver<ReaderResponseBatch> output) {
-        BrokerStream stream =
-                new BrokerStream((ServerCallStreamObserver<ReaderResponseBatch>) output, callConsumer, streams::remove);
+        BrokerStream stream = new BrokerStream(
+                (ServerCallStreamObserver<ReaderResponseBatch>) output, this::acceptCalls, streams::remove);
         stream.start();
         streams.add(stream);
         publishProgress();
         return stream;
     }
 
+    /** Must be called after each applied cut, and at least every 50 ms. */
     public void publishProgress() {
         // The lock keeps an older progress from replacing a newer one.
         synchronized (this) {
-            ReaderProgress progress = progressSupplier.get();
+            ReaderProgress progress = isDraining ? ReaderProgress.getDefaultInstance() : progressSupplier.get();
             streams.forEach(stream -> stream.setProgress(progress));
         }
-        streams.forEach(BrokerStream::flushResponses);
+        streams.forEach(BrokerStream::sendDueProgress);
+    }
+
+    public void fillReport(NodeReport.Builder report) {
+        report.putAllCallRates(callRates.computeRates(System.nanoTime()));
+    }
+
+    /** Makes the brokers choose other replicas, and returns when their calls are answered or a timeout has passed. */
+    public void drainCalls() {
+        isDraining = true;
+        long deadlineNanos = System.nanoTime() + MAX_DRAIN_DURATION.toNanos();
+        publishProgress();
+        Uninterruptibles.sleepUninterruptibly(MIN_DRAIN_DURATION);
+        while (streams.stream().anyMatch(BrokerStream::hasCalls) && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(DRAIN_POLL_INTERVAL);
+        }
+    }
+
+    private void acceptCalls(List<Call> calls) {
+        calls.forEach(call -> callRates.recordCall(call.getRequest()));
+        callConsumer.accept(calls);
     }
 }

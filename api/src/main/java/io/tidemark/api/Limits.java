@@ -7,6 +7,10 @@ public final class Limits {
     public static final int MAX_TEXT_BYTES = 1 << 20;
     public static final int MAX_ID_BYTES = 512;
     public static final int MAX_ATTRIBUTE_COUNT = 256;
+    public static final int MAX_ATTRIBUTE_NAME_BYTES = 1_024;
+    /** A short string takes over ten times more heap than JSON, so the body limit alone does not bound arrays. */
+    public static final int MAX_ARRAY_ELEMENT_COUNT = 100_000;
+
     public static final int MAX_QUERY_TOKEN_COUNT = 1_024;
     public static final int MAX_FILTER_DEPTH = 32;
     public static final int MAX_FILTER_VALUE_COUNT = 10_000;

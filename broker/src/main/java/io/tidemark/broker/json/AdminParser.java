@@ -73,7 +73,7 @@ public final class AdminParser {
     }
 
     private static AnalyzerKind readAnalyzer(JsonInput input) {
-        return switch (input.isNull() ? "standard" : input.readString()) {
+        return switch (input.isNull() ? "standard" : input.readShortString()) {
             case "standard" -> AnalyzerKind.STANDARD;
             case "english" -> AnalyzerKind.ENGLISH;
             default -> throw input.refuseType("standard or english");

@@ -28,22 +28,27 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Typed access to the current value of a streaming parser. Each refusal names the path of that value. */
 final class JsonInput {
-    private static final int MAX_NAME_BYTES = 1_024;
+    private static final int MAX_SHORT_STRING_BYTES = 16 << 10;
     private static final int MAX_QUOTED_LENGTH = 100;
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNameLength(MAX_NAME_BYTES)
+                    .maxNameLength(Limits.MAX_ATTRIBUTE_NAME_BYTES)
                     .build())
             .build();
 
     private final JsonParser parser;
+    private final byte[] body;
+    /** The index in {@code body} at which the parser starts. */
+    private final int start;
     /** Reused for each vector of a request. */
     private float @Nullable [] components;
 
-    private JsonInput(JsonParser parser) {
+    private JsonInput(JsonParser parser, byte[] body, int start) {
         this.parser = parser;
+        this.body = body;
+        this.start = start;
     }
 
     /** Calls {@code reader} at the start of the body's object, and refuses anything after that object. */
@@ -59,13 +64,13 @@ final class JsonInput {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw createFailure("The request body must be a JSON object");
             }
-            T result = reader.apply(new JsonInput(parser));
+            T result = reader.apply(new JsonInput(parser, body, start));
             if (parser.nextToken() != null) {
                 throw createFailure("The request body has content after its JSON object; send one object");
             }
             return result;
         } catch (StreamConstraintsException e) {
-            throw createFailure("The request body has a field name over " + MAX_NAME_BYTES
+            throw createFailure("The request body has a field name over " + Limits.MAX_ATTRIBUTE_NAME_BYTES
                     + " bytes or an oversized number: " + e.getOriginalMessage());
         } catch (UnexpectedEndOfInputException e) {
             throw createFailure("The request body is not valid JSON: it ends after " + body.length
@@ -138,14 +143,26 @@ final class JsonInput {
         return text;
     }
 
-    ByteString readUtf8(int maxBytes) {
+    String readString(int maxBytes) {
         requireToken(JsonToken.VALUE_STRING, "a string");
+        if (isOversizedString()) {
+            throw refuseValue("has more than the limit of " + maxBytes + " bytes; shorten it");
+        }
         String text = parser.getString();
         int sizeBytes = measureUtf8(text);
         if (sizeBytes > maxBytes) {
             throw refuseValue("has " + sizeBytes + " bytes, but the limit is " + maxBytes + "; shorten it");
         }
-        return ByteString.copyFromUtf8(text);
+        return text;
+    }
+
+    /** Reads a short string, such as an enum value, a field name or a cursor. */
+    String readShortString() {
+        return readString(MAX_SHORT_STRING_BYTES);
+    }
+
+    ByteString readUtf8(int maxBytes) {
+        return ByteString.copyFromUtf8(readString(maxBytes));
     }
 
     ByteString readId() {
@@ -157,7 +174,7 @@ final class JsonInput {
     }
 
     String readAttributeName() {
-        return readUtf8(MAX_NAME_BYTES).toStringUtf8();
+        return readString(Limits.MAX_ATTRIBUTE_NAME_BYTES);
     }
 
     /** Reads an array of at most {@code maxCount} distinct elements, and drops repeats. */
@@ -256,10 +273,29 @@ final class JsonInput {
         String actual = switch (getToken()) {
             case START_OBJECT -> "an object";
             case START_ARRAY -> "an array";
-            case VALUE_STRING -> "the string " + quoteText(parser.getString());
+            case VALUE_STRING -> isOversizedString() ? "a string" : "the string " + quoteText(parser.getString());
             default -> Ascii.truncate(parser.getString(), MAX_QUOTED_LENGTH, "...");
         };
         return refuseValue("must be " + expected + ", but is " + actual);
+    }
+
+    /**
+     * Returns true if the current string certainly has more bytes than any limit allows. It reads the body directly,
+     * because decoding takes several times the string's size in heap.
+     */
+    private boolean isOversizedString() {
+        if (body.length <= Limits.MAX_TEXT_BYTES) {
+            return false;
+        }
+        int index = start + (int) parser.currentTokenLocation().getByteOffset() + 1;
+        for (int minBytes = 0; index < body.length && body[index] != '"'; minBytes++) {
+            if (minBytes == Limits.MAX_TEXT_BYTES) {
+                return true;
+            }
+            boolean isEscape = body[index] == '\\' && index + 1 < body.length;
+            index += !isEscape ? 1 : body[index + 1] == 'u' ? "\\u0000".length() : 2;
+        }
+        return false;
     }
 
     private void requireToken(JsonToken expected, String description) {

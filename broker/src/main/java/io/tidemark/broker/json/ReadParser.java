@@ -53,7 +53,7 @@ public final class ReadParser {
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
                 case "limit" -> limit = input.readOptionalInteger(1, Limits.MAX_OPERATION_COUNT, limit);
-                case "cursor" -> cursor = input.isNull() ? null : input.readString();
+                case "cursor" -> cursor = input.isNull() ? null : input.readShortString();
                 default -> snapshot.readField(name, "limit, cursor");
             }
         }

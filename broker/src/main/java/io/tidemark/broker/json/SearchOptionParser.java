@@ -23,7 +23,7 @@ final class SearchOptionParser {
     private SearchOptionParser() {}
 
     static SearchMode readMode(JsonInput input) {
-        return switch (input.readString()) {
+        return switch (input.readShortString()) {
             case "hybrid" -> SearchMode.HYBRID;
             case "keyword" -> SearchMode.KEYWORD;
             case "vector" -> SearchMode.VECTOR;
@@ -32,7 +32,7 @@ final class SearchOptionParser {
     }
 
     static Match readMatch(JsonInput input) {
-        return switch (input.readString()) {
+        return switch (input.readShortString()) {
             case "any" -> Match.ANY;
             case "all" -> Match.ALL;
             case "filter" -> Match.FILTER;
@@ -108,7 +108,7 @@ final class SearchOptionParser {
     }
 
     private static boolean readIsAscending(JsonInput input) {
-        return switch (input.readString()) {
+        return switch (input.readShortString()) {
             case "asc" -> true;
             case "desc" -> false;
             default -> throw input.refuseType("asc or desc");
@@ -116,7 +116,7 @@ final class SearchOptionParser {
     }
 
     private static String readFieldName(JsonInput input) {
-        String name = input.readString();
+        String name = input.readShortString();
         if (!name.startsWith(ATTRIBUTE_PREFIX)
                 && !List.of("text", "attributes", "vector").contains(name)) {
             throw input.refuseType("text, attributes, attributes.NAME or vector");

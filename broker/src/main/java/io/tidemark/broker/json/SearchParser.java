@@ -114,7 +114,7 @@ final class SearchParser {
             case "fields" -> fields = isNull ? fields : SearchOptionParser.readFields(input);
             case "highlight" -> highlight = SearchOptionParser.readHighlight(input);
             case "explain" -> explains = input.readFlag();
-            case "cursor" -> cursor = isNull ? null : input.readString();
+            case "cursor" -> cursor = isNull ? null : input.readShortString();
             case "cursor_ttl_ms" -> cursorTtlMs = input.readOptionalLong(1, MAX_CURSOR_TTL_MS);
             default -> snapshot.readField(name, FIELD_NAMES);
         }

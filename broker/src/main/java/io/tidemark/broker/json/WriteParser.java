@@ -18,9 +18,6 @@ import tools.jackson.core.JsonToken;
 /** Parses the body of {@code write}. */
 public final class WriteParser {
     private static final int DEFAULT_TIMEOUT_MS = 5_000;
-    /** A short string takes over ten times more heap than JSON, so the body limit alone does not bound arrays. */
-    private static final int MAX_ARRAY_ELEMENT_COUNT = 100_000;
-
     /** A component can take twice as many bytes in the log as in JSON. */
     private static final int MAX_COMPONENT_COUNT = Limits.MAX_REQUEST_BYTES / Float.BYTES;
 
@@ -183,8 +180,8 @@ public final class WriteParser {
         }
         StringList.Builder list = StringList.newBuilder();
         while (input.advanceElement()) {
-            if (++documentElementCount > MAX_ARRAY_ELEMENT_COUNT) {
-                throw input.refuseValue("exceeds the limit of " + MAX_ARRAY_ELEMENT_COUNT
+            if (++documentElementCount > Limits.MAX_ARRAY_ELEMENT_COUNT) {
+                throw input.refuseValue("exceeds the limit of " + Limits.MAX_ARRAY_ELEMENT_COUNT
                         + " array elements in a document; remove some");
             }
             list.addValues(input.readString());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.search.SearchRequest;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -45,6 +46,18 @@ class RequestParserTest {
             {"query": "a", "filter": {"or": [{"eq": 1}]}}            | 'filter.or[0]' lacks 'field'
             {"query": "a", "filter": {"field": "f", "in": [1, null]}} | 'filter.in[1]' must be a string
             {"query": "a", "filter": {"not": {"field": "f", "gt": 1.5}}} | 'filter.not.gt' must be an integer
+            {"query": "a", "match": "some"}                          | 'match' must be any, all or filter
+            {"query": "a", "mode": "vector", "prefix": true}         | 'prefix' needs the keyword lane
+            {"query": "a", "mode": "hybrid", "sort": {"field": "f"}} | 'sort' orders keyword matches
+            {"query": "a", "sort": {"order": "asc"}}                 | 'sort' lacks 'field'
+            {"query": "a", "mode": "keyword", "weights": {}}         | 'weights' applies only to a hybrid search
+            {"query": "a", "weights": {"keyword": 0, "vector": -0.0}} | 'weights' must have a lane above 0
+            {"query": "a", "weights": {"vector": 1e999}}             | 'weights.vector' must be a number from 0 to 1000
+            {"query": "a", "fields": ["id"]}                         | 'fields[0]' must be text, attributes
+            {"query": "a", "highlight": {"snippet_length": 9}}       | 'highlight.snippet_length' must be an integer
+            {"query": "a", "vector": [1, 1e39]}                      | 'vector[1]' must be a number within the range
+            {"query": "a", "vector": []}                             | 'vector' must not be empty
+            {"vector": [1]}                                          | 'query' is required
             """)
     void describesAnInvalidSearch(String body, String message) {
         assertRefused(SEARCH, body.getBytes(UTF_8), message);
@@ -63,6 +76,11 @@ class RequestParserTest {
             {"id": "a", "text": "", "attributes": {"n": [1]}}     | 'upserts[0].attributes.n[0]' must be a string
             {"id": "a", "text": "", "attributes": {"n": 1, "n": null}} | "n"
             {"id": "a", "text": "", "attributes": {"\\ud800": 1}} | surrogate
+            {"id": "a", "text": "", "version": -1}                | 'upserts[0].version' must be an integer from 0
+            {"id": "a", "text": "", "vector": ["1"]}              | 'upserts[0].vector[0]' must be a number
+            ], "patches": [{"id": "a"}                            | 'patches[0]' lacks 'attributes'
+            ], "patches": [{"id": "a", "text": ""}                | Unknown field 'patches[0].text'
+            ], "patches": [{"id": "deleted", "attributes": {}}    | 'deletes[0]' repeats the id
             """)
     void describesAnInvalidDocument(String document, String message) {
         assertRefused(
@@ -75,12 +93,27 @@ class RequestParserTest {
         assertLimit(
                 SEARCH, 32, depth -> wrapFilter("{'and': [".repeat(depth - 1) + "{'or': []}" + "]}".repeat(depth - 1)));
         assertLimit(SEARCH, 10_000, count -> wrapFilter("{'field': 'f', 'in': [" + joinElements(count, "#") + "]}"));
+        assertLimit(SEARCH, 1_024, count -> "{'exclusions': true, 'query': '" + "-a ".repeat(count) + "'}");
+        assertLimit(SEARCH, 16, count -> "{'query': 'a', 'facets': [" + joinElements(count, "'#'") + "]}");
+        assertLimit(SEARCH, 1_536, count -> "{'query': 'a', 'vector': [" + joinElements(count, "#") + "]}");
         assertLimit(WRITE, 10_000, count -> "{'deletes': [" + joinElements(count, "'#'") + "]}");
         assertLimit(WRITE, 512, count -> "{'deletes': ['é" + "x".repeat(count - 2) + "']}");
         assertLimit(WRITE, 1 << 20, count -> "{'upserts': [{'id': 'a', 'text': '" + "x".repeat(count) + "'}]}");
+        assertLimit(
+                WRITE,
+                1 << 20,
+                count -> "\uFEFF{'upserts': [{'id': 'a', 'text': '\\'\\\\" + "\\u0041".repeat(count - 2) + "'}]}");
         assertLimit(WRITE, 256, count -> wrapAttributes(joinElements(count, "'#': 1")));
         assertLimit(WRITE, 100_000, count -> wrapAttributes("'a': [" + joinElements(count, "''") + "]"));
         assertLimit(WRITE, 1_024, count -> wrapAttributes("'" + "n".repeat(count) + "': 1"));
+    }
+
+    @Test
+    void roundsVectorComponentsOnce() {
+        SearchRequest request =
+                ReadParser.parseSearch(encodeBody("{'mode': 'vector', 'vector': [7.038531e-26, 16777217, 1e-60]}"));
+
+        assertThat(ClientVectors.decodeVector(request.vector())).containsExactly(7.038531e-26f, 16777216f, 0f);
     }
 
     @Test
@@ -116,13 +149,23 @@ class RequestParserTest {
         List<String> bodies = List.of(
                 wrapFilter("{'and': [{'field': 'é', 'in': [1, 'a', true]}, {'not': {'field': 'p', 'gte': -2}}]}"),
                 wrapAttributes("'s': '\\ud83d\\ude00', 'n': 12, 'l': ['a', 'b'], 'z': null"),
-                "{'ids': ['a', 'b'], 'snapshot_ts': 5, 'timeout_ms': 10}");
-        List<Consumer<byte[]>> parsers = List.of(SEARCH, WRITE, ReadParser::parseGet);
+                "{'ids': ['a', 'b'], 'snapshot_ts': 5, 'timeout_ms': 10}",
+                """
+                {'query': '-a “b” c', 'match': 'all', 'phrases': true, 'exclusions': true, 'prefix': true, 'count': true,
+                 'facets': ['f'], 'weights': {'vector': 0.5}, 'fields': ['attributes.a'], 'vector': [1, -2.5e3],
+                 'highlight': {'snippet_count': 2}, 'explain': true}""",
+                "{'match': 'filter', 'sort': {'field': 'f', 'order': 'asc'}}",
+                """
+                {'upserts': [{'id': 'a', 'text': '', 'version': 1, 'vector': [0.5]}],
+                 'deletes': ['b', {'id': 'c', 'version': 2}], 'patches': [{'id': 'd', 'attributes': {'a': null}}]}""",
+                "{'limit': 5, 'cursor': 'abc', 'min_ts': 1}");
+        List<Consumer<byte[]>> parsers =
+                List.of(SEARCH, WRITE, ReadParser::parseGet, SEARCH, SEARCH, WRITE, ReadParser::parseScan);
         List<String> fragments =
                 List.of("", "{", "}", "[", "]", ",", ":", "'", "null", "1e999", "-", "\\", "\\ud800", "😀", "{}", "[]");
         Random random = new Random(1);
         JsonMapper mapper = new JsonMapper();
-        for (int i = 0; i < 30_000; i++) {
+        for (int i = 0; i < 70_000; i++) {
             StringBuilder text = new StringBuilder(bodies.get(i % bodies.size()));
             int start = random.nextInt(text.length());
             text.replace(start, start + random.nextInt(6), fragments.get(random.nextInt(fragments.size())));

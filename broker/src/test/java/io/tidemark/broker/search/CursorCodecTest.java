@@ -42,10 +42,11 @@ class CursorCodecTest {
         byte[] id = new byte[random.nextInt(513)];
         random.nextBytes(id);
         long[] values = random.longs(7).toArray();
-        SearchAfter lastHit = SearchAfter.newBuilder()
-                .setScore(random.nextFloat(-1, 50))
-                .setId(ByteString.copyFrom(id))
-                .build();
+        SearchAfter.Builder lastHit =
+                SearchAfter.newBuilder().setScore(random.nextFloat(-1, 50)).setId(ByteString.copyFrom(id));
+        if (random.nextBoolean()) {
+            lastHit.setSortValue(random.nextLong());
+        }
         return new Cursor(
                 values[0],
                 values[1],
@@ -58,6 +59,6 @@ class CursorCodecTest {
                         .setDocumentCount(7)
                         .addDocumentFrequencies(300)
                         .build(),
-                lastHit);
+                lastHit.build());
     }
 }

@@ -1,0 +1,102 @@
+package io.tidemark.broker.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.TextConditions.Match;
+import io.tidemark.text.Analyzer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HighlighterTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            refund   | 😀 Refunds for <b>CAFÉ</b>                   | 😀 [Refunds] for
+            the caf  | 😀 Refunds for <b>CAFÉ</b>                   | for <b>[CAFÉ]</b>
+            東京都    | 私は東京都に住む                              | 私は[東京都]に住む
+            red fox  | red one two three four five the red fox ran | [red] one two three~five the [red] [fox] ran
+            a        | abcdefghijklmnopqrstuvwxyz                  | [abcdefghijklmnopqrst]
+            """)
+    void marksMatchesInCodePoints(String query, String text, String expected) {
+        List<Snippet> snippets = listSnippets(query, text, Statistics.getDefaultInstance(), 2, 20);
+
+        assertThat(snippets.stream().map(HighlighterTest::markMatches).collect(Collectors.joining("~")))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void prefersARareTermToSeveralCommonOnes() {
+        Statistics statistics = Statistics.newBuilder()
+                .setDocumentCount(100)
+                .addAllDocumentFrequencies(List.of(90L, 90L, 1L))
+                .build();
+
+        assertThat(listSnippets("the of kettle", "the of one two three kettle", statistics, 1, 10))
+                .map(HighlighterTest::markMatches)
+                .containsExactly("[kettle]");
+    }
+
+    @Test
+    void snippetsAreDisjointBoundedSubstringsWithMatches() {
+        List<String> parts = List.of(" ", " ", "\n", "a", "b", "runs", "東", "京", "😀", "\u0301", "½", "ﷺ", "\u00AD");
+        Random random = new Random(1);
+        for (int round = 0; round < 20_000; round++) {
+            String text = generateText(random, parts, 80);
+            String query = generateText(random, parts, 10) + " ";
+            int maxCount = 1 + random.nextInt(5);
+            int maxLength = 10 + random.nextInt(20);
+            List<Snippet> snippets = listSnippets(query, text, Statistics.getDefaultInstance(), maxCount, maxLength);
+
+            assertThat(snippets.size()).isLessThanOrEqualTo(maxCount);
+            assertThat(snippets.isEmpty()).isEqualTo(Collections.disjoint(listTokens(text), listTokens(query)));
+            int previousEnd = 0;
+            for (Snippet snippet : snippets) {
+                assertThat(snippet.start()).isGreaterThanOrEqualTo(previousEnd);
+                assertThat(snippet.end() - snippet.start()).isBetween(1, maxLength);
+                assertThat(snippet.text())
+                        .isEqualTo(text.substring(
+                                text.offsetByCodePoints(0, snippet.start()),
+                                text.offsetByCodePoints(0, snippet.end())));
+                assertThat(snippet.matchOffsets().asList())
+                        .isNotEmpty()
+                        .isSorted()
+                        .allMatch(offset -> offset >= snippet.start() && offset <= snippet.end());
+                previousEnd = snippet.end();
+            }
+        }
+    }
+
+    private static String generateText(Random random, List<String> parts, int maxPartCount) {
+        return random.ints(random.nextInt(maxPartCount), 0, parts.size())
+                .mapToObj(parts::get)
+                .collect(Collectors.joining());
+    }
+
+    private static List<ByteString> listTokens(String text) {
+        return Analyzer.listTokens(AnalyzerKind.ENGLISH, ByteString.copyFromUtf8(text));
+    }
+
+    private static List<Snippet> listSnippets(String query, String text, Statistics statistics, int count, int length) {
+        ParsedQuery parsed = QueryParser.parseQuery(
+                        ByteString.copyFromUtf8(query), new QuerySyntax(Match.ANY, false, false, true))
+                .applyAnalyzer(AnalyzerKind.ENGLISH);
+        return new Highlighter(parsed, statistics, new HighlightOptions(count, length))
+                .listSnippets(ByteString.copyFromUtf8(text));
+    }
+
+    private static String markMatches(Snippet snippet) {
+        StringBuilder marked = new StringBuilder(snippet.text());
+        for (int index = snippet.matchOffsets().length() - 1; index >= 0; index--) {
+            int offset = snippet.matchOffsets().get(index) - snippet.start();
+            marked.insert(snippet.text().offsetByCodePoints(0, offset), index % 2 == 0 ? '[' : ']');
+        }
+        return marked.toString();
+    }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.broker.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.TextConditions;
+import io.tidemark.api.proto.TextConditions.Match;
+import io.tidemark.api.proto.TextConditions.Phrase;
+import io.tidemark.text.Analyzer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryParserTest {
+    private static final QuerySyntax FULL = new QuerySyntax(Match.ANY, true, true, true);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a "b c" d          | a b c d | b c |      | d
+            “B c” -d.e -"f g"  | b c     | b c | d e,f g |
+            a "b c             | a b c   | b c |      |
+            a-b "" - -! ba!    | a b ba  |     |      | ba
+            -a"b c"-d          | b c d   | b c | a    | d
+            "a -b" "a  -b"     | a b     | a b |      |
+            `a `               | a       |     |      |
+            a\u3000-東京都      | a       |     | 東京 京都 |
+            -a                 |         |     | a    |
+            """)
+    void splitsPhrasesExclusionsAndThePrefix(
+            String text, String terms, String required, String excluded, String prefix) {
+        ParsedQuery query = parseQuery(text, FULL);
+        TextConditions conditions = getConditions(query);
+
+        assertThat(joinTokens(query.terms())).isEqualTo(Objects.toString(terms, ""));
+        assertThat(joinPhrases(conditions.getRequiredPhrasesList())).isEqualTo(Objects.toString(required, ""));
+        assertThat(joinPhrases(conditions.getExcludedPhrasesList())).isEqualTo(Objects.toString(excluded, ""));
+        assertThat(conditions.getPrefix().toStringUtf8()).isEqualTo(Objects.toString(prefix, ""));
+    }
+
+    @Test
+    void eachOperatorIsOptIn() {
+        String text = "\"a b\" -\"c d\"";
+
+        assertThat(parseQuery(text, QuerySyntax.PLAIN).conditions()).isNull();
+        assertThat(joinTokens(parseQuery(text, new QuerySyntax(Match.ANY, false, true, false))
+                        .terms()))
+                .isEqualTo("a b d");
+        assertThat(joinPhrases(getConditions(parseQuery(text, new QuerySyntax(Match.ANY, true, false, false)))
+                        .getRequiredPhrasesList()))
+                .isEqualTo("a b,c d");
+    }
+
+    @Test
+    void stemsEverythingButThePrefix() {
+        ParsedQuery query =
+                parseQuery("ponies pony \"runs fast\" -jumping running", FULL).applyAnalyzer(AnalyzerKind.ENGLISH);
+        TextConditions conditions = getConditions(query);
+
+        assertThat(joinTokens(query.terms())).isEqualTo("poni run fast");
+        assertThat(joinPhrases(conditions.getRequiredPhrasesList())).isEqualTo("run fast");
+        assertThat(joinPhrases(conditions.getExcludedPhrasesList())).isEqualTo("jump");
+        assertThat(conditions.getPrefix().toStringUtf8()).isEqualTo("running");
+        assertThat(conditions.getPrefixTermIndex()).isEqualTo(1);
+        assertThat(conditions.getIsPrefixTermRequired()).isTrue();
+    }
+
+    @Test
+    void everyTextIsAQueryWithConsistentParts() {
+        List<String> parts =
+                List.of("\"", "“", "”", "-", " ", "\u00A0", "a", "runs", "東", "京", "😀", "\u0301", "½", "\0");
+        Random random = new Random(1);
+        for (int round = 0; round < 50_000; round++) {
+            String text = random.ints(random.nextInt(12), 0, parts.size())
+                    .mapToObj(parts::get)
+                    .collect(Collectors.joining());
+            QuerySyntax syntax =
+                    new QuerySyntax(Match.ALL, random.nextBoolean(), random.nextBoolean(), random.nextBoolean());
+            AnalyzerKind analyzer = AnalyzerKind.forNumber(random.nextInt(2));
+            ParsedQuery query = parseQuery(text, syntax).applyAnalyzer(analyzer);
+
+            assertThat(query.terms()).as(text).isEqualTo(Analyzer.listDistinctTokens(analyzer, query.embeddedText()));
+            assertThat(getConditions(query).getRequiredPhrasesList())
+                    .allMatch(phrase ->
+                            phrase.getTokensCount() > 0 && query.terms().containsAll(phrase.getTokensList()));
+            if (query.hasPrefix()) {
+                assertThat(query.terms().get(getConditions(query).getPrefixTermIndex()))
+                        .isEqualTo(Analyzer.stemToken(
+                                analyzer, getConditions(query).getPrefix()));
+            }
+        }
+    }
+
+    private static ParsedQuery parseQuery(String text, QuerySyntax syntax) {
+        return QueryParser.parseQuery(ByteString.copyFromUtf8(text), syntax);
+    }
+
+    private static TextConditions getConditions(ParsedQuery query) {
+        return Objects.requireNonNullElse(query.conditions(), TextConditions.getDefaultInstance());
+    }
+
+    private static String joinPhrases(List<Phrase> phrases) {
+        return phrases.stream()
+                .map(phrase -> joinTokens(phrase.getTokensList()))
+                .collect(Collectors.joining(","));
+    }
+
+    private static String joinTokens(List<ByteString> tokens) {
+        return tokens.stream().map(ByteString::toStringUtf8).collect(Collectors.joining(" "));
+    }
+}

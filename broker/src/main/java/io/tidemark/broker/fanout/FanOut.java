@@ -140,7 +140,7 @@ public final class FanOut implements AutoCloseable {
             if (owner.isInterrupted()) {
                 throw new TidemarkException(ErrorCode.UNAVAILABLE, "The broker is stopping; retry on another broker");
             }
-            LockSupport.parkNanos(wakeupNanos - nowNanos);
+            CoarseTimer.parkNanos(wakeupNanos - nowNanos);
         }
     }
 }

@@ -24,7 +24,7 @@ final class CallQueue {
 
     private static final int BATCH_INTERVAL_FACTOR = 4;
     private static final int MAX_LOOKUP_ID_COUNT = 128;
-    private static final int MAX_LOOKUP_BATCH_SIZE = 8;
+    private static final int MAX_LOOKUP_BATCH_SIZE = 32;
     /** A queue that has not been empty for this long is overloaded; a shorter one is absorbing a burst. */
     private static final long STANDING_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** Under overload a search may spend this fraction of its timeout in the queue: 62 ms by default. */

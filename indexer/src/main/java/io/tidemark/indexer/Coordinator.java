@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +40,17 @@ final class Coordinator {
     private static final int FLUSH_THRESHOLD_DIVISOR = 3;
 
     private static final long LARGE_MERGE_SIZE = 50_000;
+    /** A partition has a backlog if its flush is overdue by this much. */
+    private static final Duration BACKLOG_LAG = Duration.ofSeconds(10);
+    /** A larger segment is rarely merged, and is downloaded then, so that an indexer needs no copy of its partitions. */
+    private static final long MAX_CACHED_SEGMENT_SIZE = 1 << 19;
 
     private final String nodeName;
     private final ClusterView view;
     private final LogClient log;
     private final SegmentBuilder builder;
     private final long maxBufferBytes;
+    private final long backlogMicros;
     private final StepLoop loop = new StepLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
     private final ExecutorService taskExecutor =
             Executors.newCachedThreadPool(BackgroundThreads.createFactory("indexer-task-"));
@@ -69,6 +75,8 @@ final class Coordinator {
         this.log = log;
         this.builder = builder;
         this.maxBufferBytes = maxBufferBytes;
+        this.backlogMicros =
+                TimeUnit.MICROSECONDS.convert(config.settings().flushInterval().plus(BACKLOG_LAG));
         this.committer = new EditCommitter(nodeName, controller, loop, this::finishTask, attemptListener);
         this.schedule =
                 new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());
@@ -153,12 +161,14 @@ final class Coordinator {
     /** The partitions with the most segments go first, because their queries gain the most. */
     private void startMerges(long nowNanos) {
         Retention retention = builder.getRetention();
+        // Readers defer the manifests of a backlog, so merges that later flushes would repeat gain nothing.
+        long backlogTs = view.getLatestCut().getTs() - backlogMicros;
         assignedPartitions.stream()
                 .mapToObj(view::getManifest)
                 .filter(manifest -> manifest.getSegmentsCount() > 0)
                 .sorted(Comparator.comparingInt(manifest -> -manifest.getSegmentsCount()))
                 .forEachOrdered(manifest -> states.get(manifest.getPartition())
-                        .selectMerge(manifest.getSegmentsList(), retention)
+                        .selectMerge(manifest.getSegmentsList(), retention, manifest.getFlushedTs() < backlogTs)
                         .ifPresent(merge -> startMerge(manifest.getPartition(), merge, nowNanos)));
     }
 
@@ -239,12 +249,17 @@ final class Coordinator {
     private void deleteStaleFiles() {
         for (int partition : staleCachePartitions.stream().toArray()) {
             staleCachePartitions.clear(partition);
-            Set<String> currentKeys = assignedPartitions.get(partition)
-                    ? Set.copyOf(ObjectKeys.listKeys(view.getManifest(partition).getSegmentsList()))
-                    : Set.of();
+            List<SegmentInfo> segments = assignedPartitions.get(partition)
+                    ? view.getManifest(partition).getSegmentsList()
+                    : List.of();
+            builder.retainOpenSegments(partition, segments);
+            Set<String> cachedKeys = Set.copyOf(ObjectKeys.listKeys(segments.stream()
+                    .filter(segment -> MergePolicy.getSize(segment) <= MAX_CACHED_SEGMENT_SIZE
+                            || builder.isOpen(partition, segment))
+                    .toList()));
             PartitionState state = states.get(partition);
             try {
-                builder.retainFiles(partition, key -> currentKeys.contains(key) || state.usesFile(key));
+                builder.retainFiles(partition, key -> cachedKeys.contains(key) || state.usesFile(key));
             } catch (IOException e) {
                 LOG.warn("Cannot clean the local cache of partition {}: {}", partition, e.toString());
             }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.apache.lucene.util.IOSupplier;
 
 /**
@@ -33,10 +32,14 @@ final class OpenSegments {
         return segment;
     }
 
-    /** Closes each segment that has a file whose key is not retained. */
-    synchronized void retainSegments(Predicate<String> isKeyRetained) {
+    synchronized boolean isOpen(SegmentInfo info) {
+        return segmentsByName.containsKey(info.getName());
+    }
+
+    /** Releases the segments that are not among {@code retained}. */
+    synchronized void retainSegments(List<SegmentInfo> retained) {
         for (Segment segment : List.copyOf(segmentsByName.values())) {
-            if (!ObjectKeys.listKeys(List.of(segment.getInfo())).stream().allMatch(isKeyRetained)) {
+            if (!retained.contains(segment.getInfo())) {
                 segmentsByName.remove(segment.getName());
                 segment.close();
             }

@@ -52,7 +52,7 @@ final class PartitionState {
     }
 
     /** Segments that are newer than a running merge can be merged beside it, so they do not pile up during a long one. */
-    Optional<MergePolicy.Merge> selectMerge(List<SegmentInfo> segments, Retention retention) {
+    Optional<MergePolicy.Merge> selectMerge(List<SegmentInfo> segments, Retention retention, boolean isLazy) {
         long mergingThroughTs = segments.stream()
                 .filter(segment -> segment.getExpiresTs() == 0 && isMerging(segment))
                 .mapToLong(SegmentInfo::getThroughTs)
@@ -63,7 +63,9 @@ final class PartitionState {
                         segment.getExpiresTs() == 0 ? segment.getThroughTs() > mergingThroughTs : !isMerging(segment))
                 .toList();
         // Tombstones must be kept if an older segment was hidden from the policy.
-        return MergePolicy.selectMerge(candidates, retention)
+        return (isLazy
+                        ? MergePolicy.selectLazyMerge(candidates, retention)
+                        : MergePolicy.selectMerge(candidates, retention))
                 .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs == 0));
     }
 

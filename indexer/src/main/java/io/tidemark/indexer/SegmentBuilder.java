@@ -50,8 +50,7 @@ final class SegmentBuilder {
         List<Segment> olderSources = new ArrayList<>();
         try {
             for (SegmentInfo info : olderSegments) {
-                olderSources.add(openSegments
-                        .computeIfAbsent(partition, _ -> new OpenSegments())
+                olderSources.add(getOpenSegments(partition)
                         .acquireSegment(
                                 info,
                                 () -> readSegments(
@@ -99,15 +98,24 @@ final class SegmentBuilder {
     }
 
     void retainFiles(int partition, Predicate<String> isKeyRetained) throws IOException {
-        OpenSegments segments = openSegments.get(partition);
-        if (segments != null) {
-            segments.retainSegments(isKeyRetained);
-        }
         getCache(partition).retainObjects(isKeyRetained);
     }
 
+    /** Closes the partition's other segments, once no flush reads them. */
+    void retainOpenSegments(int partition, List<SegmentInfo> segments) {
+        getOpenSegments(partition).retainSegments(segments);
+    }
+
+    boolean isOpen(int partition, SegmentInfo segment) {
+        return getOpenSegments(partition).isOpen(segment);
+    }
+
     void closeSegments() {
-        openSegments.values().forEach(segments -> segments.retainSegments(_ -> false));
+        openSegments.values().forEach(segments -> segments.retainSegments(List.of()));
+    }
+
+    private OpenSegments getOpenSegments(int partition) {
+        return openSegments.computeIfAbsent(partition, _ -> new OpenSegments());
     }
 
     private List<SegmentInfo> uploadSegments(int partition, List<SegmentInfo> segments) throws IOException {

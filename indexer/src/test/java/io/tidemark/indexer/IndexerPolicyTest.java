@@ -41,12 +41,13 @@ class IndexerPolicyTest {
                         .build())
                 .toList();
         PartitionState state = new PartitionState();
-        assertThat(state.selectMerge(segments, Retention.KEEP_ALL)).contains(new MergePolicy.Merge(segments, true));
+        assertThat(state.selectMerge(segments, Retention.KEEP_ALL, /* isLazy= */ false))
+                .contains(new MergePolicy.Merge(segments, true));
 
         ManifestEdit.Builder edit =
                 ManifestEdit.newBuilder().addRemovedSegments("s0").addRemovedSegments("s1");
         state.addTask(new Task(Task.Kind.LARGE_MERGE, "output", edit, List.of(), () -> {}));
-        assertThat(state.selectMerge(segments, Retention.KEEP_ALL))
+        assertThat(state.selectMerge(segments, Retention.KEEP_ALL, /* isLazy= */ false))
                 .contains(new MergePolicy.Merge(segments.subList(2, 4), false));
     }
 

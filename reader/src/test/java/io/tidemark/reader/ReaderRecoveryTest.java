@@ -9,10 +9,13 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.fake.FakeController;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
-import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +50,7 @@ class ReaderRecoveryTest extends ReaderFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"none", "checkpoint", ".rows"})
-    void restartAfterCrashRestoresIntactRuns(String corruptSuffix) throws Exception {
+    void restartRestoresIntactRuns(String corruptSuffix) throws Exception {
         long snapshotTs = cluster.writeRecords(2500);
         startReader(Role.KEYWORD_READER);
         Path runs = directory.resolve("keyword-reader/keyword-reader/runs");
@@ -55,11 +58,7 @@ class ReaderRecoveryTest extends ReaderFixture {
                         .filter(name -> name.endsWith("checkpoint"))
                         .count()
                 == 3);
-        // A clean shutdown deletes the runs, so they are moved aside first.
-        Path savedRuns = Files.move(runs, directory.resolve("saved-runs"));
         stopNodes();
-        IOUtils.rm(runs);
-        Files.move(savedRuns, runs);
         for (Path file : FakeCluster.listFiles(runs)) {
             if (file.toString().endsWith(corruptSuffix)) {
                 FakeCluster.corruptFile(file);
@@ -69,6 +68,27 @@ class ReaderRecoveryTest extends ReaderFixture {
         verifyKeywordLane(startReader(Role.KEYWORD_READER), snapshotTs);
         assertThat(countDeltaRows()).isEqualTo(5000);
         waitUntil(() -> Files.notExists(runs.resolveSibling("previous-runs")));
+    }
+
+    @Test
+    void downloadsASegmentAgainThatIsDamagedWhileItIsOpen() throws Exception {
+        long snapshotTs = cluster.writeRecords(300);
+        startIndexer();
+        cluster.waitUntilFlushed();
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        Path file = FakeCluster.listFiles(directory.resolve("keyword-reader/keyword-reader/segments")).stream()
+                .filter(path -> path.toString().endsWith(".text"))
+                .findFirst()
+                .orElseThrow();
+        int downloadCount = cluster.store.downloadCount.get();
+
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.wrap("damage".getBytes(StandardCharsets.UTF_8)), 70);
+        }
+
+        waitUntil(() -> cluster.store.downloadCount.get() > downloadCount);
+        reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(1));
+        verifyKeywordLane(reader, snapshotTs);
     }
 
     @Test

@@ -17,10 +17,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReaderServingTest extends ReaderFixture {
-    @Test
-    void bothLanesServeEverySnapshotAcrossFlushesAndMerges() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bothLanesServeEverySnapshotAcrossFlushesAndMerges(boolean isWorkloadConditional) throws Exception {
+        cluster.isWorkloadConditional = isWorkloadConditional;
         startIndexer();
         ReaderConnection keywordReader = startReader(Role.KEYWORD_READER);
         ReaderConnection vectorReader = startReader(Role.VECTOR_READER);

@@ -50,7 +50,7 @@ final class DeltaBacklogScenario extends Scenario {
     @Option(
             names = "--distinct-rows",
             paramLabel = "N",
-            defaultValue = "4500000",
+            defaultValue = "30000000",
             description = "Their distinct ids; further rows replace earlier ones, which needs less disk.")
     private long distinctRowCount;
 

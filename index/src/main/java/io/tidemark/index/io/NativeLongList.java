@@ -11,6 +11,8 @@ import org.apache.lucene.util.IntroSorter;
 public final class NativeLongList {
     private static final int PAGE_SHIFT = 12;
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
+    /** Sorting a copy on the heap is several times faster. */
+    private static final int MAX_HEAP_SORT_SIZE = 1 << 20;
 
     private final Arena arena;
     private MemorySegment[] pages = new MemorySegment[1];
@@ -47,6 +49,15 @@ public final class NativeLongList {
 
     /** Sorts records [start, end), each of {@code width} longs, by their first long. */
     public void sortRecords(int start, int end, int width) {
+        if (width == 1 && end - start <= MAX_HEAP_SORT_SIZE) {
+            long[] values = new long[end - start];
+            Arrays.setAll(values, index -> get(start + index));
+            Arrays.sort(values);
+            for (int index = 0; index < values.length; index++) {
+                set(start + index, values[index]);
+            }
+            return;
+        }
         new IntroSorter() {
             private long pivot;
 

@@ -147,7 +147,7 @@ final class DeltaCompactor {
     }
 
     private List<SegmentInfo> selectMerge(List<SegmentInfo> runs) {
-        return MergePolicy.selectRunMerge(runs, options.retention().get().gcHorizonTs());
+        return MergePolicy.selectRunMerge(runs, options.retention().get().gcHorizonTs(), state.isBulkLoading());
     }
 
     private boolean isLarge(List<SegmentInfo> runs) {

@@ -6,14 +6,18 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.RowSource;
+import io.tidemark.index.segment.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +27,8 @@ import java.util.stream.Stream;
 public final class PartitionIndex implements AutoCloseable {
     /** Bounds the heap of a partition whose background sealing falls behind. */
     private static final int MAX_FROZEN_HEAD_COUNT = 8;
+    /** A delta of this many heads is read in milliseconds. */
+    private static final int SMALL_DELTA_HEAD_COUNT = 64;
 
     private final PartitionOptions options;
     private final PartitionState state;
@@ -32,6 +38,9 @@ public final class PartitionIndex implements AutoCloseable {
     private final Object applyLock = new Object();
 
     private final Object manifestLock = new Object();
+    private final LongAdder snapshotCount = new LongAdder();
+    /** The operations in runs that a deferred manifest covers. */
+    private volatile long deferredOperationCount;
 
     /**
      * @param segmentDirectory where the caller downloads segment files; never modified here, and may be shared
@@ -124,7 +133,57 @@ public final class PartitionIndex implements AutoCloseable {
                 compactor.sealFrozenHeads();
             }
             installer.installManifest(manifest);
+            deferredOperationCount = 0;
         }
+    }
+
+    /**
+     * Returns true if a manifest with {@code flushedTs} should wait for a later one. Installing it reads every run that
+     * remains, so that is done only if they are small, or smaller than those that it removes. The installations while a
+     * backlog drains then take linear time in total.
+     */
+    public boolean deferManifest(long flushedTs) {
+        try (SourceList sources = state.acquireSources()) {
+            long removedCount = 0;
+            long remainingCount = 0;
+            long coveredCount = 0;
+            for (Segment run : sources.runs) {
+                if (run.getThroughTs() <= flushedTs) {
+                    removedCount += run.getOperationCount();
+                } else {
+                    remainingCount += run.getOperationCount();
+                    coveredCount += run.getAfterTs() < flushedTs ? run.estimateOperationCount(flushedTs) : 0;
+                }
+            }
+            boolean isDeferred = remainingCount
+                    > Math.max(removedCount, (long) SMALL_DELTA_HEAD_COUNT * options.headOperationLimit());
+            deferredOperationCount = isDeferred ? removedCount + coveredCount : 0;
+            return isDeferred;
+        }
+    }
+
+    /** Makes writes cheaper and queries dearer: heads grow to {@code headOperationLimit}, and runs are merged lazily. */
+    public void startBulkLoad(int headOperationLimit) {
+        state.setBulkHeadOperationLimit(Math.max(1, headOperationLimit));
+    }
+
+    /** Starts the seals and merges that a bulk load has postponed, if there was one. */
+    public void endBulkLoad() {
+        if (state.isBulkLoading()) {
+            state.setBulkHeadOperationLimit(0);
+            state.freezeFullHead();
+            compactor.scheduleCompaction();
+        }
+    }
+
+    /** Returns the number of snapshots that were ever acquired. */
+    public long countSnapshots() {
+        return snapshotCount.sum();
+    }
+
+    /** Returns the local files of the installed segments and runs, by path. Any of them can be deleted at any time. */
+    public Map<Path, SegmentFile> listFiles() {
+        return installer.listFiles();
     }
 
     /**
@@ -149,6 +208,7 @@ public final class PartitionIndex implements AutoCloseable {
                     ErrorCode.SNAPSHOT_EXPIRED,
                     "snapshot_ts " + snapshotTs + " is below the oldest retained snapshot, " + gcHorizonTs);
         }
+        snapshotCount.increment();
         return new PartitionSnapshot(sources, snapshotTs);
     }
 
@@ -161,12 +221,18 @@ public final class PartitionIndex implements AutoCloseable {
         return state.peekSources().flushedTs;
     }
 
-    /** Returns the number of applied operations above {@link #getFlushedTs()}. */
+    /** Returns the number of applied operations above {@link #getFlushedTs()}, or about those above a deferred manifest. */
     public long countDeltaOperations() {
         SourceList sources = state.peekSources();
-        return Stream.concat(sources.runs.stream(), sources.heads.stream())
+        long operationCount = Stream.concat(sources.runs.stream(), sources.heads.stream())
                 .mapToLong(RowSource::getOperationCount)
                 .sum();
+        return Math.max(0, operationCount - deferredOperationCount);
+    }
+
+    /** As {@link #close()}, but leaves the runs' files for {@link #restoreRuns}. */
+    public void closeKeepingRuns() {
+        installer.closeKeepingRuns();
     }
 
     /** Open snapshots stay valid until they are closed. */

@@ -2,6 +2,7 @@ package io.tidemark.index.partition;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
@@ -45,7 +46,12 @@ public final class PartitionSnapshot implements AutoCloseable {
 
     /** Returns the live document, or null. Requires {@code StoredTextComponent}. */
     public @Nullable StoredDocument fetchDocument(long collectionId, ByteString id) {
-        StoredDocument document = readDocument(new DocumentKey(collectionId, id));
+        return fetchDocument(collectionId, id, FetchRequest.getDefaultInstance());
+    }
+
+    /** @param fields says whether the text and the vector are omitted */
+    public @Nullable StoredDocument fetchDocument(long collectionId, ByteString id, FetchRequest fields) {
+        StoredDocument document = readDocument(new DocumentKey(collectionId, id), fields);
         return document == null || document.getIsDeleted() ? null : document;
     }
 
@@ -66,7 +72,8 @@ public final class PartitionSnapshot implements AutoCloseable {
         DocumentKey previous = after;
         while (page.getDocumentsCount() < maxDocumentCount && remainingBytes >= 0 && keys.hasNext()) {
             DocumentKey key = keys.next();
-            StoredDocument document = key.equals(previous) ? null : readDocument(key);
+            StoredDocument document =
+                    key.equals(previous) ? null : readDocument(key, FetchRequest.getDefaultInstance());
             previous = key;
             if (document != null) {
                 page.addDocuments(document);
@@ -77,7 +84,7 @@ public final class PartitionSnapshot implements AutoCloseable {
     }
 
     /** Returns null if the key has neither a live row nor a version. */
-    private @Nullable StoredDocument readDocument(DocumentKey key) {
+    private @Nullable StoredDocument readDocument(DocumentKey key, FetchRequest fields) {
         StoredDocument.Builder document = StoredDocument.newBuilder().setId(key.getId());
         long version = RowSource.findVersion(sources.newestFirst, key, snapshotTs);
         if (version != RowSource.NO_VERSION) {
@@ -88,8 +95,8 @@ public final class PartitionSnapshot implements AutoCloseable {
             if (row >= 0) {
                 StoredText stored = source.getIndex(StoredTextComponent.INSTANCE);
                 return document.setCommitTs(source.getRows().getCommitTs(row))
-                        .setText(stored.getText(row))
-                        .setVector(stored.getVector(row))
+                        .setText(fields.getOmitsText() ? ByteString.EMPTY : stored.getText(row))
+                        .setVector(fields.getOmitsVector() ? ByteString.EMPTY : stored.getVector(row))
                         .setAttributes(source.getAttributes(row))
                         .build();
             }

@@ -5,7 +5,6 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.ResolvedMutation;
-import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +29,7 @@ final class PartitionState {
     private volatile SourceList sources = new SourceList(0, List.of(), List.of(), List.of());
     private volatile long appliedTs;
     private volatile boolean isClosed;
+    private volatile int bulkHeadOperationLimit;
     /** The last head, unless that one is frozen. */
     private @Nullable HeadSource activeHead;
     /** No head that starts below this timestamp may grow past it. */
@@ -81,9 +81,7 @@ final class PartitionState {
             }
             HeadSource head = activeHead;
             if (isLargeRequest(mutations.subList(index, end))
-                    || (head != null
-                            && (head.isFull(options.headOperationLimit())
-                                    || (head.getAfterTs() < boundaryTs && commitTs > boundaryTs)))) {
+                    || (head != null && (isFull(head) || (head.getAfterTs() < boundaryTs && commitTs > boundaryTs)))) {
                 activeHead = null;
                 appliedTs = commitTs - 1;
                 return index;
@@ -120,25 +118,37 @@ final class PartitionState {
         if (resolved == null) {
             return;
         }
-        HeadSource head = activeHead == null ? addHead(mutation.commitTs() - 1) : activeHead;
-        if (head.appendMutation(resolved)) {
-            return;
+        if (activeHead == null) {
+            addHead(mutation.commitTs() - 1);
         }
-        List<RowSource> newestFirst = sources.newestFirst;
-        for (int index = 1; index < newestFirst.size(); index++) {
-            if (newestFirst.get(index).endLiveRow(resolved.key(), mutation.commitTs())) {
-                return;
-            }
-        }
+        HeadSource.applyMutation(resolved, sources.newestFirst);
     }
 
-    private HeadSource addHead(long afterTs) {
+    private void addHead(long afterTs) {
         HeadSource head = new HeadSource(createSourceName(), afterTs, options.components());
         List<HeadSource> heads = new ArrayList<>(sources.heads);
         heads.add(head);
         swapSources(new SourceList(sources.flushedTs, sources.segments, sources.runs, heads));
         activeHead = head;
-        return head;
+    }
+
+    boolean isBulkLoading() {
+        return bulkHeadOperationLimit > 0;
+    }
+
+    /** @param limit zero ends the bulk load */
+    void setBulkHeadOperationLimit(int limit) {
+        bulkHeadOperationLimit = limit;
+    }
+
+    synchronized void freezeFullHead() {
+        if (activeHead != null && isFull(activeHead)) {
+            activeHead = null;
+        }
+    }
+
+    private boolean isFull(HeadSource head) {
+        return head.isFull(Math.max(options.headOperationLimit(), bulkHeadOperationLimit));
     }
 
     /** Call it only between write requests. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -162,6 +163,26 @@ final class SourceInstaller {
                 SegmentFiles.deleteFiles(runDirectory, info);
             }
         }
+    }
+
+    Map<Path, SegmentFile> listFiles() {
+        SourceList sources = state.peekSources();
+        Map<Path, SegmentFile> files = new LinkedHashMap<>();
+        addFiles(segmentDirectory, sources.segments, files);
+        addFiles(runDirectory, sources.runs, files);
+        return files;
+    }
+
+    private void addFiles(Path directory, List<Segment> segments, Map<Path, SegmentFile> files) {
+        for (SegmentInfo info : listInfos(segments)) {
+            for (SegmentFile file : SegmentFiles.listRequiredFiles(info, options.components())) {
+                files.put(directory.resolve(SegmentFiles.getFileName(info, file)), file);
+            }
+        }
+    }
+
+    synchronized void closeKeepingRuns() {
+        state.close();
     }
 
     /** Closes the partition and deletes its runs. */

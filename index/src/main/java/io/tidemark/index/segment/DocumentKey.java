@@ -14,6 +14,9 @@ public final class DocumentKey implements Comparable<DocumentKey> {
     /** Part of the file format. */
     final long hash;
 
+    /** The id's first 8 bytes, big-endian, which decide most comparisons. */
+    private final long idPrefix;
+
     public DocumentKey(long collectionId, ByteString id) {
         this(collectionId, id.toByteArray());
     }
@@ -22,6 +25,7 @@ public final class DocumentKey implements Comparable<DocumentKey> {
         this.collectionId = collectionId;
         this.id = id;
         this.hash = Hashing.farmHashFingerprint64().hashBytes(id).asLong() + collectionId * GOLDEN_RATIO;
+        this.idPrefix = Long.reverseBytes(RowHeaders.readIdWord(id, 0));
     }
 
     public ByteString getId() {
@@ -30,8 +34,11 @@ public final class DocumentKey implements Comparable<DocumentKey> {
 
     @Override
     public int compareTo(DocumentKey other) {
-        return collectionId != other.collectionId
-                ? Long.compare(collectionId, other.collectionId)
+        if (collectionId != other.collectionId) {
+            return Long.compare(collectionId, other.collectionId);
+        }
+        return idPrefix != other.idPrefix
+                ? Long.compareUnsigned(idPrefix, other.idPrefix)
                 : Arrays.compareUnsigned(id, other.id);
     }
 

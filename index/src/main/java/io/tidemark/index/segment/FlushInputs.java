@@ -55,7 +55,7 @@ final class FlushInputs implements AutoCloseable {
             heads.add(new HeadSource(name, mutation.commitTs() - 1, components));
             newestFirst.addFirst(heads.getLast());
         }
-        heads.getLast().appendMutation(resolved);
+        HeadSource.applyMutation(resolved, newestFirst.subList(0, heads.size() + openRuns.size()));
     }
 
     /** Returns the sources, oldest first. */

@@ -1,6 +1,5 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.filter.AttributeTerms;
 import io.tidemark.index.spi.IndexComponent;
@@ -39,6 +38,16 @@ public final class HeadSource extends RowSource {
         indexes.put(component, head.getIndex());
     }
 
+    /** Appends to the first of {@code newestFirst}, which is a head, and ends the key's live row in any of them. */
+    public static void applyMutation(ResolvedMutation resolved, List<RowSource> newestFirst) {
+        boolean isEnded = ((HeadSource) newestFirst.getFirst()).appendMutation(resolved);
+        for (int index = 1; !isEnded && index < newestFirst.size(); index++) {
+            isEnded = newestFirst
+                    .get(index)
+                    .endLiveRow(resolved.key(), resolved.mutation().commitTs());
+        }
+    }
+
     /** Returns true if this head had the mutation's key, so that no older row is live. */
     @SuppressWarnings("NonAtomicVolatileUpdate")
     public boolean appendMutation(ResolvedMutation resolved) {
@@ -60,10 +69,6 @@ public final class HeadSource extends RowSource {
         }
         return rows.appendUpsert(
                 resolved.key(), commitTs, resolved.getClientVersion(), operation.getAttributes(), terms);
-    }
-
-    public boolean appendMutation(DocumentKey key, Mutation mutation) {
-        return appendMutation(new ResolvedMutation(key, mutation, null));
     }
 
     public boolean isFull(int operationLimit) {

@@ -4,78 +4,57 @@ import static io.tidemark.index.io.Columns.getInt;
 import static io.tidemark.index.io.Columns.getLong;
 
 import io.tidemark.index.io.Columns;
-import io.tidemark.index.io.NativeLongList;
-import java.lang.foreign.Arena;
+import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.stream.IntStream;
 
-/**
- * The sorted keys of a segment, with a linear-probing hash table over them. A slot holds 32 bits of the key's hash and
- * its index plus one, so the lookup of an absent key, which every insert does in every segment, reads one cache line.
- */
+/** The sorted keys of a segment, with the rows, operations and client versions of each. */
 final class KeyTable {
+    private static final int OPERATION_SAMPLE_COUNT = 256;
+    private static final PackedColumn EMPTY_COLUMN = PackedColumn.wrapArray(MemorySegment.NULL, 0, 0);
+
     private final MemorySegment collectionIds;
     private final MemorySegment collectionFirstKeys;
     private final MemorySegment idBytes;
-    private final MemorySegment idOffsets;
-    private final MemorySegment firstRows;
-    private final MemorySegment firstOperations;
-    private final MemorySegment operationTimestamps;
-    private final MemorySegment slots;
-    private final int slotCount;
-    private final MemorySegment firstVersions;
-    /** Pairs of commit timestamp and client version. */
-    private final MemorySegment versions;
+    private final PackedColumn idOffsets;
+    private final PackedColumn firstRows;
+    private final PackedColumn firstOperations;
+    private final PackedColumn operationTimestamps;
+    private final PackedColumn firstVersions;
+    private final PackedColumn versionTimestamps;
+    private final PackedColumn versions;
+    private final KeySlots slots;
 
-    KeyTable(MemorySegment body, int formatVersion) {
-        boolean hasVersionSections = formatVersion > RowsSection.MIN_FORMAT_VERSION;
-        firstVersions = hasVersionSections ? RowsSection.KEY_FIRST_VERSIONS.sliceBody(body) : body.asSlice(0, 0);
-        versions = hasVersionSections ? RowsSection.VERSIONS.sliceBody(body) : body.asSlice(0, 0);
-        collectionIds = RowsSection.COLLECTION_IDS.sliceBody(body);
-        collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(body);
-        idBytes = RowsSection.ID_BYTES.sliceBody(body);
-        idOffsets = RowsSection.KEY_ID_OFFSETS.sliceBody(body);
-        firstRows = RowsSection.KEY_FIRST_ROWS.sliceBody(body);
-        firstOperations = RowsSection.KEY_FIRST_OPERATIONS.sliceBody(body);
-        operationTimestamps = RowsSection.OPERATION_TIMESTAMPS.sliceBody(body);
-        slots = RowsSection.KEY_SLOTS.sliceBody(body);
-        slotCount = Columns.countLongs(slots);
+    KeyTable(SegmentFiles.Body file) {
+        collectionIds = RowsSection.COLLECTION_IDS.sliceBody(file.content());
+        collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(file.content());
+        idBytes = RowsSection.ID_BYTES.sliceBody(file.content());
+        idOffsets = RowsSection.KEY_ID_OFFSETS.openColumn(file, Long.BYTES);
+        firstRows = RowsSection.KEY_FIRST_ROWS.openColumn(file, Integer.BYTES);
+        firstOperations = RowsSection.KEY_FIRST_OPERATIONS.openColumn(file, Integer.BYTES);
+        operationTimestamps = RowsSection.OPERATION_TIMESTAMPS.openColumn(file, Long.BYTES);
+        firstVersions = openVersionColumn(file, RowsSection.KEY_FIRST_VERSIONS);
+        versionTimestamps = openVersionColumn(file, RowsSection.VERSION_TIMESTAMPS);
+        versions = openVersionColumn(file, RowsSection.VERSIONS);
+        slots = new KeySlots(file, getKeyCount());
     }
 
-    /** Returns the hash table for keys with these {@code hashes}, two thirds full. */
-    static MemorySegment buildSlots(NativeLongList hashes, Arena arena) {
-        int slotCount = Math.addExact(hashes.size(), hashes.size() / 2 + 1);
-        MemorySegment slots = arena.allocate(Columns.LONG, slotCount);
-        for (int key = 0; key < hashes.size(); key++) {
-            long hash = hashes.get(key);
-            int slot = getHomeSlot(hash, slotCount);
-            while (getLong(slots, slot) != 0) {
-                slot = slot + 1 == slotCount ? 0 : slot + 1;
-            }
-            slots.setAtIndex(Columns.LONG, slot, (hash << Integer.SIZE) | (key + 1L));
-        }
-        return slots;
+    private static PackedColumn openVersionColumn(SegmentFiles.Body file, RowsSection section) {
+        return file.formatVersion() == RowsSection.MIN_FORMAT_VERSION
+                ? EMPTY_COLUMN
+                : PackedColumn.openColumn(section.sliceBody(file.content()));
     }
 
-    private static int getHomeSlot(long hash, int slotCount) {
-        return (int) (((hash >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
+    int getKeyCount() {
+        return idOffsets.size() - 1;
     }
 
     /** Returns the key's index, or -1. */
     int findKey(DocumentKey key) {
-        for (int slot = getHomeSlot(key.hash, slotCount); ; slot = slot + 1 == slotCount ? 0 : slot + 1) {
-            long entry = getLong(slots, slot);
-            int index = (int) entry - 1;
-            if (entry == 0 || ((int) (entry >>> Integer.SIZE) == (int) key.hash && isKeyAt(index, key))) {
-                return index;
-            }
-        }
-    }
-
-    private boolean isKeyAt(int index, DocumentKey key) {
-        return compareId(index, key.id) == 0 && getKeyCollectionId(index) == key.collectionId;
+        return slots.findKey(
+                key.hash, index -> compareId(index, key.id) == 0 && getKeyCollectionId(index) == key.collectionId);
     }
 
     int getCollectionCount() {
@@ -99,35 +78,48 @@ final class KeyTable {
     }
 
     int getFirstRow(int key) {
-        return getInt(firstRows, key);
+        return firstRows.getInt(key);
     }
 
     long countOperations(long afterTs) {
+        if (afterTs == 0) {
+            return operationTimestamps.size();
+        }
         long count = 0;
-        for (int index = Columns.countLongs(operationTimestamps) - 1; index >= 0; index--) {
-            count += getLong(operationTimestamps, index) > afterTs ? 1 : 0;
+        for (int index = 0; index < operationTimestamps.size(); index++) {
+            count += operationTimestamps.getLong(index) > afterTs ? 1 : 0;
         }
         return count;
     }
 
+    /** Returns the approximate share of the operations that are at or below {@code throughTs}. */
+    double sampleOperations(long throughTs) {
+        int sampleCount = Math.min(OPERATION_SAMPLE_COUNT, operationTimestamps.size());
+        long count = IntStream.range(0, sampleCount)
+                .map(sample -> (int) ((long) sample * operationTimestamps.size() / sampleCount))
+                .filter(index -> operationTimestamps.getLong(index) <= throughTs)
+                .count();
+        return (double) count / Math.max(1, sampleCount);
+    }
+
     boolean hasOperationAfter(int key, long timestamp) {
-        int end = getInt(firstOperations, key + 1L);
-        return end > getInt(firstOperations, key) && getLong(operationTimestamps, end - 1L) > timestamp;
+        int end = firstOperations.getInt(key + 1);
+        return end > firstOperations.getInt(key) && operationTimestamps.getLong(end - 1) > timestamp;
     }
 
     boolean hasVersions() {
-        return versions.byteSize() > 0;
+        return versions.size() > 0;
     }
 
     private int getFirstVersion(int key) {
-        return hasVersions() ? getInt(firstVersions, key) : 0;
+        return hasVersions() ? firstVersions.getInt(key) : 0;
     }
 
     long findVersion(int key, long timestamp) {
         int start = getFirstVersion(key);
-        int end =
-                Columns.findFirst(start, getFirstVersion(key + 1), index -> getLong(versions, 2L * index) > timestamp);
-        return end == start ? RowSource.NO_VERSION : getLong(versions, 2L * end - 1);
+        int end = Columns.findFirst(
+                start, getFirstVersion(key + 1), index -> versionTimestamps.getLong(index) > timestamp);
+        return end == start ? RowSource.NO_VERSION : versions.getLong(end - 1);
     }
 
     Iterator<DocumentKey> iterateKeysAfter(DocumentKey after) {
@@ -144,15 +136,15 @@ final class KeyTable {
     }
 
     private int compareId(int key, byte[] id) {
-        return Columns.compareBytes(idBytes, getLong(idOffsets, key), getLong(idOffsets, key + 1L), id);
+        return Columns.compareBytes(idBytes, idOffsets.getLong(key), idOffsets.getLong(key + 1), id);
     }
 
     private byte[] copyId(int key) {
-        return Columns.copyBytes(idBytes, getLong(idOffsets, key), getLong(idOffsets, key + 1L));
+        return Columns.copyBytes(idBytes, idOffsets.getLong(key), idOffsets.getLong(key + 1));
     }
 
     Iterator<KeyEntry> iterateKeys() {
-        return IntStream.range(0, Columns.countLongs(idOffsets) - 1)
+        return IntStream.range(0, getKeyCount())
                 .<KeyEntry>mapToObj(StoredKeyEntry::new)
                 .iterator();
     }
@@ -172,8 +164,8 @@ final class KeyTable {
             versionCount = getFirstVersion(index + 1) - firstVersion;
             firstRow = getFirstRow(index);
             rowCount = getFirstRow(index + 1) - firstRow;
-            firstOperation = getInt(firstOperations, index);
-            operationCount = getInt(firstOperations, index + 1L) - firstOperation;
+            firstOperation = firstOperations.getInt(index);
+            operationCount = firstOperations.getInt(index + 1) - firstOperation;
         }
 
         @Override
@@ -198,7 +190,7 @@ final class KeyTable {
 
         @Override
         public long getOperationTs(int index) {
-            return getLong(operationTimestamps, (long) firstOperation + index);
+            return operationTimestamps.getLong(firstOperation + index);
         }
 
         @Override
@@ -208,12 +200,12 @@ final class KeyTable {
 
         @Override
         public long getVersionTs(int index) {
-            return getLong(versions, 2L * (firstVersion + index));
+            return versionTimestamps.getLong(firstVersion + index);
         }
 
         @Override
         public long getVersion(int index) {
-            return getLong(versions, 2L * (firstVersion + index) + 1);
+            return versions.getLong(firstVersion + index);
         }
     }
 }

@@ -17,8 +17,13 @@ public final class MergePolicy {
     private static final double OLDEST_SIZE_RATIO = 3;
     /** Lower, because every replica in both lanes repeats the merge, and the next flush discards its result. */
     private static final double RUN_SIZE_RATIO = 1.25;
-    /** Below this size, the fixed cost of a source outweighs the cost of rewriting it. */
-    private static final int MINIMUM_SIZE = 512;
+    /** While writes matter more than queries: about nine segments of one size are merged at a time. */
+    private static final double LAZY_SIZE_RATIO = 1.0 / 8;
+    /**
+     * Below this size, the fixed cost of a source outweighs the cost of rewriting it. Every flush rewrites a partition of
+     * up to three times this size.
+     */
+    private static final int MINIMUM_SIZE = 64;
 
     private static final int MAX_HISTORY_SEGMENT_COUNT = 8;
     private static final int HISTORY_MERGE_WIDTH = 4;
@@ -45,9 +50,16 @@ public final class MergePolicy {
                 .or(() -> selectRewrite(segments, retention));
     }
 
+    /** As {@link #selectMerge}, but leaves more segments and rewrites rows less often. */
+    public static Optional<Merge> selectLazyMerge(List<SegmentInfo> segments, Retention retention) {
+        return selectTieredMerge(segments, LAZY_SIZE_RATIO, LAZY_SIZE_RATIO)
+                .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()));
+    }
+
     /** Returns the inputs of the next merge among a delta's adjacent {@code runs}, or an empty list. */
-    public static List<SegmentInfo> selectRunMerge(List<SegmentInfo> runs, long gcHorizonTs) {
-        return selectTieredMerge(runs, RUN_SIZE_RATIO, RUN_SIZE_RATIO)
+    public static List<SegmentInfo> selectRunMerge(List<SegmentInfo> runs, long gcHorizonTs, boolean isLazy) {
+        double ratio = isLazy ? LAZY_SIZE_RATIO : RUN_SIZE_RATIO;
+        return selectTieredMerge(runs, ratio, ratio)
                 .or(() -> selectHistoryMerge(runs, gcHorizonTs))
                 .map(Merge::inputs)
                 .orElse(List.of());

@@ -2,11 +2,10 @@ package io.tidemark.index.segment;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.index.filter.AttributeIndex;
-import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.NativeLongList;
+import io.tidemark.index.io.PackedColumn;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;
@@ -37,7 +36,8 @@ final class RowsFileWriter {
     private final NativeLongList operationTimestamps;
     /** Filled only from the first key that has a version. */
     private final NativeLongList keyFirstVersions;
-    /** Pairs of commit timestamp and client version. */
+
+    private final NativeLongList versionTimestamps;
     private final NativeLongList versions;
 
     private final NativeLongList commitTimestamps;
@@ -66,6 +66,7 @@ final class RowsFileWriter {
         keyFirstOperations = new NativeLongList(arena);
         operationTimestamps = new NativeLongList(arena);
         keyFirstVersions = new NativeLongList(arena);
+        versionTimestamps = new NativeLongList(arena);
         versions = new NativeLongList(arena);
         commitTimestamps = new NativeLongList(arena);
         rowOrigins = new NativeLongList(arena);
@@ -94,7 +95,7 @@ final class RowsFileWriter {
         while (keyFirstVersions.size() <= getKeyCount()) {
             keyFirstVersions.add(0);
         }
-        versions.add(commitTs);
+        versionTimestamps.add(commitTs);
         versions.add(version);
     }
 
@@ -103,7 +104,7 @@ final class RowsFileWriter {
         int index = getKeyCount();
         if (keyFirstRows.get(index) == getRowCount()
                 && keyFirstOperations.get(index) == operationTimestamps.size()
-                && (versions.size() == 0 || keyFirstVersions.get(index) == versions.size() / 2)) {
+                && (versions.size() == 0 || keyFirstVersions.get(index) == versions.size())) {
             return;
         }
         if (index == 0 || collectionIds.get(collectionIds.size() - 1) != key.collectionId) {
@@ -118,7 +119,7 @@ final class RowsFileWriter {
         keyFirstRows.add(getRowCount());
         keyFirstOperations.add(operationTimestamps.size());
         if (versions.size() > 0) {
-            keyFirstVersions.add(versions.size() / 2);
+            keyFirstVersions.add(versions.size());
         }
     }
 
@@ -152,18 +153,14 @@ final class RowsFileWriter {
     private void writeKeySections() throws IOException {
         writeLongs(RowsSection.COLLECTION_IDS, collectionIds);
         writeInts(RowsSection.COLLECTION_FIRST_KEYS, collectionFirstKeys);
-        writeLongs(RowsSection.KEY_ID_OFFSETS, idOffsets);
-        writeInts(RowsSection.KEY_FIRST_ROWS, keyFirstRows);
-        writeInts(RowsSection.KEY_FIRST_OPERATIONS, keyFirstOperations);
-        writeLongs(RowsSection.OPERATION_TIMESTAMPS, operationTimestamps);
-        writeInts(RowsSection.KEY_FIRST_VERSIONS, keyFirstVersions);
-        writeLongs(RowsSection.VERSIONS, versions);
-        writeSection(RowsSection.KEY_SLOTS, () -> {
-            MemorySegment slots = KeyTable.buildSlots(keyHashes, arena);
-            for (int slot = 0; slot < Columns.countLongs(slots); slot++) {
-                output.writeLong(Columns.getLong(slots, slot));
-            }
-        });
+        writeColumn(RowsSection.KEY_ID_OFFSETS, idOffsets, /* isAscending= */ true);
+        writeColumn(RowsSection.KEY_FIRST_ROWS, keyFirstRows, /* isAscending= */ true);
+        writeColumn(RowsSection.KEY_FIRST_OPERATIONS, keyFirstOperations, /* isAscending= */ true);
+        writeColumn(RowsSection.OPERATION_TIMESTAMPS, operationTimestamps, /* isAscending= */ false);
+        writeColumn(RowsSection.KEY_FIRST_VERSIONS, keyFirstVersions, /* isAscending= */ true);
+        writeColumn(RowsSection.VERSION_TIMESTAMPS, versionTimestamps, /* isAscending= */ false);
+        writeColumn(RowsSection.VERSIONS, versions, /* isAscending= */ false);
+        writeSection(RowsSection.KEY_SLOTS, () -> KeySlots.writeSlots(keyHashes, arena, output));
     }
 
     private void writeRowSections() throws IOException {
@@ -188,7 +185,8 @@ final class RowsFileWriter {
         for (int collection = 0; collection < collectionIds.size(); collection++) {
             commitTimestamps.sortRecords(getFirstRow(collection), getFirstRow(collection + 1), 1);
         }
-        writeLongs(RowsSection.SORTED_COMMIT_TIMESTAMPS, commitTimestamps);
+        writeColumn(
+                RowsSection.SORTED_COMMIT_TIMESTAMPS, commitTimestamps, /* isAscending= */ collectionIds.size() == 1);
         writeLongs(RowsSection.END_LOG, ends.sortPairs());
     }
 
@@ -202,7 +200,7 @@ final class RowsFileWriter {
                 offsets.add(offsets.get(row) + attributes.length);
             }
         });
-        writeLongs(RowsSection.ATTRIBUTE_OFFSETS, offsets);
+        writeColumn(RowsSection.ATTRIBUTE_OFFSETS, offsets, /* isAscending= */ true);
         writeSection(
                 RowsSection.ATTRIBUTE_INDEX,
                 () -> AttributeIndex.writeIndex(getRowCount(), this::getAttributes, output));
@@ -215,6 +213,10 @@ final class RowsFileWriter {
     private ByteString getAttributes(int row) {
         long origin = rowOrigins.get(row);
         return inputs.get((int) (origin >>> Integer.SIZE)).getAttributes((int) origin);
+    }
+
+    private void writeColumn(RowsSection section, NativeLongList values, boolean isAscending) throws IOException {
+        writeSection(section, () -> PackedColumn.writeColumn(values.size(), values::get, isAscending, output));
     }
 
     private void writeLongs(RowsSection section, NativeLongList values) throws IOException {

@@ -1,6 +1,7 @@
 package io.tidemark.index.segment;
 
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -8,8 +9,9 @@ import java.lang.foreign.MemorySegment;
  * or first indexes has one more element than it has items. docs/storage-format.md describes the contents.
  */
 enum RowsSection {
-    /** These two are empty if no key has a version, and absent from format version 2. */
+    /** These three are empty if no key has a client version, and absent from format version 2. */
     KEY_FIRST_VERSIONS,
+    VERSION_TIMESTAMPS,
     VERSIONS,
     COLLECTION_IDS,
     COLLECTION_FIRST_KEYS,
@@ -37,8 +39,24 @@ enum RowsSection {
     }
 
     MemorySegment sliceBody(MemorySegment body) {
-        MemorySegment bounds = body.asSlice(body.byteSize() - 2L * Long.BYTES * (COUNT - getIndex()));
+        MemorySegment bounds = sliceBounds(body);
         long start = Columns.getLong(bounds, 0);
         return body.asSlice(start, Columns.getLong(bounds, 1) - start);
+    }
+
+    /** @param plainWidthBytes the element size in format version 2, which has plain arrays */
+    PackedColumn openColumn(SegmentFiles.Body file, int plainWidthBytes) {
+        MemorySegment body = file.content();
+        MemorySegment section = sliceBody(body);
+        return file.formatVersion() == MIN_FORMAT_VERSION
+                ? PackedColumn.wrapArray(
+                        body.asSlice(Columns.getLong(sliceBounds(body), 0)),
+                        Math.toIntExact(section.byteSize() / plainWidthBytes),
+                        plainWidthBytes)
+                : PackedColumn.openColumn(section);
+    }
+
+    private MemorySegment sliceBounds(MemorySegment body) {
+        return body.asSlice(body.byteSize() - 2L * Long.BYTES * (COUNT - getIndex()));
     }
 }

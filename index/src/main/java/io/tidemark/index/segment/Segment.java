@@ -116,6 +116,12 @@ public final class Segment extends RowSource implements AutoCloseable {
         }
     }
 
+    /** Estimates how many of {@link #getOperationCount()} are at or below {@code throughTs}. */
+    public long estimateOperationCount(long throughTs) {
+        long totalCount = rows.countOperations(0);
+        return Math.max(0, Math.round(rows.sampleOperations(throughTs) * totalCount) - (totalCount - operationCount));
+    }
+
     public SegmentInfo getInfo() {
         return info;
     }

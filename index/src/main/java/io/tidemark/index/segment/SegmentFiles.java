@@ -8,12 +8,13 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteArrayDataInput;
@@ -27,8 +28,8 @@ public final class SegmentFiles {
     private static final int HEADER_BYTES = 64;
     private static final int CRC32_ALGORITHM_ID = 0;
     private static final int BUFFER_BYTES = 1 << 15;
-    private static final long CHECKSUM_CHUNK_BYTES = 1 << 20;
-    private static final ValueLayout.OfLong CHECKSUM = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final long CHECKSUM_CHUNK_BYTES = 1 << 17;
+    private static final String MISSING_FILE_REASON = "the file does not exist";
 
     private SegmentFiles() {}
 
@@ -57,12 +58,52 @@ public final class SegmentFiles {
     /** Checks the size and checksum of each required file; throws {@link CorruptSegmentException} on a mismatch. */
     public static void verifyFiles(Path directory, SegmentInfo segment, List<IndexComponent<?>> components)
             throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            for (SegmentFile file : listRequiredFiles(segment, components)) {
-                Path path = directory.resolve(getFileName(segment, file));
-                verifyChecksum(path, mapFile(path, file, arena), file.getChecksum());
+        for (SegmentFile file : listRequiredFiles(segment, components)) {
+            Path path = directory.resolve(getFileName(segment, file));
+            try {
+                verifyFile(path, file, _ -> {});
+            } catch (NoSuchFileException _) {
+                throw new CorruptSegmentException(path, MISSING_FILE_REASON);
             }
         }
+    }
+
+    /**
+     * Checks one file's size and checksum. It reads instead of mapping, so a disk error or a truncation is an exception.
+     *
+     * @param chunkListener gets the size of each chunk that was read, and may block
+     */
+    public static void verifyFile(Path path, SegmentFile file, IntConsumer chunkListener) throws IOException {
+        try (FileChannel channel = FileChannel.open(path);
+                Arena arena = Arena.ofConfined()) {
+            checkSize(path, channel, file);
+            long length = file.getSizeBytes() - Long.BYTES;
+            ByteBuffer chunk = arena.allocate(Math.min(CHECKSUM_CHUNK_BYTES, file.getSizeBytes()))
+                    .asByteBuffer();
+            CRC32 crc = new CRC32();
+            for (long offset = 0; offset < length; offset += chunk.limit()) {
+                crc.update(readChunk(path, channel, chunk, (int) Math.min(chunk.capacity(), length - offset)));
+                chunkListener.accept(chunk.limit());
+            }
+            long stored = readChunk(path, channel, chunk, Long.BYTES).getLong();
+            if (crc.getValue() != file.getChecksum() || stored != file.getChecksum()) {
+                throw new CorruptSegmentException(
+                        path,
+                        "computed checksum " + crc.getValue() + ", footer " + stored + ", expected "
+                                + file.getChecksum());
+            }
+        }
+    }
+
+    private static ByteBuffer readChunk(Path path, FileChannel channel, ByteBuffer chunk, int sizeBytes)
+            throws IOException {
+        chunk.clear().limit(sizeBytes);
+        while (chunk.hasRemaining()) {
+            if (channel.read(chunk) < 0) {
+                throw new CorruptSegmentException(path, "it was truncated while it was read");
+            }
+        }
+        return chunk.flip();
     }
 
     static String getFileName(String segmentName, String extension) {
@@ -129,27 +170,19 @@ public final class SegmentFiles {
 
     private static MemorySegment mapFile(Path path, SegmentFile file, Arena arena) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
-            if (channel.size() != file.getSizeBytes()) {
-                throw new CorruptSegmentException(
-                        path, "size is " + channel.size() + " bytes, expected " + file.getSizeBytes());
-            }
+            checkSize(path, channel, file);
             return channel.map(FileChannel.MapMode.READ_ONLY, 0, file.getSizeBytes(), arena);
         } catch (NoSuchFileException _) {
-            throw new CorruptSegmentException(path, "the file does not exist");
+            throw new CorruptSegmentException(path, MISSING_FILE_REASON);
         }
     }
 
-    private static void verifyChecksum(Path path, MemorySegment content, long expected) throws CorruptSegmentException {
-        long length = content.byteSize() - Long.BYTES;
-        CRC32 crc = new CRC32();
-        for (long offset = 0; offset < length; offset += CHECKSUM_CHUNK_BYTES) {
-            crc.update(content.asSlice(offset, Math.min(CHECKSUM_CHUNK_BYTES, length - offset))
-                    .asByteBuffer());
-        }
-        long stored = content.get(CHECKSUM, length);
-        if (crc.getValue() != expected || stored != expected) {
+    private static void checkSize(Path path, FileChannel channel, SegmentFile file) throws IOException {
+        if (channel.size() != file.getSizeBytes() || channel.size() < HEADER_BYTES + CodecUtil.footerLength()) {
             throw new CorruptSegmentException(
-                    path, "computed checksum " + crc.getValue() + ", footer " + stored + ", expected " + expected);
+                    path,
+                    "size is " + channel.size() + " bytes, expected " + file.getSizeBytes()
+                            + " with a header and a footer");
         }
     }
 }

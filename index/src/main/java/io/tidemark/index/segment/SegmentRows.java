@@ -7,9 +7,11 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.AttributeIndex;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
+import java.util.stream.IntStream;
 
 /** The rows of a segment, by collection, id and commit timestamp, read from the body of its rows file. */
 final class SegmentRows implements RowTable {
@@ -18,9 +20,9 @@ final class SegmentRows implements RowTable {
     private final KeyTable keys;
     private final MemorySegment collectionFirstRows;
     private final RowHeaders headers;
-    private final MemorySegment sortedCommitTimestamps;
+    private final PackedColumn sortedCommitTimestamps;
     private final MemorySegment attributeBytes;
-    private final MemorySegment attributeOffsets;
+    private final PackedColumn attributeOffsets;
     private final AttributeIndex attributeIndex;
     private final EndTimestamps ends;
     private final int rowCount;
@@ -30,27 +32,29 @@ final class SegmentRows implements RowTable {
     /** Rows that committed at or below {@code hiddenThroughTs} end at their own commit timestamp: no snapshot has them. */
     SegmentRows(SegmentFiles.Body file, long hiddenThroughTs, Arena arena) {
         MemorySegment body = file.content();
-        keys = new KeyTable(body, file.formatVersion());
+        keys = new KeyTable(file);
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
         headers = new RowHeaders(body);
-        sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.sliceBody(body);
+        sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.openColumn(file, Long.BYTES);
         attributeBytes = RowsSection.ATTRIBUTE_BYTES.sliceBody(body);
-        attributeOffsets = RowsSection.ATTRIBUTE_OFFSETS.sliceBody(body);
+        attributeOffsets = RowsSection.ATTRIBUTE_OFFSETS.openColumn(file, Long.BYTES);
         rowCount = headers.getRowCount();
         collectionCount = keys.getCollectionCount();
         attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);
         ends = new EndTimestamps(rowCount, collectionCount, arena);
-        maxCommitTs = loadEnds(RowsSection.END_LOG.sliceBody(body), hiddenThroughTs);
+        maxCommitTs = IntStream.rangeClosed(1, collectionCount)
+                .filter(next -> getInt(collectionFirstRows, next) > getInt(collectionFirstRows, next - 1L))
+                .mapToLong(next -> sortedCommitTimestamps.getLong(getInt(collectionFirstRows, next) - 1))
+                .max()
+                .orElse(0);
+        loadEnds(RowsSection.END_LOG.sliceBody(body), hiddenThroughTs);
     }
 
-    /** Returns the highest commit timestamp. */
-    private long loadEnds(MemorySegment storedLog, long hiddenThroughTs) {
-        long highestTs = 0;
+    private void loadEnds(MemorySegment storedLog, long hiddenThroughTs) {
         try (Arena scratch = Arena.ofConfined()) {
             PendingEnds hiddenRows = new PendingEnds(scratch);
-            for (int row = 0; row < rowCount; row++) {
+            for (int row = 0; hiddenThroughTs > 0 && row < rowCount; row++) {
                 long commitTs = getCommitTs(row);
-                highestTs = Math.max(highestTs, commitTs);
                 if (commitTs <= hiddenThroughTs) {
                     hiddenRows.addEnd(row, commitTs);
                 }
@@ -63,7 +67,10 @@ final class SegmentRows implements RowTable {
                 endRow(row, getLong(storedLog, index));
             }
         }
-        return highestTs;
+    }
+
+    double sampleOperations(long throughTs) {
+        return keys.sampleOperations(throughTs);
     }
 
     long countOperations(long afterTs) {
@@ -114,8 +121,7 @@ final class SegmentRows implements RowTable {
 
     @Override
     public ByteString getAttributes(int row) {
-        return Columns.copyByteString(
-                attributeBytes, getLong(attributeOffsets, row), getLong(attributeOffsets, row + 1L));
+        return Columns.copyByteString(attributeBytes, attributeOffsets.getLong(row), attributeOffsets.getLong(row + 1));
     }
 
     @Override
@@ -158,7 +164,7 @@ final class SegmentRows implements RowTable {
         int endIndex = getInt(collectionFirstRows, collection + 1L);
         if (snapshotTs < maxCommitTs) {
             endIndex =
-                    Columns.findFirst(startRow, endIndex, index -> getLong(sortedCommitTimestamps, index) > snapshotTs);
+                    Columns.findFirst(startRow, endIndex, index -> sortedCommitTimestamps.getLong(index) > snapshotTs);
         }
         return endIndex - startRow - ends.countEndedRows(collection, startRow, snapshotTs);
     }

@@ -3,6 +3,7 @@ package io.tidemark.index.segment;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +95,7 @@ public final class SegmentWriter {
             for (SegmentInfo info : merge.inputs()) {
                 inputs.add(Segment.openSegment(directory, info, components));
             }
+            inputs.forEach(input -> input.resolveEnds(inputs));
             return writeSegments(Job.coverInputs(name, inputs, 0, merge.includesOldest() ? 0 : 1, retention));
         } finally {
             inputs.forEach(Segment::close);
@@ -148,18 +150,18 @@ public final class SegmentWriter {
         }
     }
 
+    /** Requires inputs whose rows have their ends from the newer inputs. */
     private boolean hasSignificantHistory(Job job) {
-        long inputRowCount = job.inputs().stream()
-                .mapToLong(input -> input.getRows().getRowCount())
-                .sum();
-        if (inputRowCount <= minHistoryRowCount) {
-            return false;
+        long rowCount = 0;
+        long endedCount = 0;
+        for (RowSource input : job.inputs()) {
+            Rows rows = input.getRows();
+            int discardedCount =
+                    rows.countEndedRows(Math.max(job.retention().gcHorizonTs(), input.getHiddenThroughTs()));
+            rowCount += rows.getRowCount() - discardedCount;
+            endedCount += Math.max(0, rows.countEndedRows(job.throughTs()) - discardedCount);
         }
-        VersionCounter counter = new VersionCounter();
-        for (VersionMerger merger = job.createMerger(); merger.advanceKey(); ) {
-            merger.visitVersions(counter);
-        }
-        return counter.endedCount >= Math.max(minHistoryRowCount, counter.rowCount / HISTORY_FRACTION_DIVISOR);
+        return endedCount >= Math.max(minHistoryRowCount, rowCount / HISTORY_FRACTION_DIVISOR);
     }
 
     /** @param operationsPerKey how many of each key's operation timestamps above {@code afterTs} are recorded */
@@ -185,17 +187,6 @@ public final class SegmentWriter {
 
         VersionMerger createMerger() {
             return new VersionMerger(inputs, throughTs, retention);
-        }
-    }
-
-    private static final class VersionCounter implements VersionMerger.VersionConsumer {
-        long rowCount;
-        long endedCount;
-
-        @Override
-        public void acceptVersion(int input, int row, long commitTs, long endTs) {
-            rowCount++;
-            endedCount += endTs == RowTable.NOT_ENDED ? 0 : 1;
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.index.spi;
 
-import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Operation;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -46,13 +45,7 @@ public interface IndexComponent<I> {
 
     interface Head<I> {
         /** Adds the next row. The volatile write of the row count that follows publishes it. */
-        default void appendRow(long collectionId, Operation upsert) {
-            appendRow(collectionId, upsert.getText());
-        }
-
-        default void appendRow(long collectionId, ByteString text) {
-            appendRow(collectionId, Operation.newBuilder().setText(text).build());
-        }
+        void appendRow(long collectionId, Operation upsert);
 
         /**
          * Adds the next row for a patch: it has the text and the vector of {@code sourceRow} in {@code source}, which may

@@ -29,9 +29,7 @@ public interface Rows {
     long getCommitTs(int row);
 
     /** Returns a serialized {@code Attributes} message. */
-    default ByteString getAttributes(int row) {
-        return ByteString.EMPTY;
-    }
+    ByteString getAttributes(int row);
 
     /** Returns the index of a segment's attributes; null in a head. */
     default @Nullable AttributeIndex getAttributeIndex() {

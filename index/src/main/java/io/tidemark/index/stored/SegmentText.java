@@ -2,6 +2,7 @@ package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 
 /** Reads a text file. A record is the text's length and bytes and, if that length has its sign bit set, the vector's. */
@@ -9,27 +10,30 @@ final class SegmentText implements StoredText {
     static final int HAS_VECTOR = Integer.MIN_VALUE;
 
     private final MemorySegment body;
-    private final MemorySegment offsets;
+    private final PackedColumn offsets;
 
-    SegmentText(MemorySegment body, int rowCount) {
+    SegmentText(MemorySegment body, int rowCount, int formatVersion) {
         this.body = body;
-        this.offsets = body.asSlice(body.byteSize() - (long) Long.BYTES * rowCount);
+        this.offsets = formatVersion == 1
+                ? PackedColumn.wrapArray(
+                        body.asSlice(body.byteSize() - (long) Long.BYTES * rowCount), rowCount, Long.BYTES)
+                : PackedColumn.openColumn(body.asSlice(body.get(Columns.LONG, body.byteSize() - Long.BYTES)));
     }
 
     @Override
     public ByteString getText(int row) {
-        return readField(Columns.getLong(offsets, row));
+        return readField(offsets.getLong(row));
     }
 
     @Override
     public ByteString getVector(int row) {
-        long offset = Columns.getLong(offsets, row);
+        long offset = offsets.getLong(row);
         return hasVector(offset) ? readField(skipField(offset)) : ByteString.EMPTY;
     }
 
     @Override
     public int getSizeBytes(int row) {
-        long offset = Columns.getLong(offsets, row);
+        long offset = offsets.getLong(row);
         return getLength(offset) + (hasVector(offset) ? getLength(skipField(offset)) : 0);
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.index.stored;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;
 
-/** Stores one {@link SegmentText} record for each row, in input order, followed by one offset for each row. */
+/** Stores one {@link SegmentText} record for each row, in input order, then the rows' offsets, then where those start. */
 public final class StoredTextComponent implements IndexComponent<StoredText> {
     public static final StoredTextComponent INSTANCE = new StoredTextComponent();
 
@@ -28,7 +29,6 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
         return 2;
     }
 
-    /** Version 1 is version 2 without vectors. */
     @Override
     public int getMinFormatVersion() {
         return 1;
@@ -63,9 +63,10 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
                     }
                 }
             }
-            for (int row = 0; row < rows.getRowCount(); row++) {
-                output.writeLong(offsets.getAtIndex(Columns.LONG, row));
-            }
+            long offsetsStart = output.getFilePointer() - bodyStart;
+            PackedColumn.writeColumn(
+                    rows.getRowCount(), row -> Columns.getLong(offsets, row), /* isAscending= */ false, output);
+            output.writeLong(offsetsStart);
         }
     }
 
@@ -77,7 +78,12 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
 
     @Override
     public StoredText openSegment(Rows rows, MemorySegment body) {
-        return new SegmentText(body, rows.getRowCount());
+        return openSegment(rows, body, getFormatVersion());
+    }
+
+    @Override
+    public StoredText openSegment(Rows rows, MemorySegment body, int formatVersion) {
+        return new SegmentText(body, rows.getRowCount(), formatVersion);
     }
 
     private static final class HeadText implements Head<StoredText>, StoredText {

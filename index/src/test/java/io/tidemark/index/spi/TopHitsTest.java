@@ -7,8 +7,8 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SearchAfter;
-import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.HeadSource;
+import io.tidemark.index.segment.ResolvedMutation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,9 +26,8 @@ class TopHitsTest {
         float[] scores = new float[300];
         for (int row = 0; row < scores.length; row++) {
             ByteString id = ByteString.copyFromUtf8((random.nextBoolean() ? "é" : "z") + row);
-            head.appendMutation(
-                    new DocumentKey(1, id),
-                    new Mutation(row + 1L, 1, Operation.newBuilder().setId(id).build()));
+            head.appendMutation(ResolvedMutation.resolveMutation(
+                    new Mutation(row + 1L, 1, Operation.newBuilder().setId(id).build()), List.of()));
             scores[row] = random.nextInt(-3, 4);
         }
         Rows rows = head.getRows();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,11 @@ final class Replica {
     private final long catchUpTs;
     /** Holds the runs of the previous process, until they are restored. */
     private volatile @Nullable Path previousRunDirectory;
+
+    private final LongAdder mutationCount = new LongAdder();
+    private final BulkLoadDetector bulkLoadDetector = new BulkLoadDetector(System.nanoTime());
+    /** True from a deferred manifest until the next installation, which is then large. Confined to the supervisor. */
+    private boolean hasDeferredManifest;
 
     private volatile long installedVersion = NOT_LOADED;
     private volatile boolean isInstalling;
@@ -100,6 +106,9 @@ final class Replica {
             return false;
         }
         try {
+            if (!mutations.isEmpty()) {
+                mutationCount.add(mutations.size());
+            }
             index.applyMutations(mutations, throughTs);
             return true;
         } catch (IOException e) {
@@ -114,18 +123,37 @@ final class Replica {
         return false;
     }
 
-    /** Starts to install the view's manifest, unless that changes nothing or an installation is running. */
-    void refreshManifest(Executor installExecutor, Runnable loadListener) {
+    /** Starts or ends the index's bulk load. Only the supervisor calls this. */
+    void updateBulkLoad(int headOperationLimit) {
+        if (bulkLoadDetector.updateCounts(mutationCount.sum(), index.countSnapshots(), System.nanoTime())) {
+            index.startBulkLoad(headOperationLimit);
+        } else {
+            index.endBulkLoad();
+        }
+    }
+
+    /**
+     * Starts to install the view's manifest, unless that changes nothing, is deferred, or an installation is running.
+     *
+     * @param backlogExecutor has one thread, because runs and the segments that replace them are on disk together
+     */
+    void refreshManifest(Executor installExecutor, Executor backlogExecutor, Runnable loadListener) {
         if (isInstalling || isRetired || System.nanoTime() - nextInstallNanos < 0) {
             return;
         }
         PartitionManifest manifest = view.getManifest(partition);
         boolean advancesIndex = manifest.getFlushedTs() > index.getFlushedTs()
                 && (index.countDeltaOperations() > 0 || manifest.getFlushedTs() > index.getAppliedTs());
-        if (manifest.getVersion() != installedVersion || advancesIndex) {
-            isInstalling = true;
-            installExecutor.execute(() -> runInstallation(loadListener));
+        if (manifest.getVersion() == installedVersion && !advancesIndex) {
+            return;
         }
+        if (isLoaded() && index.deferManifest(manifest.getFlushedTs())) {
+            hasDeferredManifest = true;
+            return;
+        }
+        isInstalling = true;
+        (hasDeferredManifest ? backlogExecutor : installExecutor).execute(() -> runInstallation(loadListener));
+        hasDeferredManifest = false;
     }
 
     private void runInstallation(Runnable loadListener) {

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +39,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final int INSTALL_THREAD_COUNT = 4;
+    private static final int MAX_BULK_HEAD_OPERATION_LIMIT = 8192;
+    /** The heap that a reader needs for each operation in its heads: about 2 KiB, in a tenth of the heap. */
+    private static final int HEAP_BYTES_PER_HEAD_OPERATION = 20 << 10;
 
     private final String nodeName;
     private final Role role;
@@ -50,6 +54,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final Path previousRunDirectory;
     private final PartitionOptions options;
     private final ExecutorService installExecutor = createBackgroundPool("reader-install-", INSTALL_THREAD_COUNT);
+    private final ExecutorService backlogExecutor = createBackgroundPool("reader-backlog-", 1);
+    private final ScheduledExecutorService scrubExecutor =
+            Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("reader-scrub-"));
     private final ThreadPoolExecutor sealExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
             divideProcessors(2),
             Thread.ofPlatform().daemon().name("reader-seal-", 0).factory());
@@ -114,6 +121,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
         // A thread that is started on demand would inherit the priority of a background thread.
         sealExecutor.prestartAllCoreThreads();
         thread.start();
+        long pauseMillis = Scrubber.PAUSE.toMillis();
+        var _ = scrubExecutor.scheduleWithFixedDelay(
+                new Scrubber(replicas), pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
     }
 
     private void runLoop() {
@@ -129,11 +139,14 @@ public final class ReplicaSupervisor implements AutoCloseable {
         }
         replicas.getReplicas().forEach(Replica::retire);
         feeds.close();
-        replicas.getReplicas().forEach(replica -> replica.getIndex().close());
+        replicas.getReplicas().forEach(replica -> replica.getIndex().closeKeepingRuns());
     }
 
     private void updateReplicas() throws IOException {
         BitSet assigned = Assignments.getPartitions(view, nodeName, role);
+        int bulkHeadOperationLimit = (int) Math.min(
+                MAX_BULK_HEAD_OPERATION_LIMIT,
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HEAD_OPERATION / Math.max(1, assigned.cardinality()));
         for (Replica replica : replicas.getReplicas()) {
             if (!assigned.get(replica.getPartition())) {
                 replica.retire();
@@ -143,7 +156,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 replica.getIndex().close();
                 hasStaleDirectories = true;
             }
-            replica.refreshManifest(installExecutor, wakeups::release);
+            replica.refreshManifest(installExecutor, backlogExecutor, wakeups::release);
+            replica.updateBulkLoad(bulkHeadOperationLimit);
         }
         feeds.updateFeeds(replicas.getReplicas());
         replicas.updateLoad(feeds);
@@ -175,7 +189,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 runDirectory.resolve(partition + "-" + replicaSequence++),
                 findPreviousRuns(partition));
         replicas.addReplica(replica);
-        replica.refreshManifest(installExecutor, wakeups::release);
+        replica.refreshManifest(installExecutor, backlogExecutor, wakeups::release);
     }
 
     private @Nullable Path findPreviousRuns(int partition) throws IOException {
@@ -204,7 +218,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
         isClosed = true;
         wakeups.release();
         Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
-        for (ExecutorService executor : List.of(installExecutor, sealExecutor, bulkPool, mergeExecutor)) {
+        for (ExecutorService executor :
+                List.of(installExecutor, backlogExecutor, scrubExecutor, sealExecutor, bulkPool, mergeExecutor)) {
             executor.shutdownNow();
             var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
         }

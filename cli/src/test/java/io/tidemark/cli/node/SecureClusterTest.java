@@ -93,6 +93,13 @@ class SecureClusterTest {
             HEAD   | /metrics                         | root monitor read-all
             GET    | /v1/status                       | root monitor read-all
             POST   | /v1/admin/indexing               | root
+            POST   | /v1/admin/drain                  | root
+            POST   | /v1/admin/replicas               | root
+            POST   | /v1/admin/log-shards             | root
+            GET    | /                                | none unknown root monitor read-all read write owner outsider
+            GET    | /v1/collections                  | root read-all read write owner outsider
+            POST   | /v1/batch                        | root read-all read write owner outsider
+            POST   | /v1/collections/acme-eu/scan     | root read-all read write owner
             GET    | /v1/pins                         | root monitor read-all read write owner outsider
             POST   | /v1/pins                         | root read-all read write owner outsider
             GET    | /v1/collections/acme-eu          | root read-all read write owner
@@ -124,6 +131,21 @@ class SecureClusterTest {
                             .statusCode())
                     .as(name)
                     .isBetween(400, 404);
+        }
+    }
+
+    @Test
+    void aListingShowsOnlyTheKeysCollections() {
+        assertThat(requireSuccess("read", "GET", "/v1/collections?limit=1", "").toString())
+                .contains("acme-eu", "\"next_after\":null")
+                .doesNotContain("other");
+    }
+
+    @Test
+    void eachRequestOfABatchIsChecked() {
+        for (String path : List.of("other/get", "acme-eu/write")) {
+            String batch = "{\"path\": \"/v1/collections/" + path + "\"}\n{}\n";
+            assertThat(sendRequest("read", "POST", "/v1/batch", batch).body()).contains("\"status\":403");
         }
     }
 

@@ -1,0 +1,126 @@
+// The broker's HTTP API, and the API key of this tab.
+
+/**
+ * @typedef {{name: string, created_ts: number, vector_dimensions?: number}} Collection
+ * @typedef {{rank: number, score: number}} LaneRank
+ * @typedef {{text: string, start: number, end: number, matches: {start: number, end: number}[]}} Highlight
+ * @typedef {{id: string, text: string, attributes: Record<string, unknown>, commit_ts: number, score: number,
+ *   keyword?: LaneRank, vector?: LaneRank, highlights?: Highlight[]}} Hit
+ * @typedef {{snapshot_ts: number, hits: Hit[]}} Page
+ * @typedef {{pin_id: string, snapshot_ts: number, expires_ts: number}} Pin
+ * @typedef {{partition: number, lag_ms: number | null, delta_row_count: number, segment_count: number,
+ *   keyword_readers: string[], vector_readers: string[]}} Partition
+ * @typedef {{latest_ts: number, gc_horizon_ts: number, delta_row_count: number, segment_count: number,
+ *   pin_count: number, indexing_paused: boolean, partitions: Partition[],
+ *   nodes: {name: string, alive: boolean}[]}} Status
+ */
+
+const KEY_ITEM = "tidemark.apiKey";
+const REQUEST_TIMEOUT_MS = 15_000;
+
+/** Dispatches `unauthorized` when the broker asks for a key. */
+export const apiEvents = new EventTarget();
+
+export class ApiError extends Error {
+  /**
+   * @param {string} code
+   * @param {string} message
+   */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+export function getApiKey() {
+  return sessionStorage.getItem(KEY_ITEM) ?? "";
+}
+
+/** @param {string} key empty to forget the key */
+export function setApiKey(key) {
+  sessionStorage.setItem(KEY_ITEM, key);
+}
+
+/**
+ * Keeps the digits of a 64-bit integer, which a JavaScript number would round.
+ * @param {string} text
+ */
+export function parseJson(text) {
+  const { rawJSON } = /** @type {{rawJSON?: (text: string) => unknown}} */ (JSON);
+  return JSON.parse(text, (_name, value, /** @type {{source: string} | undefined} */ context = undefined) =>
+    rawJSON && context && Number.isInteger(value) && !Number.isSafeInteger(value) ? rawJSON(context.source) : value,
+  );
+}
+
+/**
+ * @param {string} path
+ * @param {object} [body]
+ * @param {AbortSignal} [signal]
+ */
+async function callBroker(path, body, signal) {
+  const key = getApiKey();
+  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  let response, content;
+  try {
+    response = await fetch(`v1/${path}`, {
+      method: body ? "POST" : "GET",
+      headers: key ? { Authorization: `Bearer ${key}` } : {},
+      body: body && JSON.stringify(body),
+      cache: "no-store",
+      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+    });
+    content = parseJson(await response.text());
+  } catch {
+    throw new ApiError("unreachable", "The broker does not respond.");
+  }
+  if (response.status === 401 && key === getApiKey()) {
+    apiEvents.dispatchEvent(new Event("unauthorized"));
+  }
+  if (!response.ok) {
+    throw new ApiError(content.error?.code ?? "unreachable", content.error?.message ?? `HTTP ${response.status}`);
+  }
+  return content;
+}
+
+/**
+ * Returns an API error instead of throwing it, for a view that shows each call's outcome.
+ * @template T
+ * @param {Promise<T>} call
+ * @returns {Promise<T | ApiError>}
+ */
+export function captureError(call) {
+  return call.catch((error) => (error instanceof ApiError ? error : Promise.reject(error)));
+}
+
+/** @returns {Promise<Collection[]>} the first 1,000 */
+export async function listCollections() {
+  return (await callBroker("collections?limit=1000")).collections;
+}
+
+/**
+ * @param {string} name
+ * @returns {Promise<Collection>}
+ */
+export function getCollection(name) {
+  return callBroker(`collections/${encodeURIComponent(name)}`);
+}
+
+/**
+ * @param {string} name
+ * @param {object} request
+ * @param {AbortSignal} signal
+ * @returns {Promise<Page>}
+ */
+export function searchCollection(name, request, signal) {
+  return callBroker(`collections/${encodeURIComponent(name)}/search`, request, signal);
+}
+
+/** @returns {Promise<Status>} */
+export function getStatus() {
+  return callBroker("status");
+}
+
+/** @returns {Promise<Pin[]>} */
+export async function listPins() {
+  return (await callBroker("pins")).pins;
+}

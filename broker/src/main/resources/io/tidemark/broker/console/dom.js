@@ -1,0 +1,46 @@
+// Builds the page from nodes. A string always becomes a text node, so no document's text is ever parsed as markup.
+
+/**
+ * @template {HTMLElement} T
+ * @param {string} selector
+ * @param {new () => T} type
+ * @returns {T}
+ */
+export function getElement(selector, type) {
+  const element = document.querySelector(selector);
+  if (!(element instanceof type)) {
+    throw new TypeError(`The page has no ${type.name} at ${selector}`);
+  }
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} K
+ * @param {K} tagName
+ * @param {string} className
+ * @param {(Node | string)[]} children
+ */
+export function createElement(tagName, className, ...children) {
+  const element = document.createElement(tagName);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Replaces only the children that differ, so that a refresh keeps the focus and an open tooltip.
+ * @param {HTMLElement} parent
+ * @param {HTMLElement[]} children
+ */
+export function updateChildren(parent, children) {
+  const previousChildren = [...parent.children];
+  children.forEach((child, index) => {
+    const previous = previousChildren[index];
+    if (!previous) {
+      parent.append(child);
+    } else if (!previous.isEqualNode(child)) {
+      previous.replaceWith(child);
+    }
+  });
+  previousChildren.slice(children.length).forEach((child) => child.remove());
+}

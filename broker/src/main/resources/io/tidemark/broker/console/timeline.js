@@ -1,0 +1,95 @@
+// The slider that selects a snapshot. A selection is a timestamp, so its thumb moves left as time passes.
+
+/** @import { Pin } from "./api.js" */
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatDuration, formatTime } from "./format.js";
+
+/** The default `snapshot_retention`, assumed for a key that may not read the cluster's status. */
+const DEFAULT_RETENTION_MICROS = 300e6;
+const STEP_COUNT = 1000;
+const MAX_MARKER_COUNT = 100;
+
+const slider = getElement("#snapshot-slider", HTMLInputElement);
+const latestButton = getElement("#latest-button", HTMLButtonElement);
+
+/** Dispatches `change` when the user selects a snapshot. */
+export const timelineEvents = new EventTarget();
+
+/** @type {{latestTs: number, horizonTs: number | undefined, createdTs: number, pins: Pin[]}} */
+const bounds = { latestTs: 0, horizonTs: undefined, createdTs: 0, pins: [] };
+/** @type {number | undefined} undefined for the latest snapshot */
+let selectedTs;
+
+export function startTimeline() {
+  slider.addEventListener("input", () => {
+    const oldestTs = getOldestTs();
+    const fraction = slider.valueAsNumber / STEP_COUNT;
+    selectSnapshot(fraction === 1 ? undefined : Math.round(oldestTs + fraction * (bounds.latestTs - oldestTs)));
+  });
+  latestButton.addEventListener("click", () => selectSnapshot(undefined));
+}
+
+export function getSelectedTs() {
+  return selectedTs;
+}
+
+export function getLatestTs() {
+  return bounds.latestTs;
+}
+
+/** @param {number | undefined} timestamp */
+export function selectSnapshot(timestamp) {
+  selectedTs = timestamp;
+  renderTimeline();
+  timelineEvents.dispatchEvent(new Event("change"));
+}
+
+/** @param {Partial<typeof bounds>} changes */
+export function updateTimeline(changes) {
+  Object.assign(bounds, changes, { latestTs: Math.max(bounds.latestTs, changes.latestTs ?? 0) });
+  renderTimeline();
+}
+
+/** @param {number | undefined} timestamp the snapshot of the results on the page */
+export function showAnsweredTs(timestamp) {
+  getElement("#snapshot-detail", HTMLElement).textContent = timestamp
+    ? `${formatTime(timestamp)} · snapshot_ts ${timestamp}`
+    : "";
+  updateTimeline({ latestTs: timestamp });
+}
+
+function getOldestTs() {
+  const horizonTs =
+    bounds.horizonTs ??
+    Math.min(bounds.latestTs - DEFAULT_RETENTION_MICROS, ...bounds.pins.map((pin) => pin.snapshot_ts));
+  return Math.max(horizonTs, bounds.createdTs);
+}
+
+function renderTimeline() {
+  const oldestTs = getOldestTs();
+  const spanMicros = bounds.latestTs - oldestTs;
+  const getFraction = (/** @type {number} */ timestamp) =>
+    Math.min(1, Math.max(0, (timestamp - oldestTs) / spanMicros));
+  slider.disabled = oldestTs === 0 || spanMicros <= 0;
+  latestButton.disabled = selectedTs === undefined;
+  const age = selectedTs === undefined ? "Latest" : `${formatDuration((bounds.latestTs - selectedTs) / 1000)} ago`;
+  getElement("#snapshot-age", HTMLElement).textContent = age;
+  slider.ariaValueText = age;
+  if (slider.disabled) {
+    return;
+  }
+  const fraction = selectedTs === undefined ? 1 : getFraction(selectedTs);
+  slider.valueAsNumber = Math.round(fraction * STEP_COUNT);
+  getElement("#oldest-time", HTMLElement).textContent =
+    `${formatTime(oldestTs)} (${formatDuration(spanMicros / 1000)} ago)`;
+  const markers = bounds.pins
+    .filter((pin) => pin.snapshot_ts >= oldestTs)
+    .slice(0, MAX_MARKER_COUNT)
+    .map((pin) => {
+      const marker = createElement("span", "");
+      marker.style.left = `${(100 * getFraction(pin.snapshot_ts)).toFixed(1)}%`;
+      marker.title = `Pin at ${formatTime(pin.snapshot_ts)}`;
+      return marker;
+    });
+  updateChildren(getElement("#pin-markers", HTMLElement), markers);
+}

@@ -1,0 +1,167 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { after, test } from "node:test";
+import { REBOUND_HOST, listHitIds, startFixture, submitSearch, waitForResults } from "./fixture.js";
+
+const MODES = ["keyword", "vector", "hybrid"];
+const fixture = await startFixture({ hasCredentials: false });
+after(fixture.stop);
+
+/**
+ * @param {import("node:test").TestContext} context
+ * @param {string} collection
+ * @param {Record<string, string>} textsById
+ */
+async function openConsole(context, collection, textsById) {
+  await fixture.callApi("PUT", `/v1/collections/${collection}`);
+  await fixture.writeDocuments(collection, { upserts: Object.entries(textsById).map(([id, text]) => ({ id, text })) });
+  const page = await fixture.openPage(context);
+  await page.goto(fixture.url);
+  return page;
+}
+
+test("the three lists equal the API's answers at one snapshot", async (context) => {
+  const page = await openConsole(context, "lanes", { a: "refund for a kettle", b: "kettle", c: "refunded kettles" });
+  await waitForResults(page);
+  assert.equal(
+    await page.locator("#collection-names option[value=lanes], #collection-names option:text-is('lanes')").count(),
+    1,
+  );
+  /** @type {Promise<{snapshot_ts: number}>[]} */
+  const answers = [];
+  page.on("response", (response) => response.url().endsWith("/search") && answers.push(response.json()));
+  await submitSearch(page, "lanes", "kettle refund");
+
+  const timestamps = (await Promise.all(answers)).map((answer) => answer.snapshot_ts);
+  assert.deepEqual(timestamps, Array(3).fill(timestamps[0]));
+  assert.match(await page.locator("#snapshot-detail").innerText(), new RegExp(`${timestamps[0]}$`));
+  for (const mode of MODES) {
+    const request = { query: "kettle refund", mode, snapshot_ts: timestamps[0] };
+    /** @type {{hits: {id: string}[]}} */
+    const expected = await fixture.callApi("POST", "/v1/collections/lanes/search", request);
+    assert.deepEqual(
+      await listHitIds(page, mode),
+      expected.hits.map((hit) => hit.id),
+    );
+  }
+  await page.locator("#keyword-lane .hit").first().hover();
+  assert.equal(await page.locator(".hit.linked").count(), 3);
+
+  await page.getByLabel("All words").check();
+  await waitForResults(page);
+  assert.deepEqual(await listHitIds(page, "keyword"), ["a"]);
+  await page.getByLabel("Filter").fill("{");
+  await waitForResults(page);
+  assert.match(await page.locator("#hybrid-lane").innerText(), /filter is not valid JSON/);
+});
+
+test("the slider and a pin move the snapshot back", async (context) => {
+  const page = await openConsole(context, "history", { old: "printer jam" });
+  const pin = await fixture.callApi("POST", "/v1/pins", {});
+  await fixture.writeDocuments("history", { upserts: [{ id: "new", text: "printer fire" }], deletes: ["old"] });
+  await submitSearch(page, "history", "printer");
+  assert.deepEqual(await listHitIds(page, "hybrid"), ["new"]);
+
+  await page.locator(".pin").click();
+  await waitForResults(page);
+  assert.match(await page.locator("#snapshot-detail").innerText(), new RegExp(`${pin.snapshot_ts}$`));
+  for (const mode of MODES) {
+    assert.deepEqual(await listHitIds(page, mode), ["old"]);
+  }
+
+  // The slider starts at the collection's creation.
+  await page.getByLabel("Snapshot time", { exact: true }).press("Home");
+  await waitForResults(page);
+  assert.match(await page.locator("#hybrid-lane").innerText(), /No hits at this snapshot/);
+  await page.getByRole("button", { name: "Go to latest" }).click();
+  await waitForResults(page);
+  assert.deepEqual(await listHitIds(page, "hybrid"), ["new"]);
+});
+
+test("a ticket's text, id and attributes stay text", async (context) => {
+  const markup = `<img src=x onerror="document.title='changed'"><script>document.title='changed'</script>`;
+  const text = `😀😀 payload ${markup}`;
+  const page = await openConsole(context, "markup", {});
+  const upsert = JSON.stringify({ id: markup, text, attributes: { [markup]: markup, size: 0 } });
+  await fixture.writeDocuments("markup", `{"upserts": [${upsert.replace('"size":0', '"size":9007199254740993')}]}`);
+  await submitSearch(page, "markup", "payload");
+
+  const lane = page.locator("#keyword-lane");
+  assert.deepEqual(await lane.locator("mark").allTextContents(), ["payload"]);
+  await lane.locator("summary").click();
+  assert.equal(await lane.locator(".document-text").textContent(), text);
+  assert.deepEqual(await lane.locator(".hit-id, dt, dd").allTextContents(), [
+    markup,
+    markup,
+    markup,
+    "size",
+    "9007199254740993",
+  ]);
+  assert.equal(await page.locator("#results :is(img, script)").count(), 0);
+  assert.equal(await page.title(), "Tidemark console");
+  const policy = (await fetch(fixture.url)).headers.get("Content-Security-Policy");
+  assert.match(policy ?? "", /default-src 'none'.*require-trusted-types-for 'script'/);
+});
+
+test("a page of another origin can neither write nor read", async (context) => {
+  await fixture.callApi("PUT", "/v1/collections/guarded");
+  const server = createServer((_request, response) => response.setHeader("Content-Type", "text/html").end("<body>"));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const page = await fixture.openPage(context);
+  await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`);
+  const path = "/v1/collections/guarded";
+  const body = JSON.stringify({ upserts: [{ id: "a", text: "=" }] });
+
+  // A browser sends these without a preflight.
+  const requests = [
+    { url: `${fixture.url}${path}/write`, method: "POST", body },
+    { url: `${fixture.url}${path}/changes`, method: "GET" },
+  ];
+  const session = await page.context().newCDPSession(page);
+  await session.send("Network.enable");
+  for (const request of requests) {
+    const status = new Promise((resolve) =>
+      session.once("Network.responseReceivedExtraInfo", (event) => resolve(event.statusCode)),
+    );
+    await page.evaluate(
+      ({ url, ...options }) =>
+        fetch(url, { ...options, mode: "no-cors" }).then(
+          () => {},
+          () => {},
+        ),
+      request,
+    );
+    assert.equal(await status, 403, request.url);
+  }
+
+  const rebound = await page.goto(`${fixture.url.replace("127.0.0.1", REBOUND_HOST)}/`);
+  assert.equal(rebound?.status(), 403);
+  const sameOriginStatus = await page.evaluate(
+    async ({ url, body }) => (await fetch(url, { method: "POST", body })).status,
+    { url: `${path}/write`, body },
+  );
+  assert.equal(sameOriginStatus, 403);
+  assert.equal((await fixture.callApi("GET", path)).document_count, 0);
+});
+
+test("the map shows deltas, and a lane that stops", async (context) => {
+  await fixture.callApi("POST", "/v1/admin/indexing", { paused: true });
+  const page = await openConsole(context, "map", { a: "outage" });
+  await page.getByRole("status").getByText("Indexing paused").waitFor();
+  assert.equal(await page.locator(".partition").count(), 2);
+  await page
+    .locator(".partition .delta", { hasText: /^[1-9]/ })
+    .first()
+    .waitFor();
+
+  const reader = fixture.nodes.find((node) => node.name === "vector-reader-0");
+  assert.ok(reader);
+  process.kill(reader.pid, "SIGKILL");
+  await page.getByRole("status").getByText("2 of 2 partitions behind").waitFor();
+  await page.locator(".partition.stale").nth(1).waitFor();
+  await submitSearch(page, "map", "outage");
+  assert.deepEqual(await listHitIds(page, "keyword"), ["a"]);
+  assert.equal(await page.locator(".lane .error").count(), 2);
+});

@@ -1,0 +1,50 @@
+# For `promtool test rules`.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: A healthy cluster fires no alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidemark"}', values: 1x90 }
+      - { series: 'up{job="other"}', values: 0+0x90 }
+      - { series: "tidemark_controller_up", values: 1x90 }
+      - { series: 'tidemark_partition_lag_seconds{partition="3", lane="vector"}', values: 0.1x90 }
+      - { series: 'tidemark_request_duration_seconds_count{operation="search"}', values: 0+1000x90 }
+      - { series: 'tidemark_request_duration_seconds_bucket{operation="search", le="0.15"}', values: 0+995x90 }
+      - { series: 'tidemark_request_duration_seconds_bucket{operation="search", le="0.25"}', values: 0+1000x90 }
+      - { series: 'tidemark_request_duration_seconds_bucket{operation="search", le="+Inf"}', values: 0+1000x90 }
+      - { series: 'tidemark_request_errors_total{operation="search", code="overloaded"}', values: 0+5x90 }
+      - { series: 'tidemark_request_errors_total{operation="search", code="invalid_request"}', values: 0+500x90 }
+      - { series: 'tidemark_request_errors_total{operation="get", code="internal"}', values: 1x90 }
+      - { series: 'tidemark_node_up{node="a", instance="1"}', values: 1x90 }
+      - { series: "tidemark_under_replicated_partitions", values: 0+0x90 }
+      - { series: 'tidemark_partition_delta_rows{partition="3"}', values: 50000x90 }
+      - { series: "tidemark_indexing_paused", values: 0+0x90 }
+      - { series: "tidemark_gc_horizon_age_seconds", values: 300x90 }
+      - { series: "tidemark_certificate_expiry_timestamp_seconds", values: 60000000x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m, exp_samples: [] }
+      - { expr: count(up), eval_time: 80m, exp_samples: [{ labels: "{}", value: 2 }] }
+
+  - name: Each fault fires its alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidemark"}', values: 0+0x90 }
+      - { series: "tidemark_controller_up", values: 0+0x90 }
+      - { series: 'tidemark_partition_lag_seconds{partition="3", lane="vector"}', values: 3x90 }
+      - { series: 'tidemark_request_duration_seconds_count{operation="search"}', values: 0+1000x90 }
+      - { series: 'tidemark_request_duration_seconds_bucket{operation="search", le="0.15"}', values: 0+980x90 }
+      - { series: 'tidemark_request_duration_seconds_bucket{operation="search", le="0.25"}', values: 0+1000x90 }
+      - { series: 'tidemark_request_duration_seconds_bucket{operation="search", le="+Inf"}', values: 0+1000x90 }
+      - { series: 'tidemark_request_errors_total{operation="search", code="overloaded"}', values: 0+20x90 }
+      - { series: 'tidemark_request_errors_total{operation="get", code="internal"}', values: _x75 1x15 }
+      - { series: 'tidemark_node_up{node="a", instance="1"}', values: 0+0x90 }
+      - { series: "tidemark_under_replicated_partitions", values: 2x90 }
+      - { series: 'tidemark_partition_delta_rows{partition="3"}', values: 20000000x90 }
+      - { series: "tidemark_indexing_paused", values: 1x90 }
+      - { series: "tidemark_gc_horizon_age_seconds", values: 30000x90 }
+      - { series: "tidemark_certificate_expiry_timestamp_seconds", values: 86400x90 }
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 80m
+        exp_samples: [{ labels: "{}", value: 12 }]

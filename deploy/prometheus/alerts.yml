@@ -1,0 +1,95 @@
+# One Prometheus job scrapes the brokers of one cluster. docs/operations.md says what to do about each alert.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkBrokerDown
+        expr: up{job=~"tidemark.*"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Broker {{ $labels.instance }} does not answer scrapes."
+
+      - alert: TidemarkControllerUnreachable
+        expr: tidemark_controller_up == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Broker {{ $labels.instance }} cannot reach the controller, so it refuses writes and fresh searches."
+
+      - alert: TidemarkPartitionStale
+        expr: max by (job, partition, lane) (tidemark_partition_lag_seconds) > 2
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Partition {{ $labels.partition }} is over 2 s behind in the {{ $labels.lane }} lane."
+
+      - alert: TidemarkRequestsRefused
+        expr: |
+          sum by (job) (rate(tidemark_request_errors_total{operation=~"search|get|write",
+            code=~"overloaded|too_stale|unavailable|deadline_exceeded|commit_unknown"}[5m]))
+          > 0.01 * sum by (job) (rate(tidemark_request_duration_seconds_count{operation=~"search|get|write"}[5m]))
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "More than one request in a hundred is refused."
+
+      - alert: TidemarkSearchSlow
+        expr: |
+          histogram_quantile(0.99,
+            sum by (job, le) (rate(tidemark_request_duration_seconds_bucket{operation="search"}[5m]))) > 0.15
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of searches is over 150 ms."
+
+      # A counter appears at its first error, which increase() alone would miss.
+      - alert: TidemarkInternalErrors
+        expr: |
+          increase(tidemark_request_errors_total{code="internal"}[10m]) > 0
+          or (tidemark_request_errors_total{code="internal"} unless tidemark_request_errors_total offset 10m)
+        labels: { severity: warning }
+        annotations:
+          summary: "Broker {{ $labels.instance }} failed unexpectedly in {{ $labels.operation }}; see its log."
+
+      - alert: TidemarkNodeDown
+        expr: max by (job, node, roles) (tidemark_node_up) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.node }} ({{ $labels.roles }}) is down."
+
+      - alert: TidemarkUnderReplicated
+        expr: max by (job) (tidemark_under_replicated_partitions) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} partitions have too few caught-up replicas."
+
+      # A fifth of the default max_delta_row_count, at which a partition refuses writes.
+      - alert: TidemarkDeltaLarge
+        expr: max by (job, partition) (tidemark_partition_delta_rows) > 10000000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Partition {{ $labels.partition }} has over 10 million unflushed rows."
+
+      - alert: TidemarkIndexingPaused
+        expr: max by (job) (tidemark_indexing_paused) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Indexing has been paused for an hour."
+
+      # Raise the threshold if snapshot_retention is longer.
+      - alert: TidemarkGarbageCollectionDelayed
+        expr: max by (job) (tidemark_gc_horizon_age_seconds) > 6 * 3600
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Garbage collection is over 6 hours behind; look for a forgotten pin."
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of broker {{ $labels.instance }} expires within 30 days."

@@ -24,10 +24,7 @@ async function openConsole(context, collection, textsById) {
 test("the three lists equal the API's answers at one snapshot", async (context) => {
   const page = await openConsole(context, "lanes", { a: "refund for a kettle", b: "kettle", c: "refunded kettles" });
   await waitForResults(page);
-  assert.equal(
-    await page.locator("#collection-names option[value=lanes], #collection-names option:text-is('lanes')").count(),
-    1,
-  );
+  assert.equal(await page.locator("#collection").inputValue(), "lanes");
   /** @type {Promise<{snapshot_ts: number}>[]} */
   const answers = [];
   page.on("response", (response) => response.url().endsWith("/search") && answers.push(response.json()));
@@ -102,6 +99,23 @@ test("a ticket's text, id and attributes stay text", async (context) => {
   assert.equal(await page.title(), "Tidemark console");
   const policy = (await fetch(fixture.url)).headers.get("Content-Security-Policy");
   assert.match(policy ?? "", /default-src 'none'.*require-trusted-types-for 'script'/);
+});
+
+test("a collection with its own vectors takes a query vector", async (context) => {
+  await fixture.callApi("PUT", "/v1/collections/vectors", { vector_dimensions: 2 });
+  await fixture.writeDocuments("vectors", {
+    upserts: [
+      { id: "east", text: "compass", vector: [1, 0] },
+      { id: "north", text: "map", vector: [0, 1] },
+    ],
+  });
+  const page = await fixture.openPage(context);
+  await page.goto(fixture.url);
+  await submitSearch(page, "vectors", "compass");
+  await page.getByLabel("Query vector").fill("[0.1, 1]");
+  await waitForResults(page);
+  assert.deepEqual(await listHitIds(page, "keyword"), ["east"]);
+  assert.deepEqual(await listHitIds(page, "vector"), ["north", "east"]);
 });
 
 test("a page of another origin can neither write nor read", async (context) => {

@@ -72,7 +72,7 @@ public final class Broker implements AutoCloseable {
         routes.addAll(new PinRoutes(new PinService(controller)).listRoutes());
         routes.addAll(ConsoleRoutes.listRoutes());
         NodeCredentials credentials = context.getCredentials();
-        metrics = new BrokerMetrics(readers, admission, freshness);
+        metrics = new BrokerMetrics(controller, readers, admission, freshness, credentials);
         routes.add(metrics.createRoute());
         authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
         WarmUp.exerciseCodecs();

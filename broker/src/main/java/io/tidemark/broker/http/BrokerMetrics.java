@@ -9,7 +9,9 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Lane;
+import io.tidemark.api.security.NodeCredentials;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.fanout.HedgePolicy;
 import io.tidemark.broker.fanout.ReaderPool;
@@ -20,15 +22,29 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** The broker's Prometheus metrics; {@code docs/api.md} lists them. */
+/** The broker's Prometheus metrics; {@code docs/operations.md} lists them. */
 public final class BrokerMetrics implements AutoCloseable {
     private static final double MICROS_PER_SECOND = 1e6;
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<ErrorKey, Counter> errorCounters = new ConcurrentHashMap<>();
+    private final ClusterMetrics clusterMetrics;
 
-    public BrokerMetrics(ReaderPool readers, AdmissionController admission, FreshnessProof freshness) {
+    public BrokerMetrics(
+            ControllerClient controller,
+            ReaderPool readers,
+            AdmissionController admission,
+            FreshnessProof freshness,
+            @Nullable NodeCredentials credentials) {
+        clusterMetrics = new ClusterMetrics(registry, controller, readers);
+        double expirySeconds = credentials == null
+                ? Double.POSITIVE_INFINITY
+                : credentials.getEarliestExpiry().getEpochSecond();
+        Gauge.builder("tidemark.certificate.expiry.timestamp.seconds", () -> expirySeconds)
+                .description("When this broker's first certificate expires; +Inf without credentials")
+                .register(registry);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("tidemark.reads.running", admission::getRunningCount)
@@ -82,11 +98,12 @@ public final class BrokerMetrics implements AutoCloseable {
     }
 
     public ContentRoute createRoute() {
-        return new ContentRoute(
-                "/metrics",
-                "metrics",
-                "text/plain; version=0.0.4; charset=utf-8",
-                () -> registry.scrape().getBytes(StandardCharsets.UTF_8));
+        return new ContentRoute("/metrics", "metrics", "text/plain; version=0.0.4; charset=utf-8", this::scrapeMetrics);
+    }
+
+    private synchronized byte[] scrapeMetrics() {
+        clusterMetrics.refreshGauges();
+        return registry.scrape().getBytes(StandardCharsets.UTF_8);
     }
 
     @Override

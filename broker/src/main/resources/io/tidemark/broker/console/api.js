@@ -12,7 +12,7 @@
  *   keyword_readers: string[], vector_readers: string[]}} Partition
  * @typedef {{latest_ts: number, gc_horizon_ts: number, delta_row_count: number, segment_count: number,
  *   pin_count: number, indexing_paused: boolean, partitions: Partition[],
- *   nodes: {name: string, alive: boolean}[]}} Status
+ *   nodes: {name: string, alive: boolean, draining: boolean}[]}} Status
  */
 
 const KEY_ITEM = "tidemark.apiKey";

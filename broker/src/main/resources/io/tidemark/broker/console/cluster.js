@@ -55,7 +55,8 @@ function showNotice(health, level, message) {
 
 /** @param {Status} status */
 function renderStatus(status) {
-  const { partitions, nodes } = status;
+  const { partitions } = status;
+  const nodes = status.nodes.filter((node) => node.alive || !node.draining);
   const maxLagMs = Math.max(...partitions.map(getLagMs));
   const slowCount = partitions.filter((partition) => getLagMs(partition) > LAGGING_MS).length;
   const aliveCount = nodes.filter((node) => node.alive).length;

@@ -26,7 +26,13 @@ export function startSearchForm() {
   });
   form.addEventListener("input", () => scheduleSearch(TYPING_DELAY_MS));
   timelineEvents.addEventListener("change", () => scheduleSearch(TYPING_DELAY_MS));
-  collectionInput.addEventListener("focus", () => void refreshCollections());
+  collectionInput.addEventListener("focus", () => {
+    // A browser suggests only the names that contain the field's value, so the current name becomes the placeholder.
+    collectionInput.placeholder = getCollectionName();
+    collectionInput.value = "";
+    void refreshCollections();
+  });
+  collectionInput.addEventListener("blur", () => (collectionInput.value = getCollectionName()));
 }
 
 /** Discards what an earlier API key could see, and searches the first collection of the current one. */
@@ -34,10 +40,15 @@ export async function resetSearch() {
   searchController.abort();
   showEverywhere("");
   await refreshCollections();
-  if (!findCollection(collectionInput.value)) {
+  if (!findCollection(getCollectionName())) {
+    collectionInput.placeholder = "";
     collectionInput.value = collections[0]?.name ?? "";
   }
   scheduleSearch(0);
+}
+
+function getCollectionName() {
+  return collectionInput.value.trim() || collectionInput.placeholder;
 }
 
 async function refreshCollections() {
@@ -73,7 +84,7 @@ function scheduleSearch(delayMs) {
 
 /** @param {AbortSignal} signal */
 async function runSearch(signal) {
-  const name = collectionInput.value.trim();
+  const name = getCollectionName();
   if (!name) {
     return showEverywhere(collections.length > 0 ? "Choose a collection." : "There is no collection to search.");
   }

@@ -155,11 +155,12 @@ public final class NodeCommand implements Callable<Integer> {
                     ObjectStore.open(context.getConfig().objectStore()));
         }
         if (isReader(roles)) {
-            ReaderServer.start(
+            ReaderServer reader = ReaderServer.start(
                     context,
                     controller,
                     log,
                     ObjectStore.open(context.getConfig().objectStore()));
+            Runtime.getRuntime().addShutdownHook(new Thread(reader::drainCalls));
         }
         if (roles.contains(Role.BROKER)) {
             Broker broker = Broker.start(context, controller, log);

@@ -1,0 +1,90 @@
+package io.tidemark.broker.http;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.broker.catalog.Futures;
+import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.broker.fanout.ReaderPool;
+import io.tidemark.broker.json.StatusResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gauges of the controller's status. It is read at a scrape, so a cluster that nobody monitors pays nothing. While the
+ * controller is unreachable the gauges are absent rather than out of date.
+ */
+final class ClusterMetrics {
+    private static final int STATUS_TIMEOUT_MS = 1_000;
+
+    private final MeterRegistry registry;
+    private final ControllerClient controller;
+    private final ReaderPool readers;
+    private final Map<String, MultiGauge> gauges = new HashMap<>();
+
+    ClusterMetrics(MeterRegistry registry, ControllerClient controller, ReaderPool readers) {
+        this.registry = registry;
+        this.controller = controller;
+        this.readers = readers;
+    }
+
+    /** Not thread-safe. */
+    void refreshGauges() {
+        Samples samples = new Samples(new HashMap<>());
+        try {
+            addStatus(samples, Futures.awaitController(controller.getStatus(), Deadline.startNow(STATUS_TIMEOUT_MS)));
+            samples.addValue("tidemark.controller.up", 1);
+        } catch (TidemarkException e) {
+            samples.addValue("tidemark.controller.up", 0);
+        }
+        for (String name : samples.rowsByName().keySet()) {
+            gauges.computeIfAbsent(name, key -> MultiGauge.builder(key).register(registry));
+        }
+        gauges.forEach((name, gauge) -> gauge.register(samples.rowsByName().getOrDefault(name, List.of()), true));
+    }
+
+    private void addStatus(Samples samples, ClusterStatus status) {
+        ClusterView view = controller.getView();
+        StatusResponse summary = new StatusResponse(status, view, readers);
+        samples.addValue("tidemark.segments", status.getSegmentCount());
+        samples.addValue("tidemark.pins", status.getPinsCount());
+        samples.addValue("tidemark.indexing.paused", view.isIndexingPaused() ? 1 : 0);
+        samples.addValue("tidemark.under.replicated.partitions", summary.countUnderReplicatedPartitions());
+        // The horizon of a new cluster is 0.
+        long horizonAgeMicros = view.getGcHorizonTs() == 0 ? 0 : status.getLatestTs() - view.getGcHorizonTs();
+        samples.addValue("tidemark.gc.horizon.age.seconds", TimeUnit.MICROSECONDS.toSeconds(horizonAgeMicros));
+        for (int partition = 0; partition < view.getPartitionCount(); partition++) {
+            samples.addValue(
+                    "tidemark.partition.delta.rows",
+                    summary.getDeltaRowCount(partition),
+                    "partition",
+                    Integer.toString(partition));
+        }
+        for (ClusterStatus.Node node : status.getNodesList()) {
+            NodeInfo info = node.getReport().getNode();
+            if (!status.getTopology().getDrainingNodesList().contains(info.getName())) {
+                samples.addValue(
+                        "tidemark.node.up",
+                        node.getIsAlive() ? 1 : 0,
+                        "node",
+                        info.getName(),
+                        "roles",
+                        String.join(",", info.getRolesList()));
+            }
+        }
+    }
+
+    private record Samples(Map<String, List<MultiGauge.Row<?>>> rowsByName) {
+        void addValue(String name, long value, String... labels) {
+            rowsByName.computeIfAbsent(name, key -> new ArrayList<>()).add(MultiGauge.Row.of(Tags.of(labels), value));
+        }
+    }
+}

@@ -12,9 +12,12 @@ import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,32 @@ class RecoveryTest {
         for (int index = 0; index < 3; index++) {
             group.waitForValues(index, "compacted", "fifth", "sixth");
         }
+    }
+
+    /** The flight recorder reports each fsync with its path, so this needs no power loss. */
+    @Test
+    void installedSnapshotAndItsDirectoriesAreSynced() throws Exception {
+        compactIntoClosedSegment("installed");
+        group.stopNode(0);
+        deleteDisk(0);
+        Path recordingFile = root.resolve("fsyncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+            recording.start();
+            group.startNode(0);
+            // The leader sends this entry only after the reply to the snapshot.
+            group.appendValue("last");
+            group.waitForValues(0, "installed", "last");
+            recording.dump(recordingFile);
+        }
+
+        Path snapshot = listPaths(group.getDirectory(0)).stream()
+                .filter(path -> path.getFileName().toString().matches("snapshot\\.\\d+_\\d+"))
+                .findFirst()
+                .orElseThrow();
+        assertThat(RecordingFile.readAllEvents(recordingFile))
+                .map(event -> Path.of(event.getString("path")).normalize())
+                .contains(snapshot, snapshot.getParent(), snapshot.getParent().getParent());
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /** Creates a workload's collections and loads its documents in parallel batches. */
 public final class Loader {
@@ -77,29 +78,30 @@ public final class Loader {
         }
     }
 
-    /** A batch with an unknown outcome is sent again: both copies hold the same documents. */
-    public void writeBatch(String collection, List<Document> documents) {
+    /** Returns the commit timestamp. A batch with an unknown outcome is sent again: both copies hold the same documents. */
+    public long writeBatch(String collection, List<Document> documents) {
         WriteRequest request = WriteRequest.ofUpserts(documents).withTimeoutMs(TIMEOUT_MS);
-        retryRequest(() -> {
+        long committedTs = retryRequest(() -> {
             long sentNanos = System.nanoTime();
             try {
                 long commitTs = engine.write(collection, request);
                 listener.onWriteCommitted(
                         collection, request, commitTs, new Timing(sentNanos, sentNanos, System.nanoTime()));
                 lastCommitTimestamps.merge(collection, commitTs, Math::max);
+                return commitTs;
             } catch (TidemarkClientException e) {
                 listener.onWriteFailed(collection, e, new Timing(sentNanos, sentNanos, System.nanoTime()));
                 throw e;
             }
         });
         documentCount.add(documents.size());
+        return committedTs;
     }
 
-    private static void retryRequest(Runnable request) {
+    private static <T> T retryRequest(Supplier<T> request) {
         for (int attempt = 1; ; attempt++) {
             try {
-                request.run();
-                return;
+                return request.get();
             } catch (TidemarkClientException e) {
                 if (attempt == MAX_ATTEMPT_COUNT || !(e.getError().retryable() || e.isOutcomeUnknown())) {
                     throw e;

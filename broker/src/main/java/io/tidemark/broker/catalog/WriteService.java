@@ -29,6 +29,8 @@ public final class WriteService {
     private final LogClient log;
     private final CollectionService collections;
     private final ReaderPool readers;
+    private final WriteLimiter limiter = new WriteLimiter(System.nanoTime());
+    private final QueryActivity queries = new QueryActivity(System.nanoTime());
 
     public WriteService(ClusterView view, LogClient log, CollectionService collections, ReaderPool readers) {
         this.view = view;
@@ -88,7 +90,9 @@ public final class WriteService {
                         "The delta of " + replicas
                                 + " is full; retry later, and check that indexing is running and not paused");
             }
-            if (operationCount >= MIN_PACED_OPERATION_COUNT) {
+            // Pacing leaves CPU for queries. Without any, a bulk load is held only while the readers lag.
+            if (operationCount >= MIN_PACED_OPERATION_COUNT
+                    && queries.isBusy(readers.getRoundCount(), System.nanoTime())) {
                 paceWrite(replicas, operationCount, deadline);
             }
             awaitReaders(replicas, deadline);
@@ -127,11 +131,15 @@ public final class WriteService {
                     ErrorCode.UNAVAILABLE,
                     "timeout_ms " + deadline.timeoutMs() + " passed before the write was sent; retry, or raise it");
         }
+        limiter.beginWrite();
+        long startNanos = System.nanoTime();
         try {
             // The log client enforces the timeout, because only it knows whether the record can still commit.
             return log.appendRecord(record, Duration.ofNanos(remainingNanos)).join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof TidemarkException refusal ? refusal : e;
+        } finally {
+            limiter.endWrite(startNanos, System.nanoTime());
         }
     }
 }

@@ -20,10 +20,6 @@ final class CutPacer {
     private long loadEndMicros = Long.MIN_VALUE;
     private long lastCutMicros;
 
-    long getNextDemandCutMicros() {
-        return nextTokenMicros;
-    }
-
     /** Called while there is demand. Returns the time at which to propose its cut. */
     long scheduleDemandCut(long nowMicros) {
         if (firstDemandMicros == NO_DEMAND) {

@@ -1,10 +1,14 @@
 package io.tidemark.verifier;
 
+import io.tidemark.client.Analyzer;
 import io.tidemark.client.ApiError;
 import io.tidemark.client.ChangesResponse;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.GetResponse;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
@@ -46,35 +50,33 @@ final class CollectionRun {
     private final String name;
     private final SplittableRandom random;
     private final List<String> texts;
-    private final History history = new History();
+    private final History history;
+    private final CollectionSettings settings;
     private volatile boolean isStopped;
     private long stopNanos;
     private long feedTs;
 
-    CollectionRun(Recorder recorder, String name, SplittableRandom random, List<String> texts) {
+    CollectionRun(
+            Recorder recorder, String name, CollectionSettings settings, SplittableRandom random, List<String> texts) {
         this.recorder = recorder;
         this.name = name;
         this.random = random;
         this.texts = texts;
+        this.settings = settings;
+        history = new History(Objects.requireNonNullElse(settings.analyzer(), Analyzer.STANDARD));
     }
 
-    /** @param partitionCount 0 for all partitions */
-    History recordHistory(int partitionCount, Load load, Duration duration)
-            throws InterruptedException, ExecutionException {
+    History recordHistory(Load load, Duration duration) throws InterruptedException, ExecutionException {
         Recorder.retryUntilSuccess(() -> recorder.sendRequest(name, "create", client -> {
-            if (partitionCount == 0) {
-                client.createCollection(name);
-            } else {
-                client.createCollection(name, partitionCount);
-            }
+            client.createCollection(name, settings);
             return true;
         }));
-        TrafficGenerator generator = new TrafficGenerator(random.split(), texts);
+        WriteGenerator generator = new WriteGenerator(createValues());
         for (List<String> ids : listIdBatches()) {
             List<Document> documents =
                     ids.stream().map(generator::generateDocument).toList();
             Recorder.retryUntilSuccess(
-                    () -> recordWrite(recorder, TrafficGenerator.createMarkedWrite(documents, List.of())));
+                    () -> recordWrite(recorder, WriteGenerator.createMarkedWrite(documents, List.of())));
         }
         List<Recorder> brokers = IntStream.range(0, recorder.getBrokerCount())
                 .mapToObj(recorder::openForBroker)
@@ -84,8 +86,8 @@ final class CollectionRun {
             for (int index = 0; index < load.writerCount() + load.searcherCount(); index++) {
                 Recorder broker = brokers.get(index % brokers.size());
                 Step step = index < load.writerCount()
-                        ? traffic -> runWriteStep(broker, traffic)
-                        : traffic -> runReadStep(broker, traffic);
+                        ? values -> runWriteStep(broker, values)
+                        : values -> runReadStep(broker, values);
                 clients.add(startClient(executor, step, load.thinkTime()));
             }
             clients.add(startClient(executor, _ -> readAvailableChanges(), FEED_INTERVAL));
@@ -112,7 +114,7 @@ final class CollectionRun {
      * response may still wait in a paused broker, and would then rightly apply to the new collection.
      */
     boolean dropCollection() {
-        TrafficGenerator generator = new TrafficGenerator(random.split(), texts);
+        WriteGenerator generator = new WriteGenerator(createValues());
         List<Future<Exchange<WriteRequest, Long>>> racingWrites = new ArrayList<>();
         Exchange<String, Boolean> drop;
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -135,48 +137,60 @@ final class CollectionRun {
                         .noneMatch(write -> write.getOutcome().equals(ApiError.NO_RESPONSE));
     }
 
+    private RandomValues createValues() {
+        return new RandomValues(random.split(), texts, settings.vectorDimensions());
+    }
+
     private interface Step {
-        void runStep(TrafficGenerator generator) throws InterruptedException;
+        void runStep(RandomValues values) throws InterruptedException;
     }
 
     private Future<?> startClient(ExecutorService executor, Step step, Duration thinkTime) {
-        TrafficGenerator generator = new TrafficGenerator(random.split(), texts);
+        RandomValues values = createValues();
         return executor.submit(() -> {
             while (!isStopped) {
-                step.runStep(generator);
+                step.runStep(values);
                 Thread.sleep(thinkTime);
             }
             return null;
         });
     }
 
-    private void runWriteStep(Recorder broker, TrafficGenerator generator) throws InterruptedException {
-        Long commitTs = recordWrite(broker, generator.generateWrite()).response();
-        if (commitTs == null || !generator.drawChance(0.02)) {
+    private void runWriteStep(Recorder broker, RandomValues values) throws InterruptedException {
+        Long commitTs =
+                recordWrite(broker, new WriteGenerator(values).generateWrite()).response();
+        if (commitTs == null || !values.drawChance(0.02)) {
             return;
         }
-        SearchRequest request = generator.generateSearch();
-        if (generator.drawChance(0.7)) {
+        SearchRequest request = new SearchGenerator(values).generateSearch();
+        if (values.drawChance(0.7)) {
             history.searches().add(List.of(sendSearch(recorder, request.withMinTs(commitTs))));
         } else {
             Thread.sleep(PAGE_DELAY);
             history.searches()
-                    .add(List.of(sendSearch(
-                            recorder, request.withSnapshotTs(commitTs - (generator.drawChance(0.5) ? 1 : 0)))));
+                    .add(List.of(
+                            sendSearch(recorder, request.withSnapshotTs(commitTs - (values.drawChance(0.5) ? 1 : 0)))));
         }
     }
 
-    private void runReadStep(Recorder broker, TrafficGenerator generator) throws InterruptedException {
-        if (generator.drawChance(0.1)) {
-            recordGet(broker, GetRequest.of(generator.generateIds(8)));
+    private void runReadStep(Recorder broker, RandomValues values) throws InterruptedException {
+        SearchGenerator generator = new SearchGenerator(values);
+        if (values.drawChance(0.1)) {
+            recordGet(
+                    broker,
+                    GetRequest.of(new WriteGenerator(values).generateIds(8)).withFields(generator.generateFields()));
             return;
         }
-        if (generator.drawChance(0.01)) {
+        if (values.drawChance(0.004)) {
+            recordScan(broker, ScanRequest.DEFAULT.withLimit(values.drawInteger(100, 1500)));
+            return;
+        }
+        if (values.drawChance(0.01)) {
             history.counts().add(recorder.sendRequest(name, "count", client -> client.getCollection(name)));
             return;
         }
         SearchRequest request = generator.generateSearch();
-        if (generator.drawChance(0.003)) {
+        if (values.drawChance(0.003)) {
             recordPages(broker, request.withCursorTtlMs(SHORT_CURSOR_TTL.toMillis()), 2, EXPIRED_PAGE_DELAY);
         } else {
             recordPages(broker, request, generator.generatePageCount(), PAGE_DELAY);
@@ -205,6 +219,21 @@ final class CollectionRun {
         history.searches().add(exchanges);
     }
 
+    /** Returns the last exchange, which is the last page unless it failed. */
+    private Exchange<ScanRequest, ScanResponse> recordScan(Recorder broker, ScanRequest request) {
+        List<Exchange<ScanRequest, ScanResponse>> exchanges = new ArrayList<>();
+        String cursor = null;
+        do {
+            ScanRequest pageRequest = request.withCursor(cursor);
+            exchanges.add((cursor == null ? broker : recorder)
+                    .sendRequest(name, pageRequest, client -> client.scan(name, pageRequest)));
+            ScanResponse page = exchanges.getLast().response();
+            cursor = page == null ? null : page.nextCursor();
+        } while (cursor != null);
+        history.scans().add(exchanges);
+        return exchanges.getLast();
+    }
+
     /** Reads every document from both lanes, so that a lost write shows even if no earlier query touched it. */
     private void readFinalState() throws InterruptedException {
         long barrierTs = commitBarrier();
@@ -212,7 +241,9 @@ final class CollectionRun {
             Recorder.retryUntilSuccess(
                     () -> recordGet(recorder, GetRequest.of(ids).withMinTs(barrierTs)));
         }
+        Recorder.retryUntilSuccess(() -> recordScan(recorder, ScanRequest.DEFAULT.withMinTs(barrierTs)));
         SearchRequest request = SearchRequest.of("w1")
+                .withVector(createValues().pickVector())
                 .withMode(SearchMode.VECTOR)
                 .withExact(true)
                 .withLimit(1000)
@@ -244,7 +275,7 @@ final class CollectionRun {
 
     private long commitBarrier() throws InterruptedException {
         return Recorder.retryUntilSuccess(
-                () -> recordWrite(recorder, TrafficGenerator.createMarkedWrite(List.of(), List.of())));
+                () -> recordWrite(recorder, WriteGenerator.createMarkedWrite(List.of(), List.of())));
     }
 
     private void readAvailableChanges() {
@@ -266,8 +297,8 @@ final class CollectionRun {
     }
 
     private static List<List<String>> listIdBatches() {
-        return IntStream.range(0, TrafficGenerator.DOCUMENT_ID_COUNT)
-                .mapToObj(TrafficGenerator::formatId)
+        return IntStream.range(0, WriteGenerator.DOCUMENT_ID_COUNT)
+                .mapToObj(WriteGenerator::formatId)
                 .gather(Gatherers.windowFixed(LOAD_BATCH_SIZE))
                 .toList();
     }

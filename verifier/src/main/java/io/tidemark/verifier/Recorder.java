@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
 final class Recorder implements AutoCloseable {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    private static final Set<String> PERMANENT_ERRORS = Set.of("unauthorized", "forbidden", "invalid_request");
 
     private final TidemarkClient client;
     private final ClientOptions options;
@@ -65,6 +67,9 @@ final class Recorder implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
         Exchange<Q, R> exchange = attempt.get();
         while (exchange.error() != null) {
+            if (PERMANENT_ERRORS.contains(exchange.getOutcome())) {
+                throw new IllegalStateException("The cluster refused a request: " + exchange.error());
+            }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("The cluster did not recover within " + RECOVERY_TIMEOUT.toMinutes()
                         + " minutes: " + exchange.error());

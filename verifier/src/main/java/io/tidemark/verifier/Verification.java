@@ -1,6 +1,8 @@
 package io.tidemark.verifier;
 
+import io.tidemark.client.Analyzer;
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.verifier.history.History;
 import java.io.Writer;
 import java.net.URI;
@@ -15,8 +17,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /**
- * Runs traffic on a collection that spans all partitions, and beside it on a one-partition collection that is dropped
- * and re-created again and again. It touches no other collection.
+ * Runs traffic on two collections that span all partitions, one with default settings and one with the english analyzer
+ * and client vectors. Beside them, a one-partition collection is dropped and re-created with other settings again and
+ * again. It touches no other collection.
  *
  * @param texts the documents' texts; empty for generated ones
  */
@@ -25,6 +28,13 @@ public record Verification(
     private static final Duration THINK_TIME = Duration.ofMillis(20);
     private static final Duration SHORT_LIFETIME = Duration.ofSeconds(15);
     private static final CollectionRun.Load SHORT_LIVED_LOAD = new CollectionRun.Load(2, 1, THINK_TIME);
+    private static final CollectionRun.Load CUSTOMIZED_LOAD = new CollectionRun.Load(2, 2, THINK_TIME);
+    // The dimension counts are not multiples of a SIMD width.
+    private static final CollectionSettings CUSTOMIZED_SETTINGS = new CollectionSettings(null, Analyzer.ENGLISH, 19);
+    private static final List<CollectionSettings> SHORT_LIVED_SETTINGS = List.of(
+            new CollectionSettings(1, Analyzer.ENGLISH, null),
+            new CollectionSettings(1, null, 70),
+            new CollectionSettings(1, null, null));
 
     /** @param output receives every request and response as NDJSON; must be thread-safe */
     public VerificationReport verifyCluster(Writer output) throws InterruptedException, ExecutionException {
@@ -35,22 +45,28 @@ public record Verification(
     public VerificationReport verifyCluster(ClientOptions options, Writer output)
             throws InterruptedException, ExecutionException {
         SplittableRandom random = new SplittableRandom(seed);
-        List<String> documentTexts = texts.isEmpty() ? TrafficGenerator.generateTexts(random) : texts;
+        // Fewer texts than documents, so that scores tie.
+        List<String> documentTexts =
+                texts.isEmpty() ? TextGenerator.generateTexts(random, WriteGenerator.DOCUMENT_ID_COUNT / 2) : texts;
         String name = "verify-" + UUID.randomUUID();
         try (Recorder recorder = new Recorder(brokers, options, output);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             SplittableRandom shortLivedRandom = random.split();
             Future<List<History>> shortLived =
                     executor.submit(() -> runShortLivedCollections(recorder, name, shortLivedRandom, documentTexts));
-            CollectionRun run = new CollectionRun(recorder, name, random, documentTexts);
+            CollectionRun customizedRun = new CollectionRun(
+                    recorder, name + "-customized", CUSTOMIZED_SETTINGS, random.split(), documentTexts);
+            Future<History> customized = executor.submit(() -> customizedRun.recordHistory(CUSTOMIZED_LOAD, duration));
+            CollectionRun run = new CollectionRun(recorder, name, CollectionSettings.DEFAULT, random, documentTexts);
             List<History> histories = new ArrayList<>();
-            histories.add(
-                    run.recordHistory(0, new CollectionRun.Load(writerCount, searcherCount, THINK_TIME), duration));
+            histories.add(run.recordHistory(new CollectionRun.Load(writerCount, searcherCount, THINK_TIME), duration));
+            histories.add(customized.get());
             histories.addAll(shortLived.get());
             VerificationReport report = VerificationReport.checkHistories(histories, run.getStopNanos());
-            // After a violation the collection stays for inspection.
+            // After a violation the collections stay for inspection.
             if (report.violations().isEmpty()) {
                 run.dropCollection();
+                customizedRun.dropCollection();
             }
             return report;
         }
@@ -64,9 +80,13 @@ public record Verification(
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         List<History> histories = new ArrayList<>();
         for (int nameIndex = 0; System.nanoTime() - deadlineNanos < 0; ) {
-            CollectionRun run =
-                    new CollectionRun(recorder, namePrefix + "-" + nameIndex, random.split(), documentTexts);
-            histories.add(run.recordHistory(1, SHORT_LIVED_LOAD, lifetime));
+            CollectionRun run = new CollectionRun(
+                    recorder,
+                    namePrefix + "-" + nameIndex,
+                    SHORT_LIVED_SETTINGS.get(histories.size() % SHORT_LIVED_SETTINGS.size()),
+                    random.split(),
+                    documentTexts);
+            histories.add(run.recordHistory(SHORT_LIVED_LOAD, lifetime));
             if (!run.dropCollection()) {
                 nameIndex++;
             }

@@ -4,9 +4,12 @@ import io.tidemark.client.ApiError;
 import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.GetResponse;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.verifier.reference.ReferenceFields;
 import io.tidemark.verifier.reference.ResponseChecker;
 import java.time.Duration;
 import java.util.List;
@@ -33,10 +36,11 @@ public final class HistoryChecker {
             ApiError.NO_RESPONSE);
 
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
-    private final SnapshotReplayer replayer = new SnapshotReplayer();
+    private final SnapshotReplayer replayer;
     private final Acknowledgments acknowledgments;
 
     private HistoryChecker(History history) {
+        replayer = new SnapshotReplayer(history.analyzer());
         acknowledgments = new Acknowledgments(history.writes());
     }
 
@@ -47,6 +51,7 @@ public final class HistoryChecker {
         history.streamReads().forEach(checker::checkOutcome);
         history.searches().forEach(checker::checkSearch);
         history.gets().forEach(checker::checkGet);
+        history.scans().forEach(checker::checkScan);
         history.counts().forEach(checker::checkCount);
         checker.replayer.runChecks(List.copyOf(history.changes()));
         return List.copyOf(checker.violations);
@@ -63,10 +68,7 @@ public final class HistoryChecker {
     }
 
     private void checkSearch(List<Exchange<SearchRequest, SearchResponse>> exchanges) {
-        List<SearchResponse> pages = exchanges.stream()
-                .map(Exchange::response)
-                .filter(Objects::nonNull)
-                .toList();
+        List<SearchResponse> pages = listResponses(exchanges);
         if (pages.isEmpty()) {
             return;
         }
@@ -83,6 +85,27 @@ public final class HistoryChecker {
                         + snapshotTs + "; " + request);
             }
         });
+    }
+
+    private void checkScan(List<Exchange<ScanRequest, ScanResponse>> exchanges) {
+        List<ScanResponse> pages = listResponses(exchanges);
+        if (pages.isEmpty()) {
+            return;
+        }
+        ScanRequest request = exchanges.getFirst().request();
+        long snapshotTs = pages.getFirst().snapshotTs();
+        checkSnapshotTs(exchanges.getFirst(), snapshotTs, request.minTs(), request.snapshotTs());
+        replayer.addStateCheck(
+                snapshotTs,
+                state -> ScanChecker.findDefect(state, request, pages)
+                        .ifPresent(defect -> violations.add("P2: scan at snapshot_ts " + snapshotTs + " " + defect)));
+    }
+
+    private static <Q, R> List<R> listResponses(List<Exchange<Q, R>> exchanges) {
+        return exchanges.stream()
+                .map(Exchange::response)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void checkCursorExpiry(List<Exchange<SearchRequest, SearchResponse>> exchanges) {
@@ -122,6 +145,7 @@ public final class HistoryChecker {
             List<StoredDocument> expected = request.ids().stream()
                     .map(id -> reference.getDocument(id, response.snapshotTs()))
                     .filter(Objects::nonNull)
+                    .map(document -> ReferenceFields.selectFields(document, request.fields()))
                     .toList();
             if (!expected.equals(response.documents())) {
                 violations.add("P2: get at snapshot_ts " + response.snapshotTs() + " returned "
@@ -132,7 +156,8 @@ public final class HistoryChecker {
 
     private static List<String> describeVersions(List<StoredDocument> documents) {
         return documents.stream()
-                .map(document -> document.id() + "@" + document.commitTs())
+                .map(document -> document.id() + "@" + document.commitTs() + " version " + document.version() + " "
+                        + document.attributes())
                 .toList();
     }
 

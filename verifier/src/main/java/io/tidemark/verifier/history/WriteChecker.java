@@ -30,8 +30,7 @@ final class WriteChecker {
             String marker = findMarker(write.request().deletes());
             Change change = changesByMarker.remove(marker);
             if (change != null) {
-                if (!change.upserts().equals(write.request().upserts())
-                        || !change.deletes().equals(write.request().deletes())) {
+                if (!change.request().equals(write.request())) {
                     violations.accept("P6: " + marker + " committed with other content");
                 }
                 if (change.commitTs() <= acknowledgments.getMaximumTsBefore(write.sentNanos())) {

@@ -1,68 +1,78 @@
 package io.tidemark.verifier.reference;
 
+import io.tidemark.client.Hit;
+import io.tidemark.client.Sort;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The score of every matching document in one lane. Immutable once its scorer has returned it. */
+/** The score of every matching document in one lane. An index is a position in the live rows. */
 final class LaneScores {
-    record ScoredVersion(DocumentVersion version, float score) {}
-
-    private static final Comparator<ScoredVersion> RANKING_ORDER = Comparator.comparingDouble(ScoredVersion::score)
-            .reversed()
-            .thenComparing(entry -> entry.version().id(), DocumentVersion.ID_ORDER);
-
     private final VersionTable.Snapshot snapshot;
+    private final LaneScorer scorer;
+    private final boolean isExplained;
 
     /** NaN for a document that does not match. */
     private final float[] scores;
 
-    LaneScores(VersionTable.Snapshot snapshot) {
+    LaneScores(VersionTable.Snapshot snapshot, DocumentConditions conditions, LaneScorer scorer, boolean isExplained) {
         this.snapshot = snapshot;
+        this.scorer = scorer;
+        this.isExplained = isExplained;
         scores = new float[snapshot.liveRows().length];
         Arrays.fill(scores, Float.NaN);
+        conditions.streamFilterMatches().forEach(index -> scores[index] = scorer.scoreDocument(index));
     }
 
-    void setScore(int index, float score) {
-        scores[index] = score;
+    boolean isMatch(int index) {
+        return !Float.isNaN(scores[index]);
     }
 
-    /** Returns the first {@code count} entries of the ranking. */
-    List<ScoredVersion> rankTop(int count) {
-        PriorityQueue<ScoredVersion> worstFirst = new PriorityQueue<>(RANKING_ORDER.reversed());
+    IntStream streamMatches() {
+        return IntStream.range(0, scores.length).filter(this::isMatch);
+    }
+
+    /** Returns the indexes of the first {@code count} matches, by {@code sort} or else by score. */
+    List<Integer> rankTop(int count, @Nullable Sort sort) {
+        Comparator<Integer> order = (sort == null ? compareScores() : compareAttributes(sort))
+                .thenComparing(index -> snapshot.getLiveVersion(index).id(), DocumentVersion.ID_ORDER);
+        PriorityQueue<Integer> worstFirst = new PriorityQueue<>(order.reversed());
         for (int index = 0; index < scores.length && count > 0; index++) {
-            if (!Float.isNaN(scores[index])
-                    && (worstFirst.size() < count
-                            || scores[index] >= worstFirst.element().score())) {
-                worstFirst.add(new ScoredVersion(snapshot.getLiveVersion(index), scores[index]));
+            if (isMatch(index)
+                    && (worstFirst.size() < count || sort != null || scores[index] >= scores[worstFirst.element()])) {
+                worstFirst.add(index);
                 if (worstFirst.size() > count) {
                     worstFirst.remove();
                 }
             }
         }
-        return worstFirst.stream().sorted(RANKING_ORDER).toList();
+        return worstFirst.stream().sorted(order).toList();
     }
 
-    /** Returns the score of {@code row}, or null if it is not live or does not match. */
-    @Nullable
-    Float findScore(int row) {
-        int index = Arrays.binarySearch(snapshot.liveRows(), row);
-        return index < 0 || Float.isNaN(scores[index]) ? null : Float.valueOf(scores[index]);
-    }
-
-    /** Counts the documents that match in any of {@code lanes}, which must come from one scorer. */
-    static int countMatches(List<LaneScores> lanes) {
-        int matchCount = 0;
-        for (int index = 0; index < lanes.getFirst().scores.length; index++) {
-            for (LaneScores lane : lanes) {
-                if (!Float.isNaN(lane.scores[index])) {
-                    matchCount++;
-                    break;
-                }
-            }
+    /** Returns the entry that the document has at {@code rank}, or null if it does not match. */
+    Hit.@Nullable LaneEntry createEntry(int index, int rank) {
+        if (!isMatch(index)) {
+            return null;
         }
-        return matchCount;
+        return isExplained ? scorer.explainScore(index, rank) : new Hit.LaneEntry(rank, scores[index]);
+    }
+
+    private Comparator<Integer> compareScores() {
+        // Adding zero makes -0.0 and 0.0 tie.
+        return Comparator.<Integer>comparingDouble(index -> scores[index] + 0.0).reversed();
+    }
+
+    private Comparator<Integer> compareAttributes(Sort sort) {
+        Comparator<Long> direction =
+                sort.order() == Sort.Order.ASCENDING ? Comparator.naturalOrder() : Comparator.reverseOrder();
+        return (left, right) -> Comparator.nullsLast(direction)
+                .compare(findInteger(left, sort.field()), findInteger(right, sort.field()));
+    }
+
+    private @Nullable Long findInteger(int index, String field) {
+        return snapshot.getLiveVersion(index).attributes().get(field) instanceof Long value ? value : null;
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.verifier.reference;
 
+import io.tidemark.client.Analyzer;
 import io.tidemark.client.Document;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.StoredDocument;
@@ -12,7 +13,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Every version of every document of one collection. Writes may be applied in any order and from any thread. */
+/**
+ * Every version of every document of one collection. Writes may be applied in any order and from any thread, so those
+ * with versions or patches, whose effect depends on the order, must first pass through a {@link WriteResolver}.
+ */
 public final class ReferenceCollection {
     private static final int NO_ROW = -1;
 
@@ -36,6 +40,19 @@ public final class ReferenceCollection {
     private final Map<Object, Object> attributeValues = new ConcurrentHashMap<>();
     private final Map<String, Operation> histories = new HashMap<>();
     private final VersionTable table = new VersionTable();
+    private final Analyzer analyzer;
+
+    public ReferenceCollection() {
+        this(Analyzer.STANDARD);
+    }
+
+    public ReferenceCollection(Analyzer analyzer) {
+        this.analyzer = analyzer;
+    }
+
+    Analyzer getAnalyzer() {
+        return analyzer;
+    }
 
     /** Records a committed write, which must be applied once. Snapshots that hold it are right once this returns. */
     public void applyWrite(long commitTs, WriteRequest write) {
@@ -46,11 +63,7 @@ public final class ReferenceCollection {
     /** Returns the version of {@code id} that is live at {@code snapshotTs}, or null. */
     public synchronized @Nullable StoredDocument getDocument(String id, long snapshotTs) {
         int row = findRow(id, snapshotTs);
-        if (row == NO_ROW) {
-            return null;
-        }
-        DocumentVersion version = table.getVersion(row);
-        return new StoredDocument(id, version.commitTs(), version.text(), version.attributes());
+        return row == NO_ROW ? null : table.getVersion(row).toStoredDocument();
     }
 
     /** Returns the row of {@code id} that is live at {@code snapshotTs}, or a negative number. */
@@ -68,7 +81,8 @@ public final class ReferenceCollection {
 
     /** Prepares the exact answer to {@code request} at {@code snapshotTs}, from the writes applied so far. */
     public ReferenceSearch search(SearchRequest request, long snapshotTs) {
-        return new ReferenceSearch(request, new LaneScorer(takeSnapshot(snapshotTs), tokenIds, request));
+        return new ReferenceSearch(
+                request, ReferenceQuery.parseQuery(request, analyzer), takeSnapshot(snapshotTs), tokenIds);
     }
 
     private synchronized VersionTable.Snapshot takeSnapshot(long snapshotTs) {
@@ -77,7 +91,7 @@ public final class ReferenceCollection {
 
     private void applyUpsert(long commitTs, Document document) {
         List<String> tokens = ReferenceTokenizer.tokenizeText(document.text());
-        int[] ids = tokens.stream()
+        int[] ids = ReferenceTokenizer.analyzeTokens(analyzer, tokens).stream()
                 .mapToInt(token -> tokenIds.computeIfAbsent(token, _ -> tokenCount.getAndIncrement()))
                 .toArray();
         byte[] vector = ReferenceEmbedding.embedTokens(tokens);
@@ -85,7 +99,8 @@ public final class ReferenceCollection {
         Map<String, Object> attributes = document.attributes().entrySet().stream()
                 .collect(Collectors.toUnmodifiableMap(
                         Map.Entry::getKey, entry -> attributeValues.computeIfAbsent(entry.getValue(), value -> value)));
-        DocumentVersion version = new DocumentVersion(document.id(), commitTs, document.text(), attributes);
+        DocumentVersion version = new DocumentVersion(
+                document.id(), commitTs, document.text(), attributes, document.version(), document.vector());
         synchronized (this) {
             insertOperation(document.id(), commitTs, table.appendVersion(version, ids, vector));
         }

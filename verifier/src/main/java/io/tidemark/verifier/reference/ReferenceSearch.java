@@ -1,35 +1,59 @@
 package io.tidemark.verifier.reference;
 
 import io.tidemark.client.Hit;
+import io.tidemark.client.LaneWeights;
+import io.tidemark.client.MatchMode;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.StoredDocument;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The exact answer to one request at one snapshot. */
+/** The exact answer to one request at one snapshot, without highlights. One thread uses an instance. */
 public final class ReferenceSearch {
-    static final Comparator<Hit> HIT_ORDER =
-            Comparator.comparingDouble(Hit::score).reversed().thenComparing(Hit::id, DocumentVersion.ID_ORDER);
+    static final Comparator<Hit> HIT_ORDER = Comparator.<Hit>comparingDouble(hit -> hit.score() + 0.0)
+            .reversed()
+            .thenComparing(Hit::id, DocumentVersion.ID_ORDER);
 
     private static final int DEFAULT_RANK_WINDOW = 100;
+    private static final int DEFAULT_FACET_LIMIT = 10;
     private static final int FUSION_CONSTANT = 60;
 
     private final SearchRequest request;
+    private final ReferenceQuery query;
+    private final VersionTable.Snapshot snapshot;
+    private final DocumentConditions conditions;
     private final Map<SearchMode, LaneScores> lanes = new EnumMap<>(SearchMode.class);
+    private double averageLength = Double.NaN;
 
-    ReferenceSearch(SearchRequest request, LaneScorer scorer) {
+    ReferenceSearch(
+            SearchRequest request,
+            ReferenceQuery query,
+            VersionTable.Snapshot snapshot,
+            Map<String, Integer> tokenIds) {
         this.request = request;
+        this.query = query;
+        this.snapshot = snapshot;
+        conditions = new DocumentConditions(snapshot, tokenIds, query, request.filter());
         if (request.mode() != SearchMode.VECTOR) {
-            lanes.put(SearchMode.KEYWORD, scorer.scoreKeywordLane());
+            KeywordScorer scorer = new KeywordScorer(
+                    snapshot, tokenIds, query, Objects.requireNonNullElse(request.match(), MatchMode.ANY), conditions);
+            averageLength = scorer.getAverageLength();
+            lanes.put(SearchMode.KEYWORD, new LaneScores(snapshot, conditions, scorer, request.explain()));
         }
         if (request.mode() != SearchMode.KEYWORD) {
-            lanes.put(SearchMode.VECTOR, scorer.scoreVectorLane());
+            VectorScorer scorer = new VectorScorer(snapshot, query, request.vector());
+            lanes.put(SearchMode.VECTOR, new LaneScores(snapshot, conditions, scorer, request.explain()));
         }
     }
 
@@ -38,51 +62,120 @@ public final class ReferenceSearch {
         if (request.mode() != SearchMode.HYBRID) {
             return listLaneHits(request.mode(), hitCount);
         }
-        Map<String, Hit> fused = new HashMap<>();
-        for (Hit hit : listLaneHits(SearchMode.KEYWORD, getRankWindow())) {
-            fused.put(hit.id(), fuseEntries(hit, hit.keyword(), null));
-        }
-        for (Hit hit : listLaneHits(SearchMode.VECTOR, getRankWindow())) {
-            Hit keywordHit = fused.get(hit.id());
-            fused.put(hit.id(), fuseEntries(hit, keywordHit == null ? null : keywordHit.keyword(), hit.vector()));
-        }
-        return fused.values().stream().sorted(HIT_ORDER).limit(hitCount).toList();
+        Map<Integer, Integer> keywordRanks = rankLane(SearchMode.KEYWORD, getRankWindow());
+        Map<Integer, Integer> vectorRanks = rankLane(SearchMode.VECTOR, getRankWindow());
+        return Stream.concat(keywordRanks.keySet().stream(), vectorRanks.keySet().stream())
+                .distinct()
+                .filter(conditions::satisfiesPhrases)
+                .map(index -> createHit(index, keywordRanks.get(index), vectorRanks.get(index)))
+                .sorted(HIT_ORDER)
+                .limit(hitCount)
+                .toList();
     }
 
-    /** Counts the documents that match in any lane of the request, whatever their rank. */
+    /** Counts the documents that match in any lane of the request and violate no phrase, whatever their rank. */
     public int countMatches() {
-        return LaneScores.countMatches(List.copyOf(lanes.values()));
+        List<LaneScores> scores = List.copyOf(lanes.values());
+        return (int) conditions
+                .streamFilterMatches()
+                .filter(index ->
+                        (scores.getFirst().isMatch(index) || scores.getLast().isMatch(index))
+                                && conditions.satisfiesPhrases(index))
+                .count();
+    }
+
+    /** Returns the response's {@code match_count}. */
+    @Nullable
+    Long computeMatchCount() {
+        return request.count()
+                ? Long.valueOf(getLane(SearchMode.KEYWORD).streamMatches().count())
+                : null;
+    }
+
+    Map<String, List<SearchResponse.FacetCount>> computeFacets() {
+        int limit = Objects.requireNonNullElse(request.facetLimit(), DEFAULT_FACET_LIMIT);
+        Map<String, List<SearchResponse.FacetCount>> facets = new HashMap<>();
+        for (String field : Objects.requireNonNullElse(request.facets(), List.<String>of())) {
+            facets.put(
+                    field,
+                    ReferenceFacets.countValues(
+                            getLane(SearchMode.KEYWORD).streamMatches().mapToObj(snapshot::getLiveVersion),
+                            field,
+                            limit));
+        }
+        return facets;
+    }
+
+    ReferenceQuery getQuery() {
+        return query;
+    }
+
+    long getDocumentCount() {
+        return snapshot.liveRows().length;
+    }
+
+    double getAverageLength() {
+        return averageLength;
     }
 
     int getRankWindow() {
         return Objects.requireNonNullElse(request.rankWindow(), Math.max(DEFAULT_RANK_WINDOW, request.limit()));
     }
 
-    LaneScores getLane(SearchMode lane) {
-        return Objects.requireNonNull(lanes.get(lane));
-    }
-
+    /** Returns the ranking of one lane. In a hybrid search, each score is that of a hit which only this lane ranked. */
     List<Hit> listLaneHits(SearchMode lane, int hitCount) {
         List<Hit> hits = new ArrayList<>();
-        for (LaneScores.ScoredVersion scored : getLane(lane).rankTop(hitCount)) {
-            DocumentVersion version = scored.version();
-            Hit.LaneEntry entry = new Hit.LaneEntry(hits.size() + 1, scored.score());
-            hits.add(new Hit(
-                    version.id(),
-                    version.commitTs(),
-                    scored.score(),
-                    version.text(),
-                    version.attributes(),
-                    lane == SearchMode.KEYWORD ? entry : null,
-                    lane == SearchMode.VECTOR ? entry : null));
-        }
+        rankLane(lane, hitCount)
+                .forEach((index, rank) -> hits.add(
+                        lane == SearchMode.KEYWORD ? createHit(index, rank, null) : createHit(index, null, rank)));
         return hits;
     }
 
-    /** Returns the document of {@code hit} with these lane entries and their reciprocal rank fusion score. */
-    static Hit fuseEntries(Hit hit, Hit.@Nullable LaneEntry keyword, Hit.@Nullable LaneEntry vector) {
-        double score = (keyword == null ? 0 : 1.0 / (FUSION_CONSTANT + keyword.rank()))
-                + (vector == null ? 0 : 1.0 / (FUSION_CONSTANT + vector.rank()));
-        return new Hit(hit.id(), hit.commitTs(), (float) score, hit.text(), hit.attributes(), keyword, vector);
+    /** Returns the hit that {@code row} has with these ranks, or null if it is not live or violates a phrase. */
+    @Nullable
+    Hit findHit(int row, @Nullable Integer keywordRank, @Nullable Integer vectorRank) {
+        int index = Arrays.binarySearch(snapshot.liveRows(), row);
+        return index < 0 || !conditions.satisfiesPhrases(index) ? null : createHit(index, keywordRank, vectorRank);
+    }
+
+    private LaneScores getLane(SearchMode lane) {
+        return Objects.requireNonNull(lanes.get(lane));
+    }
+
+    /** Maps indexes to ranks, in rank order. */
+    private Map<Integer, Integer> rankLane(SearchMode lane, int hitCount) {
+        Map<Integer, Integer> ranks = new LinkedHashMap<>();
+        getLane(lane).rankTop(hitCount, request.sort()).forEach(index -> ranks.put(index, ranks.size() + 1));
+        return ranks;
+    }
+
+    private Hit createHit(int index, @Nullable Integer keywordRank, @Nullable Integer vectorRank) {
+        Hit.LaneEntry keyword =
+                keywordRank == null ? null : getLane(SearchMode.KEYWORD).createEntry(index, keywordRank);
+        Hit.LaneEntry vector =
+                vectorRank == null ? null : getLane(SearchMode.VECTOR).createEntry(index, vectorRank);
+        StoredDocument document = ReferenceFields.selectFields(
+                snapshot.getLiveVersion(index).toStoredDocument(),
+                Objects.requireNonNullElse(request.fields(), ReferenceFields.SEARCH_DEFAULT));
+        return new Hit(
+                document.id(),
+                document.commitTs(),
+                computeScore(keyword, vector),
+                document.text(),
+                document.attributes(),
+                keyword,
+                vector,
+                document.version(),
+                document.vector(),
+                List.of());
+    }
+
+    private float computeScore(Hit.@Nullable LaneEntry keyword, Hit.@Nullable LaneEntry vector) {
+        if (request.mode() != SearchMode.HYBRID) {
+            return keyword != null ? keyword.score() : vector != null ? vector.score() : Float.NaN;
+        }
+        LaneWeights weights = Objects.requireNonNullElse(request.weights(), new LaneWeights(1, 1));
+        return (float) ((keyword == null ? 0 : weights.keyword() / (FUSION_CONSTANT + keyword.rank()))
+                + (vector == null ? 0 : weights.vector() / (FUSION_CONSTANT + vector.rank())));
     }
 }

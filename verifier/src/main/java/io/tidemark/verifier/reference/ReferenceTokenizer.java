@@ -4,6 +4,7 @@ import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UCharacterCategory;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
+import io.tidemark.client.Analyzer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,6 +37,13 @@ public final class ReferenceTokenizer {
         }
         addRunTokens(codePoints, runStart, codePoints.length, runClass, tokens);
         return tokens;
+    }
+
+    /** Converts the tokens of {@link #tokenizeText} to those that a collection with {@code analyzer} indexes. */
+    static List<String> analyzeTokens(Analyzer analyzer, List<String> tokens) {
+        return analyzer == Analyzer.ENGLISH
+                ? tokens.stream().map(ReferenceStemmer::stemToken).toList()
+                : tokens;
     }
 
     private static String stripLatinAccents(String text) {

@@ -36,7 +36,10 @@ public final class ResponseChecker {
         this.request = request;
         this.pages = pages;
         snapshotTs = pages.getFirst().snapshotTs();
-        hits = pages.stream().flatMap(page -> page.hits().stream()).toList();
+        hits = pages.stream()
+                .flatMap(page -> page.hits().stream())
+                .map(ResponseChecker::removeHighlights)
+                .toList();
         hitIds = hits.stream().map(Hit::id).collect(Collectors.toSet());
         hasMorePages = pages.getLast().nextCursor() != null;
         expected = collection.search(request, snapshotTs);
@@ -58,6 +61,9 @@ public final class ResponseChecker {
         } else {
             checker.checkApproximateHits();
         }
+        checker.checkAggregates();
+        pages.forEach(checker::checkExplanation);
+        pages.forEach(page -> page.hits().forEach(checker::checkHighlights));
         return List.copyOf(checker.violations);
     }
 
@@ -95,6 +101,66 @@ public final class ResponseChecker {
         }
     }
 
+    private void checkAggregates() {
+        Long matchCount = expected.computeMatchCount();
+        Map<String, List<SearchResponse.FacetCount>> facets = expected.computeFacets();
+        for (SearchResponse page : pages) {
+            if (!Objects.equals(page.matchCount(), matchCount)) {
+                addViolation("match_count is " + page.matchCount() + ", expected " + matchCount);
+            }
+            if (!facets.equals(Objects.requireNonNullElse(page.facets(), Map.of()))) {
+                addViolation("facets are " + page.facets() + ", expected " + facets);
+            }
+        }
+    }
+
+    private void checkExplanation(SearchResponse page) {
+        SearchResponse.Explanation explanation = page.explain();
+        if ((explanation != null) != request.explain()) {
+            addViolation("explain is " + explanation);
+        }
+        if (explanation == null) {
+            return;
+        }
+        boolean needsStatistics =
+                !expected.getQuery().terms().isEmpty() && page.hits().stream().anyMatch(hit -> hit.keyword() != null);
+        if ((needsStatistics || explanation.documentCount() != null)
+                && !explanation.equals(new SearchResponse.Explanation(
+                        expected.getDocumentCount(), expected.getAverageLength(), explanation.stagesMs()))) {
+            addViolation("explain is " + explanation + ", expected document_count " + expected.getDocumentCount()
+                    + " and average_length " + expected.getAverageLength());
+        }
+    }
+
+    private void checkHighlights(Hit hit) {
+        if (request.highlight() == null) {
+            if (!hit.highlights().isEmpty()) {
+                addViolation("hit " + hit.id() + " has highlights that were not requested");
+            }
+            return;
+        }
+        StoredDocument document = collection.getDocument(hit.id(), snapshotTs);
+        if (document != null) {
+            new HighlightChecker(expected.getQuery(), collection.getAnalyzer(), request.highlight())
+                    .findDefect(document.text(), hit.highlights())
+                    .ifPresent(defect -> addViolation("hit " + hit.id() + " " + defect));
+        }
+    }
+
+    private static Hit removeHighlights(Hit hit) {
+        return new Hit(
+                hit.id(),
+                hit.commitTs(),
+                hit.score(),
+                hit.text(),
+                hit.attributes(),
+                hit.keyword(),
+                hit.vector(),
+                hit.version(),
+                hit.documentVector(),
+                List.of());
+    }
+
     private void checkExactHits() {
         List<Hit> expectedHits = expected.listHits(hasMorePages ? hits.size() : hits.size() + 1);
         for (int index = 0; index < Math.max(hits.size(), expectedHits.size()); index++) {
@@ -113,7 +179,8 @@ public final class ResponseChecker {
             addViolation("hits are out of order");
         }
         int requiredCount = isHybrid ? Math.min(request.limit(), expected.getRankWindow()) : request.limit();
-        if (hits.size() < requiredCount && hits.size() < expected.countMatches()) {
+        // Phrases remove vector hits after the ranking, so they may shorten the list.
+        if (!expected.getQuery().hasPhrases() && hits.size() < requiredCount && hits.size() < expected.countMatches()) {
             addViolation(
                     "the page has " + hits.size() + " hits although " + expected.countMatches() + " documents match");
         }
@@ -123,10 +190,10 @@ public final class ResponseChecker {
         checkVectorRanks(isHybrid ? expected.getRankWindow() : hits.size());
         for (Hit keywordHit : keywordHits) {
             // Its keyword rank alone is a lower bound on its fused score, whatever the vector lane missed.
-            Hit lowerBound = ReferenceSearch.fuseEntries(keywordHit, keywordHit.keyword(), null);
+
             boolean isRequired = !hasMorePages
                     || hits.isEmpty()
-                    || ReferenceSearch.HIT_ORDER.compare(lowerBound, hits.getLast()) < 0;
+                    || ReferenceSearch.HIT_ORDER.compare(keywordHit, hits.getLast()) < 0;
             if (isRequired && !hitIds.contains(keywordHit.id())) {
                 addViolation("keyword hit " + describeHit(keywordHit) + " is missing");
             }
@@ -137,42 +204,32 @@ public final class ResponseChecker {
         Map<String, Hit.@Nullable LaneEntry> keywordEntries = new HashMap<>();
         keywordHits.forEach(hit -> keywordEntries.put(hit.id(), hit.keyword()));
         for (Hit hit : hits) {
-            StoredDocument liveVersion = collection.getDocument(hit.id(), snapshotTs);
-            Float vectorScore = expected.getLane(SearchMode.VECTOR).findScore(collection.findRow(hit.id(), snapshotTs));
-            Float expectedScore = request.mode() == SearchMode.HYBRID
-                    ? Float.valueOf(ReferenceSearch.fuseEntries(hit, hit.keyword(), hit.vector())
-                            .score())
-                    : vectorScore;
-            if (!new StoredDocument(hit.id(), hit.commitTs(), hit.text(), hit.attributes()).equals(liveVersion)) {
-                addViolation(describeHit(hit) + " is not the live version");
-            } else if (hit.keyword() == null && hit.vector() == null) {
+            Hit.LaneEntry keyword = keywordEntries.get(hit.id());
+            Hit.LaneEntry vector = hit.vector();
+            Hit exact = expected.findHit(
+                    collection.findRow(hit.id(), snapshotTs),
+                    keyword == null ? null : keyword.rank(),
+                    vector == null ? null : vector.rank());
+            if (exact == null || exact.commitTs() != hit.commitTs()) {
+                addViolation(describeHit(hit) + " is not the live version, or violates a phrase");
+            } else if (hit.keyword() == null && vector == null) {
                 addViolation(describeHit(hit) + " has no lane entry");
-            } else if (hit.vector() != null
-                    && !Float.valueOf(hit.vector().score()).equals(vectorScore)) {
+            } else if (!Objects.equals(vector, exact.vector())) {
                 addViolation(
-                        describeHit(hit) + " has a wrong vector score or fails the filter, expected " + vectorScore);
-            } else if (!Objects.equals(hit.keyword(), keywordEntries.get(hit.id()))) {
-                addViolation(describeHit(hit) + " has a wrong keyword entry, expected " + keywordEntries.get(hit.id()));
-            } else if (!Float.valueOf(hit.score()).equals(expectedScore)) {
-                addViolation(describeHit(hit) + " has a wrong score, expected " + expectedScore);
+                        describeHit(hit) + " has a wrong vector score or fails the filter, expected " + exact.vector());
+            } else if (!Objects.equals(hit.keyword(), keyword)) {
+                addViolation(describeHit(hit) + " has a wrong keyword entry, expected " + keyword);
+            } else if (!hit.equals(exact)) {
+                addViolation(describeHit(hit) + " has a wrong score or content, expected " + describeHit(exact));
             }
         }
     }
 
     /** Vector ranks must follow the vector scores, and a lane that misses neighbours can only improve a rank. */
     private void checkVectorRanks(int maxRank) {
-        List<Hit> exactHits = expected.listLaneHits(SearchMode.VECTOR, maxRank);
-        List<Hit> laneHits = hits.stream()
-                .<Hit>mapMulti((hit, output) -> {
-                    if (hit.vector() != null) {
-                        output.accept(new Hit(
-                                hit.id(), hit.commitTs(), hit.vector().score(), "", Map.of(), null, hit.vector()));
-                    }
-                })
-                .sorted(ReferenceSearch.HIT_ORDER)
-                .toList();
+        List<Hit> exactHits = orderByVectorScore(expected.listLaneHits(SearchMode.VECTOR, maxRank));
         int previousRank = 0;
-        for (Hit hit : laneHits) {
+        for (Hit hit : orderByVectorScore(hits)) {
             int rank = Objects.requireNonNull(hit.vector()).rank();
             if (rank <= previousRank
                     || rank > exactHits.size()
@@ -184,10 +241,23 @@ public final class ResponseChecker {
         }
     }
 
+    /** Returns the hits that the vector lane ranked, with that lane's score as their score. */
+    private static List<Hit> orderByVectorScore(List<Hit> hits) {
+        return hits.stream()
+                .<Hit>mapMulti((hit, output) -> {
+                    if (hit.vector() != null) {
+                        output.accept(new Hit(
+                                hit.id(), hit.commitTs(), hit.vector().score(), "", Map.of(), null, hit.vector()));
+                    }
+                })
+                .sorted(ReferenceSearch.HIT_ORDER)
+                .toList();
+    }
+
     private static String describeHit(@Nullable Hit hit) {
         return hit == null
                 ? "absent"
-                : "{id %s, commit_ts %d, score %s, keyword %s, vector %s, text length %d, attributes %s}"
+                : "{id %s, commit_ts %d, score %s, keyword %s, vector %s, text length %d, attributes %s, version %s}"
                         .formatted(
                                 hit.id(),
                                 hit.commitTs(),
@@ -195,7 +265,8 @@ public final class ResponseChecker {
                                 hit.keyword(),
                                 hit.vector(),
                                 hit.text().length(),
-                                hit.attributes());
+                                hit.attributes(),
+                                hit.version());
     }
 
     private void addViolation(String description) {

@@ -20,6 +20,14 @@ final class VersionTable {
         DocumentVersion getLiveVersion(int index) {
             return versions[liveRows[index]];
         }
+
+        int getTokenStart(int index) {
+            return tokenOffsets[liveRows[index]];
+        }
+
+        int getTokenEnd(int index) {
+            return tokenOffsets[liveRows[index] + 1];
+        }
     }
 
     private int rowCount;

@@ -3,7 +3,7 @@
  * against it.
  *
  * <p>It shares no code with the product's text and index modules, so that one bug cannot hide in both. It has no index:
- * each query scans every live document. All classes are thread-safe.
+ * each query scans every live document. A collection is thread-safe.
  */
 @NullMarked
 package io.tidemark.verifier.reference;

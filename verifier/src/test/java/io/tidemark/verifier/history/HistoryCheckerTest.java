@@ -2,6 +2,7 @@ package io.tidemark.verifier.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.Analyzer;
 import io.tidemark.client.ApiError;
 import io.tidemark.client.ChangesResponse.Change;
 import io.tidemark.client.CollectionInfo;
@@ -9,18 +10,22 @@ import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.GetResponse;
 import io.tidemark.client.Json;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class HistoryCheckerTest {
     private static final long SECOND = 1_000_000_000;
 
-    private final History history = new History();
+    private final History history = new History(Analyzer.STANDARD);
 
     private static WriteRequest createWrite(long number) {
         return new WriteRequest(List.of(new Document("t", "v" + number)), List.of(History.MARKER_PREFIX + number));
@@ -65,6 +70,33 @@ class HistoryCheckerTest {
 
         snapshots.forEach(ts -> addGet(GetRequest.of(List.of("t")), ts, ts, ts - 1));
         assertThat(listBrokenPromises()).hasSize(snapshots.size()).containsOnly("P2");
+    }
+
+    @Test
+    void checksScansAgainstVersionsAndAttributeOrder() {
+        Map<String, Object> attributes = new TreeMap<>(Map.of("a", 1, "b", 2));
+        WriteRequest write = new WriteRequest(
+                        List.of(new Document("t", "", attributes)), List.of(History.MARKER_PREFIX))
+                .plusVersionedDeletes(List.of(new VersionedDelete("d", 4)));
+        history.writes().add(new Exchange<>(write, 0, 1, 1L, null));
+        history.changes().add(new Change(1, write));
+        StoredDocument document = new StoredDocument("t", 1, "", attributes);
+        List<VersionedDelete> deletes = List.of(new VersionedDelete("d", 4));
+        addScan(List.of(document), deletes, null);
+        addScan(List.of(), deletes, "cursor");
+        assertThat(listBrokenPromises()).isEmpty();
+
+        addScan(List.of(document), List.of(), null);
+        addScan(List.of(document, document), deletes, null);
+        addScan(List.of(document), List.of(new VersionedDelete("d", 3)), null);
+        addScan(List.of(new StoredDocument("t", 1, "", new TreeMap<>(attributes).reversed())), deletes, null);
+        assertThat(listBrokenPromises()).containsExactly("P2", "P2", "P2", "P2");
+    }
+
+    private void addScan(List<StoredDocument> documents, List<VersionedDelete> deletes, String cursor) {
+        history.scans()
+                .add(List.of(new Exchange<>(
+                        ScanRequest.DEFAULT, 2, 3, new ScanResponse(1, documents, deletes, cursor), null)));
     }
 
     @Test

@@ -1,0 +1,127 @@
+package io.tidemark.verifier;
+
+import io.tidemark.client.Filter;
+import io.tidemark.client.HighlightOptions;
+import io.tidemark.client.LaneWeights;
+import io.tidemark.client.MatchMode;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.Sort;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One client's random searches. Half use no optional feature, because the servers have separate paths for those. */
+record SearchGenerator(RandomValues values) {
+    private static final int MAX_QUERY_LENGTH = 400;
+    private static final List<String> FIELDS =
+            List.of("text", "attributes", "attributes.status", "attributes.mixed", "attributes.missing");
+    private static final List<Double> WEIGHTS = List.of(0.3, 1.0, 2.0, 1000.0);
+    private static final List<Filter> FILTERS = List.of(
+            new Filter.Equal("status", "open"),
+            new Filter.In("tags", List.of("tag-1", "tag-2")),
+            new Filter.And(List.of(
+                    new Filter.Range("priority", null, 2L, 4L, null),
+                    new Filter.Not(new Filter.Equal("status", "closed")))),
+            new Filter.Or(List.of(new Filter.Equal("priority", 0L), new Filter.Equal("missing", true))),
+            new Filter.In("mixed", List.of(1L, "1", false)));
+
+    int generatePageCount() {
+        return values.drawChance(0.03) ? values.drawInteger(2, 8) : 1;
+    }
+
+    SearchRequest generateSearch() {
+        boolean usesFeatures = values.drawChance(0.5);
+        SearchRequest request = SearchRequest.of(truncateQuery(
+                        usesFeatures
+                                ? generateQueryWithOperators()
+                                : pickWords(values.drawChance(0.1) ? 40 : values.drawInteger(1, 6))))
+                .withMode(values.drawChance(0.4) ? SearchMode.HYBRID : values.pickElement(List.of(SearchMode.values())))
+                .withVector(values.pickVector())
+                .withLimit(values.pickElement(List.of(3, 10, 10, 30)))
+                .withExact(values.drawChance(0.7))
+                .withFilter(values.drawChance(0.3) ? values.pickElement(FILTERS) : null);
+        if (!usesFeatures) {
+            return request;
+        }
+        SearchRequest ranked = request.mode() == SearchMode.VECTOR ? request : addKeywordFeatures(request);
+        return ranked.withWeights(
+                        ranked.mode() == SearchMode.HYBRID && values.drawChance(0.3) ? generateWeights() : null)
+                .withFields(generateFields())
+                .withExplain(values.drawChance(0.25))
+                .withHighlight(
+                        values.drawChance(0.3)
+                                ? new HighlightOptions(
+                                        values.drawInteger(1, 4), values.pickElement(List.of(10, 40, 160)))
+                                : null);
+    }
+
+    @Nullable
+    List<String> generateFields() {
+        if (values.drawChance(0.7)) {
+            return null;
+        }
+        List<String> fields = new ArrayList<>(values.pickSubset(FIELDS));
+        if (values.pickVector() != null && values.drawChance(0.5)) {
+            fields.add("vector");
+        }
+        return fields;
+    }
+
+    private SearchRequest addKeywordFeatures(SearchRequest request) {
+        boolean hasFacets = values.drawChance(0.25);
+        return request.withMatch(
+                        values.pickElement(List.of(MatchMode.ANY, MatchMode.ANY, MatchMode.ALL, MatchMode.FILTER)))
+                .withPhrases(values.drawChance(0.6))
+                .withExclusions(values.drawChance(0.6))
+                .withPrefix(values.drawChance(0.4))
+                .withCount(values.drawChance(0.3))
+                .withFacets(hasFacets ? values.pickSubset(WriteGenerator.ATTRIBUTE_NAMES) : null)
+                .withFacetLimit(values.pickElement(List.of(2, 10, 100)))
+                .withSort(
+                        values.drawChance(0.2)
+                                ? new Sort(
+                                        values.pickElement(List.of("priority", "updated", "mixed", "missing")),
+                                        values.pickElement(List.of(Sort.Order.values())))
+                                : null);
+    }
+
+    private LaneWeights generateWeights() {
+        double weight = values.pickElement(WEIGHTS);
+        double otherWeight = values.drawChance(0.2) ? 0 : values.pickElement(WEIGHTS);
+        return values.drawChance(0.5) ? new LaneWeights(weight, otherWeight) : new LaneWeights(otherWeight, weight);
+    }
+
+    /** The end is cut off at random, which gives prefixes, unclosed quotes and empty queries. */
+    private String generateQueryWithOperators() {
+        String query = Stream.generate(
+                        () -> values.pickElement(List.of("%s", "%s", "%s", "%s", "\"%s\"", "“%s”", "-%s", "-\"%s\""))
+                                .formatted(pickWords(values.drawInteger(1, 4))))
+                .limit(values.pickElement(List.of(1, 1, 2, 3)))
+                .collect(Collectors.joining(values.drawChance(0.9) ? " " : ""));
+        if (values.drawChance(0.1)) {
+            return query + " ";
+        }
+        int length = query.codePointCount(0, query.length());
+        return values.drawChance(0.6)
+                ? query
+                : query.substring(0, query.offsetByCodePoints(0, Math.max(0, length - values.drawInteger(1, 4))));
+    }
+
+    private String pickWords(int maxWordCount) {
+        List<String> words = Arrays.asList(values.pickText().split("\\s+", -1));
+        int startIndex = values.drawInteger(0, words.size());
+        return String.join(" ", words.subList(startIndex, Math.min(words.size(), startIndex + maxWordCount)));
+    }
+
+    /** A script without spaces could otherwise exceed the token limit. */
+    private static String truncateQuery(String query) {
+        return query.codePoints()
+                .limit(MAX_QUERY_LENGTH)
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
+    }
+}

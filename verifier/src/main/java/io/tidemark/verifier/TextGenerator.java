@@ -1,0 +1,43 @@
+package io.tidemark.verifier;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Document texts with skewed word frequencies, shared prefixes and stems, and some words that need normalization. */
+final class TextGenerator {
+    private static final int WORD_COUNT = 800;
+    private static final List<String> ROOTS =
+            List.of("connect", "refund", "relat", "hop", "general", "operat", "condition", "fail", "pon", "agre");
+    private static final List<String> SUFFIXES =
+            List.of("", "s", "ed", "ing", "e", "y", "ies", "ion", "ional", "ization", "ness", "ement", "ively");
+    private static final List<String> UNICODE_WORDS =
+            List.of("Café", "Straße", "ＡＢＣ", "can’t", "😀", "手机壳", "パスワード", "e\u0301tude", "ﬁnal", "𐐀𐐁");
+    private static final List<String> SEPARATORS = List.of(", ", ". ", "_", "\n", " - ", " \"");
+
+    private TextGenerator() {}
+
+    static List<String> generateTexts(SplittableRandom random, int textCount) {
+        return Stream.generate(() -> generateText(random)).limit(textCount).toList();
+    }
+
+    private static String generateText(SplittableRandom random) {
+        StringBuilder text = new StringBuilder();
+        for (int count = (int) Math.pow(120, random.nextDouble()) - 1; count > 0; count--) {
+            String word = formatWord((int) Math.pow(WORD_COUNT, random.nextDouble()));
+            text.append(random.nextInt(20) == 0 ? word.toUpperCase(Locale.ROOT) : word);
+            if (count > 1) {
+                text.append(random.nextInt(10) == 0 ? SEPARATORS.get(random.nextInt(SEPARATORS.size())) : " ");
+            }
+        }
+        return text.toString();
+    }
+
+    private static String formatWord(int rank) {
+        if (rank % 3 == 0) {
+            return ROOTS.get(rank / 3 % ROOTS.size()) + SUFFIXES.get(rank / 3 % SUFFIXES.size());
+        }
+        return rank % 29 == 0 ? UNICODE_WORDS.get(rank / 29 % UNICODE_WORDS.size()) : "w" + rank;
+    }
+}

@@ -1,0 +1,116 @@
+package io.tidemark.verifier;
+
+import io.tidemark.client.Document;
+import io.tidemark.client.Patch;
+import io.tidemark.client.VersionedDelete;
+import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.history.History;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One client's random writes. Ids are skewed, so that some documents change many times a second. */
+record WriteGenerator(RandomValues values) {
+    static final int DOCUMENT_ID_COUNT = 3000;
+    static final List<String> ATTRIBUTE_NAMES = List.of("status", "priority", "tags", "updated", "mixed");
+
+    private static final int MARKERS_PER_VERSION = 200;
+    private static final AtomicLong NEXT_MARKER = new AtomicLong();
+    private static final List<Object> MIXED_VALUES = List.of(
+            true,
+            false,
+            Long.MIN_VALUE,
+            -1L,
+            1L,
+            Long.MAX_VALUE,
+            "1",
+            "",
+            "ｚ",
+            "😀",
+            List.of(),
+            List.of("1", "1", "a"));
+
+    static String formatId(int index) {
+        return "t-" + index;
+    }
+
+    static WriteRequest createMarkedWrite(List<Document> upserts, List<String> deletes) {
+        List<String> markedDeletes = new ArrayList<>(deletes);
+        markedDeletes.add(History.MARKER_PREFIX + NEXT_MARKER.getAndIncrement());
+        return new WriteRequest(upserts, markedDeletes);
+    }
+
+    Document generateDocument(String id) {
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        for (String name : ATTRIBUTE_NAMES) {
+            if (values.drawChance(0.9)) {
+                attributes.put(name, generateAttribute(name));
+            }
+        }
+        return new Document(
+                id,
+                values.pickText(),
+                attributes,
+                values.drawChance(0.3) ? Long.valueOf(generateVersion()) : null,
+                values.drawChance(0.95) ? values.pickVector() : null);
+    }
+
+    List<String> generateIds(int count) {
+        return Stream.generate(() -> formatId(values.drawSkewedIndex(DOCUMENT_ID_COUNT)))
+                .distinct()
+                .limit(count)
+                .toList();
+    }
+
+    /** Returns a create or edit, a delete, a merge of two tickets or a batch, some of them with patches. */
+    WriteRequest generateWrite() {
+        int kind = values.drawInteger(0, 20);
+        int upsertCount = kind < 2 ? 0 : kind < 19 ? 1 : 12;
+        int deleteEnd = upsertCount + (kind < 7 ? 1 : kind < 19 ? 0 : 2);
+        List<String> ids = generateIds(deleteEnd + (values.drawChance(0.3) ? values.drawInteger(1, 4) : 0));
+        List<Document> upserts =
+                ids.subList(0, upsertCount).stream().map(this::generateDocument).toList();
+        List<String> deletes = ids.subList(upsertCount, deleteEnd);
+        WriteRequest write = values.drawChance(0.4)
+                ? createMarkedWrite(upserts, List.of())
+                        .plusVersionedDeletes(deletes.stream()
+                                .map(id -> new VersionedDelete(id, generateVersion()))
+                                .toList())
+                : createMarkedWrite(upserts, deletes);
+        return write.withPatches(ids.subList(deleteEnd, ids.size()).stream()
+                .map(this::generatePatch)
+                .toList());
+    }
+
+    private Patch generatePatch(String id) {
+        Map<String, @Nullable Object> attributes = new LinkedHashMap<>();
+        for (String name : values.pickSubset(ATTRIBUTE_NAMES.reversed())) {
+            attributes.put(name, values.drawChance(0.25) ? null : generateAttribute(name));
+        }
+        return new Patch(id, attributes);
+    }
+
+    /** Versions rise slowly, as in a feed that arrives out of order, so that stale and equal ones are common. */
+    private long generateVersion() {
+        if (values.drawChance(0.001)) {
+            return Long.MAX_VALUE;
+        }
+        return values.drawChance(0.2)
+                ? values.drawInteger(0, 3)
+                : NEXT_MARKER.get() / MARKERS_PER_VERSION + values.drawInteger(0, 4);
+    }
+
+    private Object generateAttribute(String name) {
+        return switch (name) {
+            case "status" -> values.pickElement(List.of("open", "pending", "closed"));
+            case "priority" -> (long) values.drawInteger(0, 5);
+            case "tags" -> List.of("tag-" + values.drawInteger(0, 4), "tag-" + values.drawInteger(4, 8));
+            case "updated" -> (long) values.drawInteger(-1000, 1000);
+            default -> values.pickElement(MIXED_VALUES);
+        };
+    }
+}

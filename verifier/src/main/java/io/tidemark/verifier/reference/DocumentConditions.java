@@ -1,0 +1,78 @@
+package io.tidemark.verifier.reference;
+
+import io.tidemark.client.Filter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates a request's filter, phrases and prefix on the live documents. An index is a position in the live rows. */
+final class DocumentConditions {
+    private static final int ABSENT_TOKEN_ID = -1;
+
+    private final VersionTable.Snapshot snapshot;
+    private final BitSet filterMatches = new BitSet();
+    private final BitSet prefixTokenIds = new BitSet();
+    private final int[][] requiredPhrases;
+    private final int[][] excludedPhrases;
+
+    DocumentConditions(
+            VersionTable.Snapshot snapshot,
+            Map<String, Integer> tokenIds,
+            ReferenceQuery query,
+            @Nullable Filter filter) {
+        this.snapshot = snapshot;
+        for (int index = 0; index < snapshot.liveRows().length; index++) {
+            if (filter == null
+                    || ReferenceFilter.matchesFilter(
+                            filter, snapshot.getLiveVersion(index).attributes())) {
+                filterMatches.set(index);
+            }
+        }
+        if (query.prefix() != null) {
+            tokenIds.forEach((token, id) -> prefixTokenIds.set(id, query.matchesPrefix(token)));
+        }
+        requiredPhrases = encodePhrases(query.requiredPhrases(), tokenIds);
+        excludedPhrases = encodePhrases(query.excludedPhrases(), tokenIds);
+    }
+
+    IntStream streamFilterMatches() {
+        return filterMatches.stream();
+    }
+
+    boolean satisfiesPrefix(int index) {
+        return !prefixTokenIds.isEmpty()
+                && Arrays.stream(snapshot.tokenIds(), snapshot.getTokenStart(index), snapshot.getTokenEnd(index))
+                        .anyMatch(prefixTokenIds::get);
+    }
+
+    boolean satisfiesPhrases(int index) {
+        for (int[] phrase : requiredPhrases) {
+            if (!containsPhrase(index, phrase)) {
+                return false;
+            }
+        }
+        for (int[] phrase : excludedPhrases) {
+            if (containsPhrase(index, phrase)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean containsPhrase(int index, int[] phrase) {
+        return IntStream.rangeClosed(snapshot.getTokenStart(index), snapshot.getTokenEnd(index) - phrase.length)
+                .anyMatch(start ->
+                        Arrays.equals(snapshot.tokenIds(), start, start + phrase.length, phrase, 0, phrase.length));
+    }
+
+    private static int[][] encodePhrases(List<List<String>> phrases, Map<String, Integer> tokenIds) {
+        return phrases.stream()
+                .map(phrase -> phrase.stream()
+                        .mapToInt(token -> tokenIds.getOrDefault(token, ABSENT_TOKEN_ID))
+                        .toArray())
+                .toArray(int[][]::new);
+    }
+}

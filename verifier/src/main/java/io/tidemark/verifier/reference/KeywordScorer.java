@@ -1,0 +1,137 @@
+package io.tidemark.verifier.reference;
+
+import io.tidemark.client.Hit;
+import io.tidemark.client.MatchMode;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** BM25 and the match modes. One thread uses an instance. */
+final class KeywordScorer implements LaneScorer {
+    private final VersionTable.Snapshot snapshot;
+    private final ReferenceQuery query;
+    private final MatchMode matchMode;
+    private final DocumentConditions conditions;
+    private final List<String> terms;
+    /** The terms that a document must have for match "all". The prefix clause stands in for the last token. */
+    private final int requiredTermCount;
+    /** Every token id above the query's highest shares the last element, so the scan has no unpredictable branch. */
+    private final int[] termIndexByTokenId;
+
+    private final int[] frequencies;
+    private final int[] documentFrequencies;
+    private final double[] idfs;
+    private final double averageLength;
+    private final BitSet documentsWithTerm = new BitSet();
+
+    KeywordScorer(
+            VersionTable.Snapshot snapshot,
+            Map<String, Integer> tokenIds,
+            ReferenceQuery query,
+            MatchMode matchMode,
+            DocumentConditions conditions) {
+        this.snapshot = snapshot;
+        this.query = query;
+        this.matchMode = matchMode;
+        this.conditions = conditions;
+        terms = query.terms().stream().distinct().toList();
+        requiredTermCount = (int) query.terms().stream()
+                .limit(query.terms().size() - (query.prefix() == null ? 0L : 1L))
+                .distinct()
+                .count();
+        int[] termIds =
+                terms.stream().mapToInt(term -> tokenIds.getOrDefault(term, -1)).toArray();
+        termIndexByTokenId = new int[Arrays.stream(termIds).max().orElse(-1) + 2];
+        Arrays.fill(termIndexByTokenId, -1);
+        for (int term = 0; term < termIds.length; term++) {
+            if (termIds[term] >= 0) {
+                termIndexByTokenId[termIds[term]] = term;
+            }
+        }
+        frequencies = new int[terms.size()];
+        documentFrequencies = new int[terms.size()];
+        int documentCount = snapshot.liveRows().length;
+        long totalLength = 0;
+        for (int index = 0; index < documentCount; index++) {
+            totalLength += getLength(index);
+            if (countTerms(index)) {
+                documentsWithTerm.set(index);
+                for (int term = 0; term < frequencies.length; term++) {
+                    documentFrequencies[term] += frequencies[term] > 0 ? 1 : 0;
+                }
+            }
+        }
+        averageLength = (double) totalLength / documentCount;
+        idfs = Arrays.stream(documentFrequencies)
+                .mapToDouble(count -> StrictMath.log(1 + (documentCount - count + 0.5) / (count + 0.5)))
+                .toArray();
+    }
+
+    double getAverageLength() {
+        return averageLength;
+    }
+
+    @Override
+    public float scoreDocument(int index) {
+        boolean hasPrefix = conditions.satisfiesPrefix(index);
+        if ((matchMode != MatchMode.FILTER && !hasPrefix && !documentsWithTerm.get(index))
+                || !conditions.satisfiesPhrases(index)) {
+            return Float.NaN;
+        }
+        countTerms(index);
+        if (matchMode == MatchMode.ALL
+                && (Arrays.stream(frequencies, 0, requiredTermCount).anyMatch(frequency -> frequency == 0)
+                        || (query.prefix() != null && !hasPrefix))) {
+            return Float.NaN;
+        }
+        double score = 0;
+        for (int term = 0; term < frequencies.length; term++) {
+            score += frequencies[term] == 0 ? 0 : scoreTerm(index, term);
+        }
+        return (float) (score + (hasPrefix ? 1 : 0));
+    }
+
+    @Override
+    public Hit.LaneEntry explainScore(int index, int rank) {
+        float score = scoreDocument(index);
+        List<Hit.TermScore> termScores = IntStream.range(0, terms.size())
+                .filter(term -> frequencies[term] > 0)
+                .mapToObj(term -> new Hit.TermScore(
+                        terms.get(term),
+                        frequencies[term],
+                        documentFrequencies[term],
+                        idfs[term],
+                        scoreTerm(index, term)))
+                .toList();
+        Double prefixScore = query.prefix() == null ? null : Double.valueOf(conditions.satisfiesPrefix(index) ? 1 : 0);
+        return new Hit.LaneEntry(rank, score, getLength(index), termScores, prefixScore, null, null, null);
+    }
+
+    private double scoreTerm(int index, int term) {
+        return idfs[term]
+                * frequencies[term]
+                / (frequencies[term] + 1.2 * (0.25 + 0.75 * getLength(index) / averageLength));
+    }
+
+    private int getLength(int index) {
+        return snapshot.getTokenEnd(index) - snapshot.getTokenStart(index);
+    }
+
+    /** Overwrites {@code frequencies} with the count of each query term, and returns whether any occurs. */
+    private boolean countTerms(int index) {
+        Arrays.fill(frequencies, 0);
+        boolean hasTerm = false;
+        int end = snapshot.getTokenEnd(index);
+        int[] tokens = snapshot.tokenIds();
+        for (int offset = snapshot.getTokenStart(index); offset < end; offset++) {
+            int term = termIndexByTokenId[Math.min(tokens[offset], termIndexByTokenId.length - 1)];
+            if (term >= 0) {
+                frequencies[term]++;
+                hasTerm = true;
+            }
+        }
+        return hasTerm;
+    }
+}

@@ -1,0 +1,30 @@
+package io.tidemark.verifier.reference;
+
+import io.tidemark.client.StoredDocument;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The effect of a request's {@code fields}. */
+public final class ReferenceFields {
+    static final List<String> SEARCH_DEFAULT = List.of("text", "attributes");
+
+    private ReferenceFields() {}
+
+    /** A null {@code fields} selects the whole document. */
+    public static StoredDocument selectFields(StoredDocument document, @Nullable List<String> fields) {
+        if (fields == null) {
+            return document;
+        }
+        Map<String, Object> attributes = new LinkedHashMap<>(document.attributes());
+        attributes.keySet().removeIf(name -> !fields.contains("attributes") && !fields.contains("attributes." + name));
+        return new StoredDocument(
+                document.id(),
+                document.commitTs(),
+                fields.contains("text") ? document.text() : "",
+                attributes,
+                document.version(),
+                fields.contains("vector") ? document.vector() : null);
+    }
+}

@@ -35,10 +35,10 @@ final class DemoScript {
     static List<Document> readSampleTickets() {
         List<Document> tickets = new ArrayList<>();
         new DocumentReader(ColumnMapping.DEFAULT, StandardCharsets.UTF_8)
-                .readDocuments(
+                .readOperations(
                         SAMPLE_RESOURCE,
                         Objects.requireNonNull(DemoScript.class.getResourceAsStream(SAMPLE_RESOURCE)),
-                        (ticket, _) -> tickets.add(ticket));
+                        operation -> tickets.add(operation.document()));
         return tickets;
     }
 

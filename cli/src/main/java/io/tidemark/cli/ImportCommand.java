@@ -5,13 +5,15 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Limits;
 import io.tidemark.cli.importer.AttributeColumn;
 import io.tidemark.cli.importer.BatchWriter;
+import io.tidemark.cli.importer.CollectionImport;
 import io.tidemark.cli.importer.ColumnMapping;
 import io.tidemark.cli.importer.DocumentReader;
+import io.tidemark.cli.importer.FeedColumns;
 import io.tidemark.cli.importer.ImportException;
+import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
-import io.tidemark.client.SearchRequest;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.TidemarkClientException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -22,9 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,11 +36,11 @@ import picocli.CommandLine.Spec;
 /** {@code tidemark import}. */
 @Command(
         name = "import",
-        description = "Loads NDJSON or CSV files, plain or gzip, into a collection.",
+        description = "Loads NDJSON, CSV or export files, plain or gzip, into a collection.",
         sortOptions = false)
 public final class ImportCommand implements Callable<Integer> {
     private static final String STANDARD_INPUT = "-";
-    private static final int PROGRESS_INTERVAL_SECONDS = 2;
+
     private static final int MAX_CONCURRENCY = 64;
 
     @Spec
@@ -53,6 +52,18 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--partitions", paramLabel = "COUNT", description = "Partitions of a new collection. Default: all.")
     private @Nullable Integer partitionCount;
 
+    @Option(
+            names = "--analyzer",
+            paramLabel = "NAME",
+            description = "Of a new collection: standard (default) or english.")
+    private @Nullable Analyzer analyzer;
+
+    @Option(
+            names = "--vector-dimensions",
+            paramLabel = "COUNT",
+            description = "Of a new collection. Default: the length of the first row's vector.")
+    private @Nullable Integer dimensionCount;
+
     @Option(names = "--id-column", paramLabel = "NAME", description = "The column or field of the id. Default: id.")
     private String idColumn = ColumnMapping.DEFAULT.idColumn();
 
@@ -63,10 +74,22 @@ public final class ImportCommand implements Callable<Integer> {
     private List<String> textColumns = new ArrayList<>();
 
     @Option(
+            names = "--version-column",
+            paramLabel = "NAME",
+            description = "An integer or a date; the highest version of an id wins.")
+    private @Nullable String versionColumn;
+
+    @Option(names = "--vector-column", paramLabel = "NAME", description = "A list of numbers.")
+    private @Nullable String vectorColumn;
+
+    @Option(names = "--deleted-column", paramLabel = "NAME", description = "A boolean; a row with true deletes its id.")
+    private @Nullable String deletedColumn;
+
+    @Option(
             names = "--attribute",
             paramLabel = "NAME:TYPE",
             description =
-                    "Converts a column to string, integer, boolean or list. Other CSV columns become string attributes.")
+                    "Converts a column to string, integer, boolean, list or timestamp. Other CSV columns become strings.")
     private List<String> attributes = new ArrayList<>();
 
     @Option(names = "--ignore-column", paramLabel = "NAME", description = "A column or field to leave out; repeatable.")
@@ -86,6 +109,12 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Option(names = "--concurrency", paramLabel = "COUNT", description = "Writes in flight. Default: ${DEFAULT-VALUE}.")
     private int concurrency = 4;
+
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "FILE",
+            description = "Saves progress here, and resumes from it if it exists. Deleted on success.")
+    private @Nullable Path checkpointFile;
 
     @Mixin
     private BrokerOptions brokers = new BrokerOptions();
@@ -107,17 +136,23 @@ public final class ImportCommand implements Callable<Integer> {
                 idColumn,
                 textColumns.isEmpty() ? ColumnMapping.DEFAULT.textColumns() : textColumns,
                 attributes.stream().map(AttributeColumn::parseOption).toList(),
-                ignoredColumns);
+                ignoredColumns,
+                new FeedColumns(versionColumn, vectorColumn, deletedColumn));
+        CollectionImport.Options options = new CollectionImport.Options(
+                collection, new CollectionSettings(partitionCount, analyzer, dimensionCount), checkpointFile);
+        PrintWriter errors = spec.commandLine().getErr();
         try (TidemarkClient client = brokers.createInteractiveClient()) {
-            createCollection(client);
+
             BatchWriter writer = new BatchWriter(
                     request -> client.write(collection, request),
                     Uninterruptibles::sleepUninterruptibly,
                     batchSize,
                     concurrency);
             Stopwatch stopwatch = Stopwatch.createStarted();
-            writeFiles(new DocumentReader(mapping, charset), writer, stopwatch);
-            waitUntilSearchable(client, writer.getLastCommitTs());
+            try (CollectionImport target = new CollectionImport(client, options, writer, errors::println)) {
+                writeFiles(new DocumentReader(mapping, charset), target, writer);
+                target.finishImport();
+            }
             spec.commandLine()
                     .getOut()
                     .printf(
@@ -138,40 +173,15 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private void createCollection(TidemarkClient client) {
-        if (partitionCount != null) {
-            client.createCollection(collection, partitionCount);
-            return;
-        }
-        try {
-            client.createCollection(collection);
-        } catch (TidemarkClientException failure) {
-            if (!failure.getCode().equals("collection_exists")) {
-                throw failure;
-            }
-        }
-    }
-
-    private void writeFiles(DocumentReader reader, BatchWriter writer, Stopwatch stopwatch) throws IOException {
+    private void writeFiles(DocumentReader reader, CollectionImport target, BatchWriter writer) throws IOException {
         PrintWriter errors = spec.commandLine().getErr();
-        try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-            var _ = timer.scheduleAtFixedRate(
-                    () -> errors.printf(
-                            Locale.ROOT,
-                            "%,d documents, %,.0f/s%n",
-                            writer.getCommittedRowCount(),
-                            writer.getCommittedRowCount()
-                                    * 1e3
-                                    / stopwatch.elapsed().toMillis()),
-                    PROGRESS_INTERVAL_SECONDS,
-                    PROGRESS_INTERVAL_SECONDS,
-                    TimeUnit.SECONDS);
+        try (ProgressReporter _ = new ProgressReporter(errors, writer::getCommittedRowCount)) {
             try {
                 for (String file : files) {
                     if (file.equals(STANDARD_INPUT)) {
-                        reader.readDocuments("<stdin>", System.in, writer::addDocument);
+                        reader.readOperations("<stdin>", System.in, target);
                     } else {
-                        reader.readDocuments(file, Files.newInputStream(Path.of(file)), writer::addDocument);
+                        reader.readOperations(file, Files.newInputStream(Path.of(file)), target);
                     }
                 }
             } finally {
@@ -184,18 +194,6 @@ public final class ImportCommand implements Callable<Integer> {
                     "Stopped after %,d documents. It is safe to repeat the import.%n",
                     writer.getCommittedRowCount());
             throw failure;
-        }
-    }
-
-    private void waitUntilSearchable(TidemarkClient client, long commitTs) {
-        try {
-            client.search(
-                    collection,
-                    SearchRequest.of("import").withLimit(1).withMinTs(commitTs).withTimeoutMs(Limits.MAX_TIMEOUT_MS));
-        } catch (TidemarkClientException failure) {
-            spec.commandLine()
-                    .getErr()
-                    .println("warning: the documents are durable, but not searchable yet: " + failure.getMessage());
         }
     }
 }

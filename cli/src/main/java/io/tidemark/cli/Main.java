@@ -26,6 +26,7 @@ public final class Main {
             NodeCommand.class,
             CredentialsCommand.class,
             ImportCommand.class,
+            ExportCommand.class,
             SearchCommand.class,
             StatusCommand.class,
             DrainCommand.class,

@@ -31,7 +31,7 @@ public final class SearchCommand implements Callable<Integer> {
     private String collection = "";
 
     @Option(names = "--mode", paramLabel = "MODE", description = "hybrid (default), keyword or vector.")
-    private SearchMode mode = SearchMode.HYBRID;
+    private @Nullable SearchMode mode;
 
     @Option(
             names = "--filter",
@@ -67,29 +67,45 @@ public final class SearchCommand implements Callable<Integer> {
     private boolean isJson;
 
     @Mixin
+    private SearchFeatureOptions features = new SearchFeatureOptions();
+
+    @Mixin
     private BrokerOptions brokers = new BrokerOptions();
 
-    @Parameters(paramLabel = "QUERY", arity = "1..*", description = "The words of the query.")
+    @Parameters(paramLabel = "QUERY", arity = "0..*", description = "The words of the query.")
     private List<String> words = new ArrayList<>();
 
     @Override
     public Integer call() {
-        SearchRequest request = new SearchRequest(
-                String.join(" ", words),
-                mode,
-                parseFilter(),
-                limit,
-                rankWindow,
-                isExact,
-                minTs,
-                snapshotTs,
-                timeoutMs,
-                null,
-                cursor);
+        SearchRequest request = createRequest();
         try (TidemarkClient client = brokers.createInteractiveClient()) {
             printResponse(client.search(collection, request));
         }
         return 0;
+    }
+
+    private SearchRequest createRequest() {
+        if (words.isEmpty() && !features.allowsEmptyQuery()) {
+            throw new ParameterException(
+                    spec.commandLine(), "QUERY is required, except with --vector or --match filter");
+        }
+        try {
+            SearchRequest request = features.applyTo(new SearchRequest(
+                    String.join(" ", words),
+                    SearchMode.HYBRID,
+                    parseFilter(),
+                    limit,
+                    rankWindow,
+                    isExact,
+                    minTs,
+                    snapshotTs,
+                    timeoutMs,
+                    null,
+                    cursor));
+            return mode == null ? request : request.withMode(mode);
+        } catch (IllegalArgumentException exception) {
+            throw new ParameterException(spec.commandLine(), exception.getMessage());
+        }
     }
 
     private @Nullable Filter parseFilter() {
@@ -112,6 +128,8 @@ public final class SearchCommand implements Callable<Integer> {
         }
         TerminalOutput.printHits(output, response.hits());
         output.println();
+        TerminalOutput.printAggregates(output, response);
+        TerminalOutput.printExplanation(output, response);
         output.println("snapshot_ts " + response.snapshotTs());
         if (response.nextCursor() != null) {
             output.println("More hits: add --cursor=" + response.nextCursor());

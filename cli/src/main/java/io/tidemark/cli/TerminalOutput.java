@@ -2,8 +2,10 @@ package io.tidemark.cli;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import io.tidemark.client.Highlight;
 import io.tidemark.client.Hit;
 import io.tidemark.client.Json;
+import io.tidemark.client.SearchResponse;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,12 +40,55 @@ final class TerminalOutput {
         for (Hit hit : hits) {
             rows.add(List.of(
                     hit.id(),
-                    String.format(Locale.ROOT, "%.4f", hit.score()),
+                    formatScore(hit.score()),
                     formatRank(hit.keyword()),
                     formatRank(hit.vector()),
-                    abbreviateText(hit.text())));
+                    hit.highlights().isEmpty() ? abbreviateText(hit.text()) : formatSnippets(hit.highlights())));
         }
         printTable(output, rows);
+    }
+
+    static void printAggregates(PrintWriter output, SearchResponse response) {
+        if (response.facets() != null && !response.facets().isEmpty()) {
+            List<List<String>> rows = new ArrayList<>(List.of(List.of("FACET", "VALUE", "COUNT")));
+            response.facets()
+                    .forEach((field, counts) -> counts.forEach(
+                            count -> rows.add(List.of(field, count.value().toString(), Long.toString(count.count())))));
+            printTable(output, rows);
+            output.println();
+        }
+        if (response.matchCount() != null) {
+            output.println("match_count " + response.matchCount());
+        }
+    }
+
+    static void printExplanation(PrintWriter output, SearchResponse response) {
+        if (response.explain() == null) {
+            return;
+        }
+        List<List<String>> rows = new ArrayList<>(List.of(List.of("ID", "TERM", "TF", "DF", "SCORE")));
+        for (Hit hit : response.hits()) {
+            Hit.LaneEntry keyword = hit.keyword();
+            if (keyword != null && keyword.terms() != null) {
+                keyword.terms()
+                        .forEach(term -> rows.add(List.of(
+                                hit.id(),
+                                term.term(),
+                                Integer.toString(term.termFrequency()),
+                                Long.toString(term.documentFrequency()),
+                                formatScore(term.score()))));
+            }
+            if (keyword != null && keyword.prefixScore() != null) {
+                rows.add(List.of(hit.id(), "(prefix)", "", "", formatScore(keyword.prefixScore())));
+            }
+            if (hit.vector() != null) {
+                rows.add(List.of(
+                        hit.id(), "(cosine)", "", "", formatScore(hit.vector().score())));
+            }
+        }
+        printTable(output, rows);
+        output.println();
+        output.println("stages_ms " + response.explain().stagesMs());
     }
 
     /** Aligns the columns of {@code rows}, which must have equal lengths. */
@@ -61,6 +106,23 @@ final class TerminalOutput {
                     .collect(Collectors.joining("  "))
                     .stripTrailing());
         }
+    }
+
+    private static String formatScore(double score) {
+        return String.format(Locale.ROOT, "%.4f", score);
+    }
+
+    /** Puts each match in square brackets. */
+    private static String formatSnippets(List<Highlight> snippets) {
+        List<String> texts = new ArrayList<>();
+        for (Highlight snippet : snippets) {
+            StringBuilder text = new StringBuilder(snippet.text());
+            for (Highlight.Match match : snippet.matches().reversed()) {
+                text.insert(snippet.getCharIndex(match.end()), ']').insert(snippet.getCharIndex(match.start()), '[');
+            }
+            texts.add(text.toString());
+        }
+        return String.join(" ... ", texts);
     }
 
     private static String formatRank(Hit.@Nullable LaneEntry entry) {

@@ -3,8 +3,18 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.CollectionInfo;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.DenseVector;
+import io.tidemark.client.Document;
 import io.tidemark.client.Json;
+import io.tidemark.client.Patch;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VersionedDelete;
+import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -13,6 +23,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,6 +95,101 @@ class ClientCommandsTest {
         assertThat(missingCollection.exitStatus()).isEqualTo(1);
         assertThat(missingCollection.errors()).contains("'missing' does not exist");
         assertThat(missingCollection.output()).isEmpty();
+    }
+
+    @Test
+    void searchPrintsSnippetsCountsAndFacets() {
+        assertThat(runSearch(
+                                "--prefix",
+                                "--highlight",
+                                "--count",
+                                "--facet=priority",
+                                "--sort=priority",
+                                "--explain",
+                                "refu")
+                        .requireSuccess())
+                .containsSubsequence(
+                        "[refund] for a late order", "priority  1", "match_count 2", "(prefix)", "stages_ms");
+    }
+
+    @Test
+    void importRestoresAnExportExactly() {
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            client.createCollection("original", new CollectionSettings(1, Analyzer.ENGLISH, 2));
+            Map<String, Object> attributes =
+                    Map.of("version", "1.0", "attributes", List.of(), "id", Long.MIN_VALUE, "text", "");
+            client.write(
+                    "original",
+                    WriteRequest.ofUpserts(List.of(
+                                    new Document(
+                                            "a",
+                                            " 😀\n\u0000",
+                                            attributes,
+                                            Long.MAX_VALUE,
+                                            DenseVector.of(-0f, 7.038531e-26f)),
+                                    new Document("grown", "").withVersion(0L)))
+                            .plusVersionedDeletes(List.of(new VersionedDelete("deleted", 3))));
+            for (String prefix : List.of("z", "y", "x")) {
+                client.write(
+                        "original",
+                        WriteRequest.ofPatches(List.of(new Patch(
+                                "grown",
+                                IntStream.range(0, 200)
+                                        .boxed()
+                                        .collect(Collectors.toMap(index -> prefix + index, index -> index))))));
+            }
+            String file = directory.resolve("export.ndjson.gz").toString();
+
+            runCommand("export", "--collection=original", file).requireSuccess();
+            runCommand("import", "--collection=restored", file).requireSuccess();
+
+            assertThat(describeCollection(client, "restored"))
+                    .hasSize(4)
+                    .isEqualTo(describeCollection(client, "original"));
+            assertThat(client.listPins()).isEmpty();
+            assertThat(runCommand("import", "--collection=imported", file).errors())
+                    .contains("exists with analyzer");
+        }
+    }
+
+    /** Strings, unlike maps, differ when the order of attributes does. */
+    private static List<String> describeCollection(TidemarkClient client, String collection) {
+        CollectionInfo info = client.getCollection(collection);
+        List<String> entries = new ArrayList<>(List.of(info.toSettings().toString()));
+        for (ScanResponse page : client.scanPages(
+                collection, ScanRequest.DEFAULT.withMinTs(info.snapshotTs()).withTimeoutMs(30_000))) {
+            page.documents()
+                    .forEach(document -> entries.add(document.toDocument().toString()));
+            page.deletes().forEach(delete -> entries.add(delete.toString()));
+        }
+        return entries;
+    }
+
+    @Test
+    void failedExportKeepsTheOldFile(@TempDir Path outputDirectory) throws IOException {
+        Path file = Files.writeString(outputDirectory.resolve("backup"), "old");
+
+        assertThat(runCommand("export", "--collection=imported", "--snapshot-ts=-1", file.toString())
+                        .exitStatus())
+                .isEqualTo(1);
+        assertThat(file).hasContent("old");
+        assertThat(outputDirectory.toFile().list()).containsExactly("backup");
+    }
+
+    @Test
+    void importResumesOnlyWithTheSameRows() throws IOException {
+        Path file = Files.writeString(directory.resolve("resumed.csv"), "id,text\na,1\nb,2\n,3\n");
+        Path checkpoint = directory.resolve("checkpoint");
+        String[] arguments = {"--collection=resumed", "--checkpoint=" + checkpoint, file.toString()};
+        assertThat(runCommand("import", arguments).errors()).contains("resumed.csv:4:");
+
+        Files.writeString(file, "id,text\na,1\nb,changed\nc,3\n");
+        assertThat(runCommand("import", arguments).errors()).contains("the first 2 rows");
+        Files.writeString(file, "id,text\na,1\n");
+        assertThat(runCommand("import", arguments).errors()).contains("the input has 1 rows");
+        Files.writeString(file, "id,text\na,1\nb,2\nc,3\n");
+        assertThat(runCommand("import", arguments).requireSuccess()).startsWith("Imported 1 documents");
+        assertThat(checkpoint).doesNotExist();
     }
 
     @Test

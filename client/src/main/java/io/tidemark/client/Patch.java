@@ -10,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 public record Patch(
         String id,
         @JsonInclude(content = JsonInclude.Include.ALWAYS) Map<String, @Nullable Object> attributes) {
-    public Patch {
+    public Patch(String id, Map<String, @Nullable Object> attributes) {
         Map<String, @Nullable Object> normalized = new LinkedHashMap<>();
         attributes.forEach(
                 (name, value) -> normalized.put(name, value == null ? null : Attributes.normalizeValue(value)));
-        attributes = Collections.unmodifiableMap(normalized);
+        this.id = id;
+        this.attributes = Collections.unmodifiableMap(normalized);
     }
 
     /** Returns this patch with {@code name} removed from the document, which {@code Map.of} cannot express. */

@@ -35,7 +35,6 @@ public record SearchResponse(
         }
     }
 
-    /** The collection's BM25 statistics, which a vector search lacks, and the milliseconds that each stage took. */
-    public record Explanation(
-            @Nullable Long documentCount, @Nullable Double averageLength, Map<String, Double> stagesMs) {}
+    /** The collection's BM25 statistics, and the milliseconds that each stage took. */
+    public record Explanation(long documentCount, double averageLength, Map<String, Double> stagesMs) {}
 }

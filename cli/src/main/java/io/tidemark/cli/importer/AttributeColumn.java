@@ -22,7 +22,8 @@ public record AttributeColumn(String name, @Nullable Type type) {
         STRING,
         INTEGER,
         BOOLEAN,
-        LIST
+        LIST,
+        TIMESTAMP
     }
 
     /** Parses {@code NAME} or {@code NAME:TYPE}. */
@@ -36,7 +37,7 @@ public record AttributeColumn(String name, @Nullable Type type) {
                 .filter(candidate -> candidate.name().equalsIgnoreCase(typeName))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
-                        "the type in --attribute " + option + " must be string, integer, boolean or list"));
+                        "the type in --attribute " + option + " must be string, integer, boolean, list or timestamp"));
         return new AttributeColumn(option.substring(0, separator), type);
     }
 
@@ -54,7 +55,10 @@ public record AttributeColumn(String name, @Nullable Type type) {
         return switch (type == null ? inputType : type) {
             case STRING -> value.asString();
             case INTEGER -> parseInteger(value);
-            case BOOLEAN -> parseBoolean(value);
+            case TIMESTAMP ->
+                Timestamps.parseEpochMs(value.asString().strip())
+                        .orElseThrow(() -> createFailure(value, Timestamps.DESCRIPTION));
+            case BOOLEAN -> parseBoolean("attribute '" + name + "'", value);
             case LIST ->
                 List.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().splitToList(value.asString()));
         };
@@ -75,17 +79,21 @@ public record AttributeColumn(String name, @Nullable Type type) {
         }
     }
 
-    private boolean parseBoolean(JsonNode value) {
-        return switch (value.asString().strip().toLowerCase(Locale.ROOT)) {
+    static boolean parseBoolean(String subject, JsonNode value) {
+        return switch (value.asString("").strip().toLowerCase(Locale.ROOT)) {
             case "true", "yes", "y", "1" -> true;
             case "false", "no", "n", "0" -> false;
-            default -> throw createFailure(value, "true, false, yes, no, 1 or 0");
+            default -> throw createFailure(subject, value, "true, false, yes, no, 1 or 0");
         };
     }
 
     private IllegalArgumentException createFailure(JsonNode value, String expected) {
+        return createFailure("attribute '" + name + "'", value, expected);
+    }
+
+    static IllegalArgumentException createFailure(String subject, JsonNode value, String expected) {
         String text = value.toString();
-        return new IllegalArgumentException("attribute '" + name + "' is "
+        return new IllegalArgumentException(subject + " is "
                 + (text.length() > 60 ? text.substring(0, 60) + "..." : text) + ", but must be " + expected);
     }
 }

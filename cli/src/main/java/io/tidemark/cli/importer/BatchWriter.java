@@ -1,26 +1,32 @@
 package io.tidemark.cli.importer;
 
-import io.tidemark.client.Document;
+import io.tidemark.client.ApiError;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes documents in parallel batches. An id always hashes to the same queue, and a queue has one batch in flight, so
- * the writes of one id commit in input order. One thread adds documents; any thread may read the counters.
+ * Writes operations in parallel batches. An id always hashes to the same queue, and a queue has one batch in flight, so
+ * the writes of one id commit in input order. One thread adds operations; any thread may read the counters and
+ * the committed position.
  */
 public final class BatchWriter {
     private static final int BATCH_CHARACTER_COUNT = 512 << 10;
-    private static final int WRITE_TIMEOUT_MS = 30_000;
+    static final int WRITE_TIMEOUT_MS = 10_000;
+
+    private static final Set<String> TRANSIENT_CODES = Set.of("overloaded", "unavailable", ApiError.CONNECTION_FAILED);
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
 
     /** Blocks for the delay between two attempts. */
@@ -34,6 +40,10 @@ public final class BatchWriter {
     private final List<BatchQueue> queues;
     private final AtomicLong committedRowCount = new AtomicLong();
     private final AtomicLong lastCommitTs = new AtomicLong();
+    /** The starts of the batches that have not committed. */
+    private final NavigableMap<Long, InputPosition> pendingStarts = new ConcurrentSkipListMap<>();
+
+    private volatile InputPosition position = InputPosition.START;
 
     /** {@code writeRequest} returns the commit timestamp, and itself retries a few times as {@code Retry-After} says. */
     public BatchWriter(ToLongFunction<WriteRequest> writeRequest, Sleeper sleeper, int batchSize, int concurrency) {
@@ -43,9 +53,30 @@ public final class BatchWriter {
         this.queues = Stream.generate(BatchQueue::new).limit(concurrency).toList();
     }
 
-    /** Blocks while the document's queue is full. Throws {@link ImportException} if an earlier batch failed. */
-    public void addDocument(Document document, Row row) {
-        queues.get(Math.floorMod(document.id().hashCode(), queues.size())).addDocument(document, row);
+    /** Blocks while the operation's queue is full. Throws {@link ImportException} if an earlier batch failed. */
+    public void addOperation(Operation operation) {
+        queues.get(Math.floorMod(operation.document().id().hashCode(), queues.size()))
+                .addOperation(operation);
+        skipOperation(operation);
+    }
+
+    /** Advances the position past an operation that needs no further write. */
+    InputPosition skipOperation(Operation operation) {
+        InputPosition next = position.advancePast(operation);
+        position = next;
+        return next;
+    }
+
+    boolean hasPendingBatch() {
+        return !pendingStarts.isEmpty();
+    }
+
+    /** Returns a prefix of the input whose rows have all committed. */
+    InputPosition getCommittedPosition() {
+        // Read first: a batch is pending before the position passes any of its rows.
+        InputPosition added = position;
+        Map.Entry<Long, InputPosition> oldest = pendingStarts.firstEntry();
+        return oldest == null ? added : oldest.getValue();
     }
 
     /** Writes the remaining documents and waits for all batches. */
@@ -63,7 +94,17 @@ public final class BatchWriter {
         return lastCommitTs.get();
     }
 
-    private long commitBatch(WriteRequest request, String location) {
+    private void commitBatch(Batch batch) {
+        for (WriteRequest request : batch.createRequests()) {
+            long commitTs = commitRequest(
+                    request.withTimeoutMs(WRITE_TIMEOUT_MS), "the batch that starts at " + batch.getFirstLocation());
+            lastCommitTs.accumulateAndGet(commitTs, Math::max);
+        }
+        committedRowCount.addAndGet(batch.getRowCount());
+        pendingStarts.remove(batch.getStart().rowCount());
+    }
+
+    private long commitRequest(WriteRequest request, String location) {
         long startNanos = System.nanoTime();
         long unknownThroughTs = 0;
         while (true) {
@@ -76,8 +117,7 @@ public final class BatchWriter {
                 sleeper.sleepFor(Duration.of(unknownThroughTs - commitTs, ChronoUnit.MICROS));
             } catch (TidemarkClientException failure) {
                 Long deadlineTs = failure.getError().commitDeadlineTs();
-                boolean isTransient = deadlineTs != null
-                        || List.of("overloaded", "unavailable").contains(failure.getCode());
+                boolean isTransient = deadlineTs != null || TRANSIENT_CODES.contains(failure.getCode());
                 if (!isTransient || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                     throw new ImportException(location, String.valueOf(failure.getMessage()));
                 }
@@ -88,44 +128,34 @@ public final class BatchWriter {
     }
 
     private final class BatchQueue {
-        // A request may name an id once, so a later row replaces an earlier one here.
-        private final Map<String, Document> documents = new LinkedHashMap<>();
-        private int rowCount;
-        private long characterCount;
-        private String firstLocation = "";
+        private @Nullable Batch openBatch;
         private CompletableFuture<Void> inFlight = CompletableFuture.completedFuture(null);
 
-        void addDocument(Document document, Row row) {
-            if (rowCount++ == 0) {
-                firstLocation = row.formatLocation();
+        void addOperation(Operation operation) {
+            long characterCount = DocumentSize.countCharacters(operation.document());
+            if (openBatch != null
+                    && (!openBatch.canAdd(operation)
+                            || openBatch.getCharacterCount() + characterCount > BATCH_CHARACTER_COUNT)) {
+                sendBatch();
             }
-            documents.put(document.id(), document);
-            characterCount += document.id().length()
-                    + document.text().length()
-                    + document.attributes().toString().length();
-            if (rowCount >= batchSize || characterCount >= BATCH_CHARACTER_COUNT) {
+            if (openBatch == null) {
+                InputPosition start = position;
+                openBatch = new Batch(start, operation.formatLocation());
+                pendingStarts.put(start.rowCount(), start);
+            }
+            openBatch.addOperation(operation, characterCount);
+            if (openBatch.getRowCount() >= batchSize) {
                 sendBatch();
             }
         }
 
         void sendBatch() {
             awaitBatch();
-            if (rowCount == 0) {
-                return;
+            Batch batch = openBatch;
+            if (batch != null) {
+                openBatch = null;
+                inFlight = CompletableFuture.runAsync(() -> commitBatch(batch), Thread::startVirtualThread);
             }
-            WriteRequest request =
-                    WriteRequest.ofUpserts(List.copyOf(documents.values())).withTimeoutMs(WRITE_TIMEOUT_MS);
-            String location = "the batch that starts at " + firstLocation;
-            int batchRowCount = rowCount;
-            inFlight = CompletableFuture.runAsync(
-                    () -> {
-                        lastCommitTs.accumulateAndGet(commitBatch(request, location), Math::max);
-                        committedRowCount.addAndGet(batchRowCount);
-                    },
-                    Thread::startVirtualThread);
-            documents.clear();
-            rowCount = 0;
-            characterCount = 0;
         }
 
         void awaitBatch() {

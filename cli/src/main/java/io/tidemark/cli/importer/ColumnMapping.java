@@ -2,17 +2,21 @@ package io.tidemark.cli.importer;
 
 import com.google.common.base.Utf8;
 import io.tidemark.api.Limits;
+import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NullNode;
 
 /**
- * Maps rows to documents. Column names match in any letter case. Every column that is neither the id, text nor ignored
+ * Maps rows to operations. Column names match in any letter case. Every column that has no other role and is not ignored
  * becomes an attribute, as does each member of a JSON object named {@code attributes}.
  *
  * @param textColumns joined with a blank line
@@ -22,14 +26,17 @@ public record ColumnMapping(
         String idColumn,
         List<String> textColumns,
         List<AttributeColumn> attributeColumns,
-        List<String> ignoredColumns) {
-    public static final ColumnMapping DEFAULT = new ColumnMapping("id", List.of("text"), List.of(), List.of());
+        List<String> ignoredColumns,
+        FeedColumns feedColumns) {
+    public static final ColumnMapping DEFAULT =
+            new ColumnMapping("id", List.of("text"), List.of(), List.of(), FeedColumns.NONE);
 
     /** Returns the columns that a CSV header must have. */
     List<String> listRequiredColumns() {
         return Stream.of(
                         List.of(idColumn),
                         textColumns,
+                        feedColumns.listNames(),
                         attributeColumns.stream().map(AttributeColumn::name).toList())
                 .flatMap(List::stream)
                 .toList();
@@ -39,49 +46,91 @@ public record ColumnMapping(
         return names.stream().anyMatch(name::equalsIgnoreCase);
     }
 
-    /** Throws {@link ImportException} if {@code row} is not a valid document. */
-    public Document mapRow(Row row) {
+    /** Throws {@link ImportException} if {@code row} is not a valid document or delete. */
+    Operation mapRow(Row row) {
         try {
-            Map<String, JsonNode> fields = new LinkedHashMap<>(row.fields());
-            JsonNode id = getField(row, idColumn, "--id-column", fields);
+            Map<String, JsonNode> unusedFields = new LinkedHashMap<>(row.fields());
+            JsonNode id = takeRequiredField(row, idColumn, "--id-column", unusedFields);
             if (!(id.isString() || id.isIntegralNumber()) || id.asString().isEmpty()) {
                 throw new IllegalArgumentException("'" + idColumn + "' must be a non-empty string or an integer");
             }
-            List<String> texts = new ArrayList<>();
-            for (String column : textColumns) {
-                JsonNode text = getField(row, column, "--text-column", fields);
-                if (text.isContainer()) {
-                    throw new IllegalArgumentException("'" + column + "' must be a string");
-                }
-                if (!text.isNull()) {
-                    texts.add(text.asString());
-                }
-            }
-            Document document = new Document(id.asString(), String.join("\n\n", texts), mapAttributes(fields));
-            checkLimit("the id's size in bytes", Utf8.encodedLength(document.id()), Limits.MAX_ID_BYTES);
-            checkLimit("the text's size in bytes", Utf8.encodedLength(document.text()), Limits.MAX_TEXT_BYTES);
-            checkLimit("the attribute count", document.attributes().size(), Limits.MAX_ATTRIBUTE_COUNT);
-            return document;
+            checkLimit("the id's size in bytes", Utf8.encodedLength(id.asString()), Limits.MAX_ID_BYTES);
+            Long version = feedColumns.versionColumn() == null
+                    ? null
+                    : Long.valueOf(feedColumns.parseVersion(
+                            takeRequiredField(row, feedColumns.versionColumn(), "--version-column", unusedFields)));
+            boolean isDelete =
+                    feedColumns.parseDeleted(takeOptionalField(row, feedColumns.deletedColumn(), unusedFields));
+            Document document =
+                    isDelete ? new Document(id.asString(), "") : mapContent(id.asString(), row, unusedFields);
+            return new Operation(document.withVersion(version), isDelete, row.fileName(), row.lineNumber());
         } catch (IllegalArgumentException exception) {
             throw new ImportException(row.formatLocation(), String.valueOf(exception.getMessage()));
         }
     }
 
-    /** Removes the field from {@code unusedFields}. An exact match takes precedence over another letter case. */
-    private static JsonNode getField(Row row, String column, String option, Map<String, JsonNode> unusedFields) {
+    private Document mapContent(String id, Row row, Map<String, JsonNode> unusedFields) {
+        List<String> texts = new ArrayList<>();
+        for (String column : textColumns) {
+            JsonNode text = takeRequiredField(row, column, "--text-column", unusedFields);
+            if (text.isContainer()) {
+                throw new IllegalArgumentException("'" + column + "' must be a string");
+            }
+            if (!text.isNull()) {
+                texts.add(text.asString());
+            }
+        }
+        DenseVector vector = feedColumns.parseVector(takeOptionalField(row, feedColumns.vectorColumn(), unusedFields));
+        Document document = new Document(id, String.join("\n\n", texts), mapAttributes(unusedFields), null, vector);
+        checkLimit("the text's size in bytes", Utf8.encodedLength(document.text()), Limits.MAX_TEXT_BYTES);
+        checkLimit("the attribute count", document.attributes().size(), Limits.MAX_ATTRIBUTE_COUNT);
+        checkLimit(
+                "the count of list elements",
+                document.attributes().values().stream()
+                        .mapToInt(DocumentSize::countElements)
+                        .sum(),
+                Limits.MAX_ARRAY_ELEMENT_COUNT);
+        return document;
+    }
+
+    private JsonNode takeRequiredField(Row row, String column, String option, Map<String, JsonNode> unusedFields) {
+        JsonNode value = takeField(row, column, unusedFields);
+        if (value == null) {
+            throw new IllegalArgumentException(
+                    "there is no field '" + column + "' among " + row.fields().keySet() + "; name one with " + option);
+        }
+        return value;
+    }
+
+    private JsonNode takeOptionalField(Row row, @Nullable String column, Map<String, JsonNode> unusedFields) {
+        return Objects.requireNonNullElse(
+                column == null ? null : takeField(row, column, unusedFields), NullNode.getInstance());
+    }
+
+    /**
+     * Removes the field from {@code unusedFields}, unless it is also listed as an attribute. An exact match takes
+     * precedence over another letter case.
+     */
+    private @Nullable JsonNode takeField(Row row, String column, Map<String, JsonNode> unusedFields) {
         String name = row.fields().containsKey(column)
                 ? column
                 : row.fields().keySet().stream()
                         .filter(column::equalsIgnoreCase)
                         .findFirst()
                         .orElse(column);
-        JsonNode value = row.fields().get(name);
-        if (value == null) {
-            throw new IllegalArgumentException(
-                    "there is no field '" + column + "' among " + row.fields().keySet() + "; name one with " + option);
+        if (findAttributeColumn(name) == null) {
+            unusedFields.remove(name);
         }
-        unusedFields.remove(name);
-        return value;
+        return row.fields().get(name);
+    }
+
+    private @Nullable AttributeColumn findAttributeColumn(String name) {
+        for (AttributeColumn column : attributeColumns) {
+            if (column.name().equalsIgnoreCase(name)) {
+                return column;
+            }
+        }
+        return null;
     }
 
     private Map<String, Object> mapAttributes(Map<String, JsonNode> fields) {
@@ -100,10 +149,8 @@ public record ColumnMapping(
         if (value.isNull() || containsColumn(ignoredColumns, name)) {
             return;
         }
-        AttributeColumn column = attributeColumns.stream()
-                .filter(candidate -> candidate.name().equalsIgnoreCase(name))
-                .findFirst()
-                .orElseGet(() -> new AttributeColumn(name, null));
+        checkLimit("an attribute name's size in bytes", Utf8.encodedLength(name), Limits.MAX_ATTRIBUTE_NAME_BYTES);
+        AttributeColumn column = Objects.requireNonNullElse(findAttributeColumn(name), new AttributeColumn(name, null));
         if (attributes.put(column.name(), column.convertValue(value)) != null) {
             throw new IllegalArgumentException("attribute '" + column.name() + "' appears twice");
         }

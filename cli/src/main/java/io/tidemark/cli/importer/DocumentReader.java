@@ -1,6 +1,5 @@
 package io.tidemark.cli.importer;
 
-import io.tidemark.client.Document;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,30 +8,36 @@ import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
 /**
- * Reads the documents of a JSON or CSV stream, which may be compressed with gzip. The format comes from the content,
+ * Reads the documents of a JSON, CSV or export stream, which may be compressed with gzip. The format comes from the content,
  * because standard input has no file name.
  *
  * @param charset used unless the stream has a byte order mark
  */
 public record DocumentReader(ColumnMapping mapping, Charset charset) {
     private static final int BUFFER_SIZE = 1 << 16;
+    private static final int PEEK_LENGTH = 20;
     private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
 
     /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
-    public void readDocuments(String fileName, InputStream input, BiConsumer<Document, Row> sink) {
-        Consumer<Row> rowSink = row -> sink.accept(mapping.mapRow(row), row);
+    public void readOperations(String fileName, InputStream input, OperationSink sink) {
+        Consumer<Row> rowSink = row -> sink.addOperation(mapping.mapRow(row));
         try (BufferedReader reader = openReader(input)) {
-            int firstCharacter = peekCharacter(reader);
-            if (firstCharacter == '{' || firstCharacter == '[') {
+            String start = peekText(reader).stripLeading();
+            if (ExportFileReader.HEADER_START.matcher(start).lookingAt()) {
+                if (!mapping.equals(ColumnMapping.DEFAULT)) {
+                    throw new ImportException(
+                            fileName, "an export file is restored as it is; remove the column options");
+                }
+                ExportFileReader.readOperations(fileName, reader, sink);
+            } else if (start.startsWith("{") || start.startsWith("[")) {
                 JsonRowReader.readRows(fileName, reader, rowSink);
-            } else if (firstCharacter != -1) {
+            } else if (!start.isEmpty()) {
                 CsvRowReader.readRows(fileName, reader, mapping.listRequiredColumns(), rowSink);
             }
         } catch (CharacterCodingException exception) {
@@ -58,14 +63,17 @@ public record DocumentReader(ColumnMapping mapping, Charset charset) {
         return new BufferedReader(new InputStreamReader(bytes, actualCharset.newDecoder()), BUFFER_SIZE);
     }
 
-    /** Returns the first character that is not whitespace, or -1, without consuming any. */
-    private static int peekCharacter(BufferedReader reader) throws IOException {
+    /** Returns the leading whitespace and up to {@link #PEEK_LENGTH} more characters, without consuming any. */
+    private static String peekText(BufferedReader reader) throws IOException {
         reader.mark(BUFFER_SIZE);
-        int character = reader.read();
-        for (int count = 1; count < BUFFER_SIZE && Character.isWhitespace(character); count++) {
-            character = reader.read();
+        StringBuilder text = new StringBuilder();
+        int character;
+        for (int count = 0;
+                count < PEEK_LENGTH && text.length() < BUFFER_SIZE - 1 && (character = reader.read()) >= 0; ) {
+            text.append((char) character);
+            count += Character.isWhitespace(character) ? 0 : 1;
         }
         reader.reset();
-        return character;
+        return text.toString();
     }
 }

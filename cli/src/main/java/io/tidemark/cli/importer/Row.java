@@ -4,7 +4,7 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** One CSV record or JSON object. An empty CSV cell is a null node. */
-public record Row(String fileName, long lineNumber, Map<String, JsonNode> fields) {
+record Row(String fileName, long lineNumber, Map<String, JsonNode> fields) {
     String formatLocation() {
         return fileName + ":" + lineNumber;
     }

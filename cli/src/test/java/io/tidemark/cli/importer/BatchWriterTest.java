@@ -7,14 +7,18 @@ import io.tidemark.client.ApiError;
 import io.tidemark.client.Document;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.WriteResolver;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class BatchWriterTest {
-    private static final Row ROW = new Row("file", 7, Map.of());
+    private static Operation createUpsert(Document document) {
+        return new Operation(document, false, "file", 7);
+    }
 
     /** Refuses some writes, and commits others late, just before their deadline. */
     private static final class FaultyCluster {
@@ -50,7 +54,7 @@ class BatchWriterTest {
         for (int version = 0; version < 2000; version++) {
             Document document = new Document("id-" + (version / 10 + random.nextInt(20)), "version " + version);
             expected.put(document.id(), document);
-            writer.addDocument(document, ROW);
+            writer.addOperation(createUpsert(document));
         }
         writer.flushBatches();
 
@@ -63,6 +67,57 @@ class BatchWriterTest {
     }
 
     @Test
+    void batchesHaveTheEffectOfTheirRowsInOrder() {
+        Random random = new Random(3);
+        for (int trial = 0; trial < 200; trial++) {
+            WriteResolver expected = new WriteResolver();
+            WriteResolver actual = new WriteResolver();
+            BatchWriter writer = new BatchWriter(
+                    request -> {
+                        actual.resolveWrite(1, request);
+                        return 1;
+                    },
+                    _ -> {},
+                    50,
+                    1);
+            for (int row = 0; row < 12; row++) {
+                Long version = random.nextInt(5) == 0 ? null : Long.valueOf(random.nextInt(4));
+                Operation operation = new Operation(
+                        new Document("id-" + random.nextInt(3), "row " + row).withVersion(version),
+                        random.nextInt(3) == 0,
+                        "file",
+                        row);
+                Batch single = new Batch(InputPosition.START, "");
+                single.addOperation(operation, 0);
+                expected.resolveWrite(1, single.createRequests().getFirst());
+                writer.addOperation(operation);
+            }
+            writer.flushBatches();
+            assertThat(actual.listDocuments()).containsExactlyInAnyOrderElementsOf(expected.listDocuments());
+            assertThat(actual.listVersionedDeletes())
+                    .containsExactlyInAnyOrderElementsOf(expected.listVersionedDeletes());
+        }
+    }
+
+    @Test
+    void committedPositionStopsAtAFailedBatch() {
+        BatchWriter writer = new BatchWriter(
+                request -> {
+                    if (request.upserts().getFirst().id().equals("b")) {
+                        throw createFailure("invalid_request", null);
+                    }
+                    return 1;
+                },
+                _ -> {},
+                1,
+                4);
+        List.of("a", "b", "c").forEach(id -> writer.addOperation(createUpsert(new Document(id, ""))));
+
+        assertThatThrownBy(writer::flushBatches).isInstanceOf(ImportException.class);
+        assertThat(writer.getCommittedPosition().rowCount()).isEqualTo(1);
+    }
+
+    @Test
     void stopsAtAPermanentFailure() {
         BatchWriter writer = new BatchWriter(
                 _ -> {
@@ -71,7 +126,7 @@ class BatchWriterTest {
                 _ -> {},
                 5,
                 1);
-        writer.addDocument(new Document("a", ""), ROW);
+        writer.addOperation(createUpsert(new Document("a", "")));
 
         assertThatThrownBy(writer::flushBatches).hasMessageContaining("file:7: invalid_request");
     }

@@ -6,10 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +32,8 @@ class DocumentReaderTest {
     private static List<Document> readDocuments(ColumnMapping mapping, byte[] bytes) {
         List<Document> documents = new ArrayList<>();
         new DocumentReader(mapping, UTF_8)
-                .readDocuments("file", new ByteArrayInputStream(bytes), (document, _) -> documents.add(document));
+                .readOperations(
+                        "file", new ByteArrayInputStream(bytes), operation -> documents.add(operation.document()));
         return documents;
     }
 
@@ -76,7 +79,8 @@ class DocumentReaderTest {
                 Stream.of("priority:integer", "open:boolean", "tags:list")
                         .map(AttributeColumn::parseOption)
                         .toList(),
-                List.of("note"));
+                List.of("note"),
+                FeedColumns.NONE);
         String content = "Key,Title,Body,Priority,Open,Tags,Note,zip\nk,a,b,-3.0,YES,\"x, y\",private,007\n";
 
         assertThat(readDocuments(mapping, content.getBytes(UTF_8)))
@@ -87,9 +91,63 @@ class DocumentReaderTest {
                 .hasMessageStartingWith("file:2: attribute 'priority' is \"1.000\"");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2026-03-04T17:20:00Z",
+                "2026-03-04 17:20",
+                "2026-03-04T19:20:00.000+0200",
+                "2026-03-04 12:20:00-05",
+                "2026/3/4 17:20:00 UTC",
+                "04/Mar/26 5:20 PM",
+                "04/MAR/2026 17:20",
+                "Wed, 4 Mar 2026 17:20:00 GMT",
+                "March 4, 2026, 5:20pm",
+                "2026-03-04 22:50:00 +05:30"
+            })
+    void readsEveryUnambiguousDateSpelling(String date) {
+        assertThat(Timestamps.parseEpochMs(date))
+                .hasValue(Instant.parse("2026-03-04T17:20:00Z").toEpochMilli());
+    }
+
+    @Test
+    void mapsVersionsAndVectors() {
+        ColumnMapping mapping = new ColumnMapping(
+                "id", List.of("text"), List.of(), List.of(), new FeedColumns("revision", "embedding", "deleted"));
+        Document expected = new Document("a", "t").withVersion(7L).withVector(DenseVector.of(0.5f, -1e-3f));
+        String header = "id;text;Revision;embedding;deleted\n";
+        for (String content : List.of(
+                header + "a;t;7;[0.5, -1e-3];",
+                header + "a;t;7.0;\"[ .5\n -0.001]\";no",
+                "{\"id\":\"a\",\"text\":\"t\",\"revision\":7,\"embedding\":[0.5,-1e-3]}")) {
+            assertThat(readDocuments(mapping, content.getBytes(UTF_8))).containsExactly(expected);
+        }
+        for (String row : List.of(
+                "a;t;;1;",
+                "a;t;-1;1;",
+                "a;t;03/04/2026;1;",
+                "a;t;2026-02-30;1;",
+                "a;t;9223372036854775808;1;",
+                "a;t;1;0,5 0,1;",
+                "a;t;1;1e39;",
+                "a;t;1;[0.1 ... 0.2];",
+                "a;t;1;1;maybe")) {
+            assertThatThrownBy(() -> readDocuments(mapping, (header + row).getBytes(UTF_8)))
+                    .as(row)
+                    .hasMessageStartingWith("file:2: '");
+        }
+    }
+
     static Stream<Arguments> listBadFiles() {
         String valid = "{\"id\":\"a\",\"text\":\"\"}\n\n";
+        String export = "{\"tidemark_export\":{\"format\":1,\"settings\":{}}}\n";
         return Stream.of(
+                Arguments.of(export + valid, "file:2: the export is truncated"),
+                Arguments.of(export + valid + "{\"id\":", "file:4: the export is damaged"),
+                Arguments.of(
+                        export + valid + "{\"tidemark_export_end\":{\"document_count\":2}}",
+                        "file:4: the export was edited"),
+                Arguments.of(export.replace("1", "2"), "file:1: this version reads only"),
                 Arguments.of("key,body\n1,a\n", "file: none of the first 50 lines"),
                 Arguments.of("id,text\n1,\"a\nb\"\n\n2,a,b\n", "file:5: cell 3 has no column name"),
                 Arguments.of("id,text\n1,a\nTotal\n", "file:3: the row ends before the column 'text'"),

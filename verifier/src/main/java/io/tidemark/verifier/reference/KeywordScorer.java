@@ -53,9 +53,9 @@ final class KeywordScorer implements LaneScorer {
         frequencies = new int[terms.size()];
         documentFrequencies = new int[terms.size()];
         int documentCount = snapshot.liveRows().length;
-        long totalLength = 0;
+
         for (int index = 0; index < documentCount; index++) {
-            totalLength += getLength(index);
+
             if (countTerms(index)) {
                 documentsWithTerm.set(index);
                 for (int term = 0; term < frequencies.length; term++) {
@@ -63,14 +63,10 @@ final class KeywordScorer implements LaneScorer {
                 }
             }
         }
-        averageLength = (double) totalLength / documentCount;
+        averageLength = snapshot.computeAverageLength();
         idfs = Arrays.stream(documentFrequencies)
                 .mapToDouble(count -> StrictMath.log(1 + (documentCount - count + 0.5) / (count + 0.5)))
                 .toArray();
-    }
-
-    double getAverageLength() {
-        return averageLength;
     }
 
     @Override

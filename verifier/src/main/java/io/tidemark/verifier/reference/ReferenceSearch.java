@@ -34,7 +34,6 @@ public final class ReferenceSearch {
     private final VersionTable.Snapshot snapshot;
     private final DocumentConditions conditions;
     private final Map<SearchMode, LaneScores> lanes = new EnumMap<>(SearchMode.class);
-    private double averageLength = Double.NaN;
 
     ReferenceSearch(
             SearchRequest request,
@@ -48,7 +47,7 @@ public final class ReferenceSearch {
         if (request.mode() != SearchMode.VECTOR) {
             KeywordScorer scorer = new KeywordScorer(
                     snapshot, tokenIds, query, Objects.requireNonNullElse(request.match(), MatchMode.ANY), conditions);
-            averageLength = scorer.getAverageLength();
+
             lanes.put(SearchMode.KEYWORD, new LaneScores(snapshot, conditions, scorer, request.explain()));
         }
         if (request.mode() != SearchMode.KEYWORD) {
@@ -115,7 +114,7 @@ public final class ReferenceSearch {
     }
 
     double getAverageLength() {
-        return averageLength;
+        return getDocumentCount() == 0 ? 0 : snapshot.computeAverageLength();
     }
 
     int getRankWindow() {

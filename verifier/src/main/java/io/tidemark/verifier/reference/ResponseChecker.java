@@ -119,12 +119,7 @@ public final class ResponseChecker {
         if ((explanation != null) != request.explain()) {
             addViolation("explain is " + explanation);
         }
-        if (explanation == null) {
-            return;
-        }
-        boolean needsStatistics =
-                !expected.getQuery().terms().isEmpty() && page.hits().stream().anyMatch(hit -> hit.keyword() != null);
-        if ((needsStatistics || explanation.documentCount() != null)
+        if (explanation != null
                 && !explanation.equals(new SearchResponse.Explanation(
                         expected.getDocumentCount(), expected.getAverageLength(), explanation.stagesMs()))) {
             addViolation("explain is " + explanation + ", expected document_count " + expected.getDocumentCount()

@@ -21,6 +21,13 @@ final class VersionTable {
             return versions[liveRows[index]];
         }
 
+        double computeAverageLength() {
+            return (double) Arrays.stream(liveRows)
+                            .mapToLong(row -> tokenOffsets[row + 1] - tokenOffsets[row])
+                            .sum()
+                    / liveRows.length;
+        }
+
         int getTokenStart(int index) {
             return tokenOffsets[liveRows[index]];
         }

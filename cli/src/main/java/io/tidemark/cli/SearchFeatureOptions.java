@@ -1,0 +1,101 @@
+package io.tidemark.cli;
+
+import io.tidemark.client.DenseVector;
+import io.tidemark.client.HighlightOptions;
+import io.tidemark.client.Json;
+import io.tidemark.client.LaneWeights;
+import io.tidemark.client.MatchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.Sort;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
+
+/** The options of {@code tidemark search} for query conditions, aggregates and the content of hits. */
+final class SearchFeatureOptions {
+    @Option(names = "--match", paramLabel = "MODE", description = "any (default), all or filter.")
+    private @Nullable MatchMode match;
+
+    @Option(names = "--phrases", description = "Requires the text between double quotes as a phrase.")
+    private boolean hasPhrases;
+
+    @Option(names = "--exclusions", description = "Excludes each word that starts with a hyphen.")
+    private boolean hasExclusions;
+
+    @Option(names = "--prefix", description = "Also matches the last token as a prefix.")
+    private boolean hasPrefix;
+
+    @Option(names = "--count", description = "Counts the keyword matches.")
+    private boolean hasCount;
+
+    @Option(names = "--facet", paramLabel = "FIELD", description = "Counts the values of an attribute; repeatable.")
+    private @Nullable List<String> facets;
+
+    @Option(names = "--facet-limit", paramLabel = "COUNT", description = "Values for each facet. Default: 10.")
+    private @Nullable Integer facetLimit;
+
+    @Option(
+            names = "--sort",
+            paramLabel = "FIELD",
+            description = "Orders keyword matches by an integer attribute, highest first.")
+    private @Nullable String sortField;
+
+    @Option(names = "--ascending", description = "With --sort: lowest first.")
+    private boolean isAscending;
+
+    @Option(names = "--keyword-weight", paramLabel = "WEIGHT", description = "In hybrid mode. Default: 1.")
+    private double keywordWeight = 1;
+
+    @Option(names = "--vector-weight", paramLabel = "WEIGHT", description = "In hybrid mode. Default: 1.")
+    private double vectorWeight = 1;
+
+    @Option(names = "--vector", paramLabel = "JSON", description = "The query vector, such as '[0.5, -1]'.")
+    private @Nullable String vector;
+
+    @Option(
+            names = "--field",
+            paramLabel = "FIELD",
+            description = "text, attributes, attributes.NAME or vector; repeatable.")
+    private @Nullable List<String> fields;
+
+    @Option(names = "--highlight", description = "Shows snippets around the matches.")
+    private boolean hasHighlight;
+
+    @Option(names = "--explain", description = "Shows each score's terms and the time of each stage.")
+    private boolean hasExplain;
+
+    boolean allowsEmptyQuery() {
+        return vector != null || match == MatchMode.FILTER;
+    }
+
+    /** Throws {@link IllegalArgumentException} if the options are invalid. */
+    SearchRequest applyTo(SearchRequest request) {
+        if (isAscending && sortField == null) {
+            throw new IllegalArgumentException("--ascending needs --sort");
+        }
+        return (facetLimit == null ? request : request.withFacetLimit(facetLimit))
+                .withMatch(match)
+                .withPhrases(hasPhrases)
+                .withExclusions(hasExclusions)
+                .withPrefix(hasPrefix)
+                .withCount(hasCount)
+                .withFacets(facets)
+                .withSort(
+                        sortField == null ? null : isAscending ? Sort.ascending(sortField) : Sort.descending(sortField))
+                .withWeights(
+                        keywordWeight == 1 && vectorWeight == 1 ? null : new LaneWeights(keywordWeight, vectorWeight))
+                .withVector(parseVector())
+                .withFields(fields)
+                .withHighlight(hasHighlight ? HighlightOptions.DEFAULT : null)
+                .withExplain(hasExplain);
+    }
+
+    private @Nullable DenseVector parseVector() {
+        try {
+            return vector == null ? null : Json.MAPPER.readValue(vector, DenseVector.class);
+        } catch (JacksonException exception) {
+            throw new IllegalArgumentException("--vector must be a JSON array of numbers", exception);
+        }
+    }
+}

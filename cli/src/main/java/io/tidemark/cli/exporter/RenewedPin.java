@@ -1,0 +1,53 @@
+package io.tidemark.cli.exporter;
+
+import io.tidemark.client.Pin;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A pin that is renewed until it is closed. If the process dies, the pin ends with its TTL. */
+final class RenewedPin implements AutoCloseable {
+    private static final int RENEWALS_PER_TTL = 6;
+
+    private final TidemarkClient client;
+    private final Pin pin;
+    private final Consumer<String> warnings;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+    /** A null {@code snapshotTs} pins a snapshot that has every acknowledged write. */
+    RenewedPin(TidemarkClient client, @Nullable Long snapshotTs, Duration ttl, Consumer<String> warnings) {
+        this.client = client;
+        this.warnings = warnings;
+        pin = snapshotTs == null ? client.createPin(ttl) : client.createPin(ttl, snapshotTs);
+        long intervalMs = ttl.toMillis() / RENEWALS_PER_TTL;
+        var _ = timer.scheduleWithFixedDelay(
+                () -> runOrWarn("renew", () -> client.renewPin(pin.pinId(), ttl)),
+                intervalMs,
+                intervalMs,
+                TimeUnit.MILLISECONDS);
+    }
+
+    long getSnapshotTs() {
+        return pin.snapshotTs();
+    }
+
+    /** A lost pin cannot corrupt an export: the scan fails if its snapshot expires. */
+    private void runOrWarn(String action, Runnable call) {
+        try {
+            call.run();
+        } catch (TidemarkClientException failure) {
+            warnings.accept("cannot " + action + " the pin " + pin.pinId() + ": " + failure.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+        runOrWarn("release", () -> client.releasePin(pin.pinId()));
+    }
+}

@@ -1,0 +1,76 @@
+package io.tidemark.cli.exporter;
+
+import io.tidemark.api.Limits;
+import io.tidemark.client.CollectionInfo;
+import io.tidemark.client.Json;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
+import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.SerializationFeature;
+
+/** Writes one snapshot of a collection as an export file. Any thread may read the document count. */
+public final class SnapshotExporter {
+    private static final Duration PIN_TTL = Duration.ofMinutes(2);
+    private static final int PAGE_SIZE = 5000;
+
+    private final TidemarkClient client;
+    private final String collection;
+    private final Consumer<String> warnings;
+    private final AtomicLong documentCount = new AtomicLong();
+    private long deleteCount;
+
+    public SnapshotExporter(TidemarkClient client, String collection, Consumer<String> warnings) {
+        this.client = client;
+        this.collection = collection;
+        this.warnings = warnings;
+    }
+
+    public long getDocumentCount() {
+        return documentCount.get();
+    }
+
+    /** Returns the exported snapshot, and leaves {@code output} open. A null {@code snapshotTs} selects the newest. */
+    public long writeSnapshot(@Nullable Long snapshotTs, OutputStream output) throws IOException {
+        CollectionInfo info = client.getCollection(collection);
+        try (RenewedPin pin = new RenewedPin(client, snapshotTs, PIN_TTL, warnings)) {
+            try (SequenceWriter writer = Json.MAPPER
+                    .writerFor(ExportLine.class)
+                    .withRootValueSeparator("\n")
+                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                    .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                    .writeValues(output)) {
+                writer.write(ExportLine.ofHeader(new ExportLine.Header(
+                        ExportLine.FORMAT_VERSION, collection, pin.getSnapshotTs(), info.toSettings())));
+                writePages(pin.getSnapshotTs(), writer);
+                if (client.getCollection(collection).createdTs() != info.createdTs()) {
+                    throw new IllegalStateException(
+                            "'" + collection + "' was dropped and created again during the export");
+                }
+                writer.write(ExportLine.ofTrailer(new ExportLine.Trailer(documentCount.get(), deleteCount)));
+            }
+            output.write('\n');
+            return pin.getSnapshotTs();
+        }
+    }
+
+    private void writePages(long snapshotTs, SequenceWriter writer) {
+        ScanRequest request = ScanRequest.DEFAULT
+                .withSnapshotTs(snapshotTs)
+                .withLimit(PAGE_SIZE)
+                .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
+        for (ScanResponse page : client.scanPages(collection, request)) {
+            page.documents().forEach(document -> writer.write(ExportLine.ofDocument(document)));
+            page.deletes().forEach(delete -> writer.write(ExportLine.ofDelete(delete)));
+            documentCount.addAndGet(page.documents().size());
+            deleteCount += page.deletes().size();
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.tidemark.cli.importer;
+
+import io.tidemark.cli.exporter.AtomicFile;
+import io.tidemark.client.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+
+/**
+ * The content of a checkpoint file: the rows that an import has committed to one collection.
+ *
+ * @param quietEpochMs the time by which every write that the import may have had in flight has committed or expired
+ */
+record Checkpoint(String collection, long createdTs, InputPosition position, long quietEpochMs) {
+    /** Returns null if there is no file. */
+    static @Nullable Checkpoint readFile(Path file) {
+        if (!Files.exists(file)) {
+            return null;
+        }
+        try {
+            return Json.MAPPER
+                    .readerFor(Checkpoint.class)
+                    .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+                    .readValue(file);
+        } catch (JacksonException exception) {
+            throw new ImportException(
+                    file.toString(), "this is not a checkpoint file; pass another path to --checkpoint");
+        }
+    }
+
+    void writeFile(Path file) throws IOException {
+        AtomicFile.replaceFile(file, output -> {
+            output.write(Json.MAPPER.writeValueAsBytes(this));
+            return this;
+        });
+    }
+}

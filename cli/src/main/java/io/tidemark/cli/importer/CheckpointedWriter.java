@@ -1,0 +1,114 @@
+package io.tidemark.cli.importer;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Saves an import's committed position every second, and skips the rows that an earlier run saved. Rows after that
+ * position may have committed too. Writing them again is harmless, because each id gets its rows in the same order.
+ */
+final class CheckpointedWriter implements AutoCloseable {
+    private static final long SAVE_INTERVAL_MS = 1000;
+    private static final long QUIET_DELAY_MS = BatchWriter.WRITE_TIMEOUT_MS + 2 * SAVE_INTERVAL_MS;
+
+    private final Path file;
+    private final BatchWriter writer;
+    private final Checkpoint start;
+    private final Consumer<String> messages;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private long skippedRowCount;
+    private boolean isWriting;
+
+    CheckpointedWriter(Path file, String collection, long createdTs, BatchWriter writer, Consumer<String> messages) {
+        this.file = file;
+        this.writer = writer;
+        this.messages = messages;
+        start = Objects.requireNonNullElse(
+                Checkpoint.readFile(file), new Checkpoint(collection, createdTs, InputPosition.START, 0));
+        if (!start.collection().equals(collection) || start.createdTs() != createdTs) {
+            throw createMismatch(
+                    "it belongs to another collection, or to a dropped one named '" + start.collection() + "'");
+        }
+    }
+
+    void addOperation(Operation operation) {
+        if (skippedRowCount < start.position().rowCount()) {
+            InputPosition position = writer.skipOperation(operation);
+            if (++skippedRowCount == start.position().rowCount() && !position.equals(start.position())) {
+                throw createMismatch("the first " + skippedRowCount + " rows, or the column options, have changed");
+            }
+            return;
+        }
+        if (!isWriting) {
+            startWriting();
+        }
+        writer.addOperation(operation);
+    }
+
+    /** Deletes the file. Every added operation must have committed. */
+    void finishImport() throws IOException {
+        if (skippedRowCount < start.position().rowCount()) {
+            throw createMismatch("the input has " + skippedRowCount + " rows, not "
+                    + start.position().rowCount() + " or more");
+        }
+        timer.close();
+        isWriting = false;
+        Files.deleteIfExists(file);
+    }
+
+    private void startWriting() {
+        if (skippedRowCount > 0) {
+            messages.accept(String.format(Locale.ROOT, "Resuming after %,d rows", skippedRowCount));
+        }
+        // A late commit of the earlier run would overwrite a later row with the same id.
+        long delayMs = Math.min(QUIET_DELAY_MS, start.quietEpochMs() - System.currentTimeMillis());
+        if (delayMs > 0) {
+            messages.accept("Waiting " + Math.ceilDiv(delayMs, 1000) + " s for the interrupted import's writes to end");
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delayMs));
+        }
+        saveCheckpoint();
+        isWriting = true;
+        var _ = timer.scheduleWithFixedDelay(
+                this::saveOrWarn, SAVE_INTERVAL_MS, SAVE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void saveCheckpoint() {
+        long quietEpochMs =
+                timer.isShutdown() && !writer.hasPendingBatch() ? 0 : System.currentTimeMillis() + QUIET_DELAY_MS;
+        try {
+            new Checkpoint(start.collection(), start.createdTs(), writer.getCommittedPosition(), quietEpochMs)
+                    .writeFile(file);
+        } catch (IOException exception) {
+            throw new ImportException(file.toString(), "cannot save the checkpoint: " + exception);
+        }
+    }
+
+    private void saveOrWarn() {
+        try {
+            saveCheckpoint();
+        } catch (ImportException failure) {
+            messages.accept("warning: " + failure.getMessage());
+        }
+    }
+
+    private ImportException createMismatch(String cause) {
+        return new ImportException(file.toString(), "cannot resume: " + cause + "; delete this file to start again");
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+        if (isWriting) {
+            saveOrWarn();
+        }
+    }
+}

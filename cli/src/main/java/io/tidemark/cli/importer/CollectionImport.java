@@ -1,0 +1,157 @@
+package io.tidemark.cli.importer;
+
+import io.tidemark.api.Limits;
+import io.tidemark.client.CollectionInfo;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.DenseVector;
+import io.tidemark.client.Json;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One import into one collection. The collection is opened at the first row, because an export file's header or the
+ * first vector may decide its settings.
+ */
+public final class CollectionImport implements OperationSink, AutoCloseable {
+    /**
+     * @param settings those that the user named; a null field is taken from the input or the existing collection
+     */
+    public record Options(
+            String collection,
+            CollectionSettings settings,
+            @Nullable Path checkpointFile) {}
+
+    private final TidemarkClient client;
+    private final Options options;
+    private final BatchWriter writer;
+    private final Consumer<String> messages;
+    private @Nullable CollectionInfo info;
+    private @Nullable CheckpointedWriter checkpointedWriter;
+
+    public CollectionImport(TidemarkClient client, Options options, BatchWriter writer, Consumer<String> messages) {
+        this.client = client;
+        this.options = options;
+        this.writer = writer;
+        this.messages = messages;
+    }
+
+    /** An existing collection may have another partition count, since that changes no answer. */
+    @Override
+    public void requireSettings(CollectionSettings exported) {
+        CollectionSettings named = options.settings();
+        CollectionSettings required = new CollectionSettings(
+                named.partitions(),
+                named.analyzer() == null ? exported.analyzer() : named.analyzer(),
+                named.vectorDimensions() == null ? exported.vectorDimensions() : named.vectorDimensions());
+        CollectionInfo actual =
+                openCollection(named.partitions() == null ? required.withPartitions(exported.partitions()) : required);
+        checkSettings(required, actual);
+        if (required.vectorDimensions() == null && actual.vectorDimensions() != null) {
+            throw new ImportException(
+                    options.collection(), "the collection has vector_dimensions, but the exported one had none");
+        }
+    }
+
+    @Override
+    public void addOperation(Operation operation) {
+        DenseVector vector = operation.document().vector();
+        CollectionSettings named = options.settings();
+        Integer dimensionCount = openCollection(
+                        vector != null && named.vectorDimensions() == null
+                                ? named.withVectorDimensions(vector.getDimensionCount())
+                                : named)
+                .vectorDimensions();
+        if (vector != null && (dimensionCount == null || dimensionCount != vector.getDimensionCount())) {
+            throw new ImportException(
+                    operation.formatLocation(),
+                    "the vector has " + vector.getDimensionCount() + " components, but the collection "
+                            + (dimensionCount == null
+                                    ? "was created without --vector-dimensions"
+                                    : "has " + dimensionCount));
+        }
+        if (checkpointedWriter == null) {
+            writer.addOperation(operation);
+        } else {
+            checkpointedWriter.addOperation(operation);
+        }
+    }
+
+    /** Ends an import whose batches have all committed, and waits until both lanes have them. */
+    public void finishImport() throws IOException {
+        Integer dimensionCount = openCollection(options.settings()).vectorDimensions();
+        if (checkpointedWriter != null) {
+            checkpointedWriter.finishImport();
+        }
+        float[] components = new float[Objects.requireNonNullElse(dimensionCount, 1)];
+        components[0] = 1;
+        try {
+            client.search(
+                    options.collection(),
+                    SearchRequest.of("import")
+                            .withVector(dimensionCount == null ? null : DenseVector.of(components))
+                            .withLimit(1)
+                            .withMinTs(writer.getLastCommitTs())
+                            .withTimeoutMs(Limits.MAX_TIMEOUT_MS));
+        } catch (TidemarkClientException failure) {
+            messages.accept("warning: the documents are durable, but not searchable yet: " + failure.getMessage());
+        }
+    }
+
+    private CollectionInfo openCollection(CollectionSettings settingsIfNew) {
+        if (info != null) {
+            return info;
+        }
+        CollectionInfo opened = getOrCreateCollection(settingsIfNew);
+        checkSettings(options.settings(), opened);
+        if (options.checkpointFile() != null) {
+            checkpointedWriter = new CheckpointedWriter(
+                    options.checkpointFile(), options.collection(), opened.createdTs(), writer, messages);
+        }
+        info = opened;
+        return opened;
+    }
+
+    /** Reads first, because a key with write access may not create collections. */
+    private CollectionInfo getOrCreateCollection(CollectionSettings settings) {
+        try {
+            return client.getCollection(options.collection());
+        } catch (TidemarkClientException failure) {
+            if (!failure.getCode().equals("collection_not_found")) {
+                throw failure;
+            }
+        }
+        client.createCollection(options.collection(), settings);
+        return client.getCollection(options.collection());
+    }
+
+    private void checkSettings(CollectionSettings required, CollectionInfo actual) {
+        checkSetting("partitions", required.partitions(), actual.partitions());
+        checkSetting("analyzer", required.analyzer(), actual.analyzer());
+        checkSetting("vector_dimensions", required.vectorDimensions(), actual.vectorDimensions());
+    }
+
+    private void checkSetting(String name, @Nullable Object required, @Nullable Object actual) {
+        if (required != null && !required.equals(actual)) {
+            throw new ImportException(
+                    options.collection(),
+                    "the collection exists with %s %s, not %s; import into a new collection"
+                            .formatted(
+                                    name,
+                                    Json.MAPPER.writeValueAsString(actual),
+                                    Json.MAPPER.writeValueAsString(required)));
+        }
+    }
+
+    @Override
+    public void close() {
+        if (checkpointedWriter != null) {
+            checkpointedWriter.close();
+        }
+    }
+}

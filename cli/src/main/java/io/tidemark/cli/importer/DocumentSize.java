@@ -1,0 +1,65 @@
+package io.tidemark.cli.importer;
+
+import io.tidemark.api.Limits;
+import io.tidemark.client.Document;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Estimates the size of documents, and splits those that patches grew beyond what one upsert may hold. */
+final class DocumentSize {
+    /** A character takes at most six bytes of JSON, so a part of this size fits in a request. */
+    private static final int MAX_PART_CHARACTER_COUNT = 2 << 20;
+
+    private static final int NUMBER_CHARACTER_COUNT = 8;
+
+    private DocumentSize() {}
+
+    static long countCharacters(Document document) {
+        long count = (long) document.id().length() + document.text().length();
+        for (Map.Entry<String, Object> attribute : document.attributes().entrySet()) {
+            count += countCharacters(attribute);
+        }
+        return count
+                + (document.vector() == null
+                        ? 0L
+                        : (long) document.vector().getDimensionCount() * NUMBER_CHARACTER_COUNT);
+    }
+
+    static int countElements(Object value) {
+        return value instanceof List<?> elements ? elements.size() : 0;
+    }
+
+    /** Returns the attributes in order: those for the upsert, then those for each patch that must follow it. */
+    static List<Map<String, Object>> splitAttributes(Document document) {
+        List<Map<String, Object>> parts = new ArrayList<>(List.of(new LinkedHashMap<>()));
+        long characterCount = document.text().length();
+        long elementCount = 0;
+        for (Map.Entry<String, Object> attribute : document.attributes().entrySet()) {
+            characterCount += countCharacters(attribute);
+            elementCount += countElements(attribute.getValue());
+            if (parts.getLast().size() == Limits.MAX_ATTRIBUTE_COUNT
+                    || characterCount > MAX_PART_CHARACTER_COUNT
+                    || elementCount > Limits.MAX_ARRAY_ELEMENT_COUNT) {
+                parts.add(new LinkedHashMap<>());
+                characterCount = countCharacters(attribute);
+                elementCount = countElements(attribute.getValue());
+            }
+            parts.getLast().put(attribute.getKey(), attribute.getValue());
+        }
+        return parts;
+    }
+
+    private static long countCharacters(Map.Entry<String, Object> attribute) {
+        return attribute.getKey().length()
+                + switch (attribute.getValue()) {
+                    case String text -> text.length();
+                    case List<?> elements ->
+                        elements.stream()
+                                .mapToLong(element -> String.valueOf(element).length() + 1L)
+                                .sum();
+                    default -> NUMBER_CHARACTER_COUNT;
+                };
+    }
+}

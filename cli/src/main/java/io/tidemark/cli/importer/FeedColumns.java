@@ -1,0 +1,94 @@
+package io.tidemark.cli.importer;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.tidemark.client.DenseVector;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
+
+/** The optional columns that hold a row's version, its vector, and whether it is a delete. */
+public record FeedColumns(
+        @Nullable String versionColumn,
+        @Nullable String vectorColumn,
+        @Nullable String deletedColumn) {
+    public static final FeedColumns NONE = new FeedColumns(null, null, null);
+
+    private static final Pattern INTEGER = Pattern.compile("[0-9]+(\\.0{1,2})?");
+    private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?");
+    private static final CharMatcher VECTOR_PADDING =
+            CharMatcher.anyOf("[](){}").or(CharMatcher.whitespace());
+
+    List<String> listNames() {
+        return Stream.of(versionColumn, vectorColumn, deletedColumn)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** A date becomes milliseconds since the Unix epoch. An empty value is an error, because it would always win. */
+    long parseVersion(JsonNode value) {
+        String text = value.isContainer() ? "" : value.asString().strip();
+        long version;
+        try {
+            version = INTEGER.matcher(text).matches()
+                    ? new BigDecimal(text).longValueExact()
+                    : Timestamps.parseEpochMs(text).orElse(-1);
+        } catch (ArithmeticException tooLarge) {
+            version = -1;
+        }
+        if (version < 0) {
+            throw AttributeColumn.createFailure(
+                    "'" + versionColumn + "'", value, "an integer from 0 to 2^63 - 1, or " + Timestamps.DESCRIPTION);
+        }
+        return version;
+    }
+
+    boolean parseDeleted(JsonNode value) {
+        return !value.isNull() && AttributeColumn.parseBoolean("'" + deletedColumn + "'", value);
+    }
+
+    /** Accepts a JSON array, or a cell of numbers that commas or spaces separate. */
+    @Nullable
+    DenseVector parseVector(JsonNode value) {
+        if (value.isNull()) {
+            return null;
+        }
+        List<JsonNode> elements = value.isString()
+                ? splitCell(value.stringValue())
+                : value.valueStream().toList();
+        float[] components = new float[elements.size()];
+        boolean isValid = !elements.isEmpty() && !value.isObject();
+        for (int index = 0; index < components.length && isValid; index++) {
+            components[index] = parseComponent(elements.get(index));
+            isValid = Float.isFinite(components[index]);
+        }
+        if (!isValid) {
+            throw AttributeColumn.createFailure(
+                    "'" + vectorColumn + "'", value, "a list of float32 numbers, such as [0.5, -1e-3]");
+        }
+        return DenseVector.of(components);
+    }
+
+    private static List<JsonNode> splitCell(String cell) {
+        Splitter splitter = cell.contains(",")
+                ? Splitter.on(',').trimResults()
+                : Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+        return splitter.splitToStream(VECTOR_PADDING.trimFrom(cell))
+                .<JsonNode>map(StringNode::valueOf)
+                .toList();
+    }
+
+    private static float parseComponent(JsonNode element) {
+        if (element.isNumber()) {
+            return element.numberValue().floatValue();
+        }
+        return element.isString() && DECIMAL.matcher(element.stringValue()).matches()
+                ? Float.parseFloat(element.stringValue())
+                : Float.NaN;
+    }
+}

@@ -1,0 +1,88 @@
+"""JSON calls with broker rotation, failover and the retries that are safe."""
+
+import itertools
+import json
+import random
+import time
+from collections.abc import Mapping
+from typing import Any
+
+from tidemark._endpoint import BrokerEndpoint, Response
+from tidemark.errors import NO_RESPONSE, TidemarkError
+
+_RESPONSE_MARGIN_SECONDS = 2.0
+_INITIAL_BACKOFF_SECONDS = 0.025
+_MAX_BACKOFF_SECONDS = 2.0
+
+
+class Transport:
+    def __init__(self, brokers: list[BrokerEndpoint], max_attempt_count: int) -> None:
+        if not brokers:
+            raise ValueError("urls must hold at least one broker URL")
+        if max_attempt_count < 1:
+            raise ValueError(f"max_attempt_count must be at least 1, but is {max_attempt_count}")
+        self._brokers = brokers
+        self._max_attempt_count = max_attempt_count
+        self._call_numbers = itertools.count(random.randrange(len(brokers)))
+
+    def execute_call(
+        self,
+        method: str,
+        path: str,
+        body: Mapping[str, Any] | None = None,
+        *,
+        timeout_ms: int = 30_000,
+        is_repeatable: bool = True,
+    ) -> Any:
+        """Unless `is_repeatable`, the request is sent again only if the previous attempt provably had no effect."""
+        payload = None if body is None else _encode_body(body)
+        timeout_seconds = max(timeout_ms, 0) / 1000 + _RESPONSE_MARGIN_SECONDS
+        call_number = next(self._call_numbers)
+        for attempt in itertools.count(1):
+            response = None
+            try:
+                broker = self._select_broker(call_number + attempt)
+                response = broker.exchange_request(method, path, payload, timeout_seconds)
+                return _parse_response(broker.url, response)
+            except TidemarkError as error:
+                is_safe = is_repeatable or not error.is_outcome_unknown
+                if attempt == self._max_attempt_count or not error.retryable or not is_safe:
+                    raise
+            backoff_seconds = min(_MAX_BACKOFF_SECONDS, _INITIAL_BACKOFF_SECONDS * 2 ** min(attempt, 16))
+            time.sleep(max(backoff_seconds * random.uniform(0.5, 1), response.retry_after_seconds if response else 0))
+        raise AssertionError("the loop ends at max_attempt_count")
+
+    def close(self) -> None:
+        for broker in self._brokers:
+            broker.close()
+
+    def _select_broker(self, rotation: int) -> BrokerEndpoint:
+        now = time.monotonic()
+        candidates = [broker for broker in self._brokers if broker.excluded_until <= now] or self._brokers
+        return candidates[rotation % len(candidates)]
+
+
+def _encode_body(body: Mapping[str, Any]) -> bytes:
+    return json.dumps(body, ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_value).encode()
+
+
+def _convert_value(value: Any) -> Any:
+    if isinstance(value, Mapping):
+        return dict(value)
+    if hasattr(value, "tolist"):  # NumPy arrays and scalars, and array.array.
+        return value.tolist()
+    raise TypeError(f"a request cannot hold a value of type {type(value).__name__}")
+
+
+def _parse_response(url: str, response: Response) -> Any:
+    try:
+        body = json.loads(response.body)
+        if response.status == 200:
+            return body
+        error = body["error"]
+        raise TidemarkError(
+            response.status, error["code"], error["message"], error["retryable"], error.get("commit_deadline_ts")
+        )
+    except (ValueError, KeyError, TypeError) as cause:
+        message = f"{url} returned status {response.status} without a valid Tidemark response body"
+        raise TidemarkError(response.status, NO_RESPONSE, message, retryable=True) from cause

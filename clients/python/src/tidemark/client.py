@@ -1,0 +1,154 @@
+"""The calls of the HTTP API."""
+
+import os
+import ssl
+import threading
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, Self, Unpack, cast
+from urllib.parse import quote, urlencode
+
+from tidemark import models
+from tidemark._endpoint import BrokerEndpoint
+from tidemark._transport import Transport
+
+_DEFAULT_READ_TIMEOUT_MS = 1000
+_DEFAULT_SCAN_TIMEOUT_MS = 30_000
+_DEFAULT_PIN_TTL_MS = 600_000
+_COMMIT_SLOT_COUNT = 1024
+
+
+class Client:
+    """A thread-safe client of one cluster. Every call raises `TidemarkError` when it fails.
+
+    Args:
+        urls: One broker or several. Calls rotate over them and avoid those that do not respond.
+        api_key: Sent as a bearer token, and only over HTTPS or to a loopback address.
+        ca_file: PEM certificates to trust instead of the system's.
+        max_attempt_count: The attempts that a call makes over all brokers; 1 disables retries.
+        read_your_writes: Whether a read without `snapshot_ts` waits for this client's writes to its collection.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        api_key: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        max_attempt_count: int = 8,
+        read_your_writes: bool = True,
+    ) -> None:
+        ssl_context = None if ca_file is None else ssl.create_default_context(cafile=ca_file)
+        brokers = [BrokerEndpoint(url, api_key, ssl_context) for url in ([urls] if isinstance(urls, str) else urls)]
+        self._transport = Transport(brokers, max_attempt_count)
+        self._read_your_writes = read_your_writes
+        # Collections share slots, which bounds memory. A collision only makes a read wait for a later write.
+        self._commit_timestamps = [0] * _COMMIT_SLOT_COUNT
+        self._commit_lock = threading.Lock()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._transport.close()
+
+    def create_collection(self, collection: str, **settings: Unpack[models.CollectionSettings]) -> None:
+        """Succeeds if the collection exists with these settings."""
+        self._transport.execute_call("PUT", _format_path(collection), settings)
+
+    def get_collection(self, collection: str) -> models.CollectionInfo:
+        return cast(models.CollectionInfo, self._transport.execute_call("GET", _format_path(collection)))
+
+    def delete_collection(self, collection: str) -> None:
+        """Like a write, this is not repeated when its outcome is unknown."""
+        self._transport.execute_call("DELETE", _format_path(collection), is_repeatable=False)
+
+    def write(
+        self,
+        collection: str,
+        *,
+        upserts: Sequence[models.Document] = (),
+        deletes: Sequence[str | models.VersionedDelete] = (),
+        patches: Sequence[models.Patch] = (),
+        timeout_ms: int = 5000,
+    ) -> int:
+        """Commits the operations atomically and returns `commit_ts`. After an error, check `is_outcome_unknown`."""
+        body = {"upserts": upserts, "deletes": deletes, "patches": patches, "timeout_ms": timeout_ms}
+        path = _format_path(collection, "/write")
+        response = self._transport.execute_call("POST", path, body, timeout_ms=timeout_ms, is_repeatable=False)
+        commit_ts: int = response["commit_ts"]
+        if self._read_your_writes:
+            slot = hash(collection) % _COMMIT_SLOT_COUNT
+            with self._commit_lock:
+                self._commit_timestamps[slot] = max(self._commit_timestamps[slot], commit_ts)
+        return commit_ts
+
+    def search(
+        self, collection: str, query: str | None = None, **options: Unpack[models.SearchOptions]
+    ) -> models.SearchResponse:
+        """Returns one page of hits."""
+        return cast(models.SearchResponse, self._execute_read(collection, "/search", {"query": query, **options}))
+
+    def iterate_pages(
+        self, collection: str, query: str | None = None, **options: Unpack[models.SearchOptions]
+    ) -> Iterator[models.SearchResponse]:
+        """Yields the pages of a search, all at one snapshot. Each is fetched when the iteration reaches it."""
+        return self._follow_cursors(collection, "/search", {"query": query, **options})
+
+    def iterate_hits(
+        self, collection: str, query: str | None = None, **options: Unpack[models.SearchOptions]
+    ) -> Iterator[models.Hit]:
+        """Yields the hits of all pages. `limit` is the page size."""
+        for page in self.iterate_pages(collection, query, **options):
+            yield from page["hits"]
+
+    def get_documents(
+        self, collection: str, ids: Sequence[str], **options: Unpack[models.GetOptions]
+    ) -> models.GetResponse:
+        return cast(models.GetResponse, self._execute_read(collection, "/get", {"ids": ids, **options}))
+
+    def scan_pages(self, collection: str, **options: Unpack[models.ScanOptions]) -> Iterator[models.ScanResponse]:
+        """Yields every document at one snapshot. A scan that outlasts the snapshot retention needs a pin."""
+        return self._follow_cursors(collection, "/scan", {"timeout_ms": _DEFAULT_SCAN_TIMEOUT_MS, **options})
+
+    def get_changes(self, collection: str, after_ts: int, limit: int = 1000) -> models.ChangesResponse:
+        path = _format_path(collection, "/changes?" + urlencode({"after_ts": after_ts, "limit": limit}))
+        return cast(models.ChangesResponse, self._transport.execute_call("GET", path))
+
+    def create_pin(self, *, ttl_ms: int = _DEFAULT_PIN_TTL_MS, snapshot_ts: int | None = None) -> models.Pin:
+        """A retry may leave a second pin, which ends with its TTL."""
+        body = {"ttl_ms": ttl_ms, "snapshot_ts": snapshot_ts}
+        return cast(models.Pin, self._transport.execute_call("POST", "/v1/pins", body))
+
+    def renew_pin(self, pin_id: str, *, ttl_ms: int = _DEFAULT_PIN_TTL_MS) -> models.Pin:
+        path = "/v1/pins/" + quote(pin_id, safe="")
+        return cast(models.Pin, self._transport.execute_call("PUT", path, {"ttl_ms": ttl_ms}))
+
+    def release_pin(self, pin_id: str) -> None:
+        self._transport.execute_call("DELETE", "/v1/pins/" + quote(pin_id, safe=""))
+
+    def get_status(self) -> dict[str, Any]:
+        return cast(dict[str, Any], self._transport.execute_call("GET", "/v1/status"))
+
+    def _execute_read(self, collection: str, suffix: str, fields: Mapping[str, Any]) -> Any:
+        body = {name: value for name, value in fields.items() if value is not None}
+        commit_ts = self._commit_timestamps[hash(collection) % _COMMIT_SLOT_COUNT]
+        if "snapshot_ts" not in body and "cursor" not in body and commit_ts > body.get("min_ts", 0):
+            body["min_ts"] = commit_ts
+        timeout_ms = body.get("timeout_ms", _DEFAULT_READ_TIMEOUT_MS)
+        return self._transport.execute_call("POST", _format_path(collection, suffix), body, timeout_ms=timeout_ms)
+
+    def _follow_cursors(self, collection: str, suffix: str, fields: dict[str, Any]) -> Iterator[Any]:
+        while True:
+            page = self._execute_read(collection, suffix, fields)
+            fields["cursor"] = page["next_cursor"]
+            yield page
+            if fields["cursor"] is None:
+                return
+
+
+def _format_path(collection: str, suffix: str = "") -> str:
+    return "/v1/collections/" + quote(collection, safe="") + suffix

@@ -1,0 +1,37 @@
+"""The failure of a call."""
+
+from dataclasses import dataclass
+
+CONNECTION_FAILED = "connection_failed"
+"""Set by the client: no connection was established, so the request was not sent."""
+
+NO_RESPONSE = "no_response"
+"""Set by the client: the request may have been executed, but no valid response arrived."""
+
+
+@dataclass(eq=False)
+class TidemarkError(Exception):
+    """A request that was refused, or whose response did not arrive (`status` 0).
+
+    After `commit_unknown`, the write commits no later than `commit_deadline_ts`, or never.
+    """
+
+    status: int
+    code: str
+    message: str
+    retryable: bool
+    commit_deadline_ts: int | None = None
+
+    def __post_init__(self) -> None:
+        # Pickling, which carries an error between processes, rebuilds it from `args`.
+        self.args = (self.status, self.code, self.message, self.retryable, self.commit_deadline_ts)
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+    @property
+    def is_outcome_unknown(self) -> bool:
+        """Whether a write that failed with this error may still have committed."""
+        if self.code in (CONNECTION_FAILED, "unavailable"):
+            return False
+        return self.code == NO_RESPONSE or self.status >= 500

@@ -1,0 +1,204 @@
+"""The JSON bodies of the HTTP API as typed dictionaries. docs/api.md describes each field."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, NotRequired, TypedDict
+
+AttributeValue = str | int | bool | list[str]
+Analyzer = Literal["standard", "english"]
+Filter = Mapping[str, Any]
+
+
+class CollectionSettings(TypedDict, total=False):
+    partitions: int
+    analyzer: Analyzer
+    vector_dimensions: int
+
+
+class CollectionInfo(TypedDict):
+    name: str
+    partitions: int
+    analyzer: Analyzer
+    vector_dimensions: NotRequired[int]
+    created_ts: int
+    document_count: int
+    snapshot_ts: int
+
+
+class Document(TypedDict):
+    id: str
+    text: str
+    attributes: NotRequired[Mapping[str, AttributeValue | None]]
+    version: NotRequired[int]
+    vector: NotRequired[Sequence[float]]
+
+
+class Patch(TypedDict):
+    """Sets the named attributes of an existing document. None removes one."""
+
+    id: str
+    attributes: Mapping[str, AttributeValue | None]
+
+
+class VersionedDelete(TypedDict):
+    id: str
+    version: int
+
+
+class ReadOptions(TypedDict, total=False):
+    min_ts: int
+    snapshot_ts: int
+    timeout_ms: int
+
+
+class GetOptions(ReadOptions, total=False):
+    fields: Sequence[str]
+
+
+class ScanOptions(ReadOptions, total=False):
+    limit: int
+    cursor: str | None
+
+
+class Sort(TypedDict):
+    field: str
+    order: NotRequired[Literal["desc", "asc"]]
+
+
+class LaneWeights(TypedDict, total=False):
+    keyword: float
+    vector: float
+
+
+class HighlightOptions(TypedDict, total=False):
+    snippet_count: int
+    snippet_length: int
+
+
+class SearchOptions(ScanOptions, total=False):
+    fields: Sequence[str]
+    mode: Literal["hybrid", "keyword", "vector"]
+    vector: Sequence[float]
+    filter: Filter
+    rank_window: int
+    exact: bool
+    cursor_ttl_ms: int
+    match: Literal["any", "all", "filter"]
+    phrases: bool
+    exclusions: bool
+    prefix: bool
+    count: bool
+    facets: Sequence[str]
+    facet_limit: int
+    sort: Sort
+    weights: LaneWeights
+    highlight: bool | HighlightOptions
+    explain: bool
+
+
+class _StoredFields(TypedDict):
+    id: str
+    commit_ts: int
+    version: NotRequired[int]
+    text: NotRequired[str]
+    attributes: NotRequired[dict[str, AttributeValue]]
+
+
+class StoredDocument(_StoredFields):
+    vector: NotRequired[list[float]]
+
+
+class TermScore(TypedDict):
+    term: str
+    term_frequency: int
+    document_frequency: int
+    idf: float
+    score: float
+
+
+class KeywordEntry(TypedDict):
+    rank: int
+    score: float
+    length: NotRequired[int]
+    terms: NotRequired[list[TermScore]]
+    prefix_score: NotRequired[float]
+
+
+class VectorEntry(TypedDict):
+    rank: int
+    score: float
+    dot_product: NotRequired[float]
+    query_norm: NotRequired[float]
+    document_norm: NotRequired[float]
+
+
+class Span(TypedDict):
+    """Offsets into the document's text, in code points like Python's own string indexes."""
+
+    start: int
+    end: int
+
+
+class Highlight(Span):
+    text: str
+    matches: list[Span]
+
+
+class Hit(_StoredFields):
+    score: float
+    keyword: NotRequired[KeywordEntry]
+    vector: NotRequired[VectorEntry]
+    document_vector: NotRequired[list[float]]
+    highlights: NotRequired[list[Highlight]]
+
+
+class FacetCount(TypedDict):
+    value: str | int | bool
+    count: int
+
+
+class Explanation(TypedDict):
+    document_count: int
+    average_length: float
+    stages_ms: dict[str, float]
+
+
+class Page(TypedDict):
+    snapshot_ts: int
+    next_cursor: str | None
+
+
+class SearchResponse(Page):
+    manifest_version: int
+    hits: list[Hit]
+    window_exhausted: NotRequired[bool]
+    match_count: NotRequired[int]
+    facets: NotRequired[dict[str, list[FacetCount]]]
+    explain: NotRequired[Explanation]
+
+
+class ScanResponse(Page):
+    documents: list[StoredDocument]
+    deletes: list[VersionedDelete]
+
+
+class GetResponse(TypedDict):
+    snapshot_ts: int
+    documents: list[StoredDocument]
+
+
+class Change(TypedDict):
+    commit_ts: int
+    upserts: list[Document]
+    deletes: list[str | VersionedDelete]
+    patches: NotRequired[list[Patch]]
+
+
+class ChangesResponse(TypedDict):
+    changes: list[Change]
+    through_ts: int
+
+
+class Pin(TypedDict):
+    pin_id: str
+    snapshot_ts: int
+    expires_ts: int

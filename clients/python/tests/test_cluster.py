@@ -1,0 +1,116 @@
+"""The client against a real cluster with TLS and API keys."""
+
+import array
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tidemark import Client, TidemarkError
+
+LAUNCHER = Path(__file__).parents[3] / "bin" / "tidemark"
+START_TIMEOUT_SECONDS = 600
+TIMEOUT_MS = 30_000
+
+
+def run_command(*arguments):
+    result = subprocess.run([LAUNCHER, *arguments], stdout=subprocess.PIPE, timeout=START_TIMEOUT_SECONDS, check=True)
+    return result.stdout.decode()
+
+
+class ClusterTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        credentials = directory / "credentials"
+        run_command("credentials", "create", "--directory", credentials, "--host=localhost")
+        scope = ["--name=reader", "--access=read", "--collections=*"]
+        cls.read_key = run_command("credentials", "add-key", "--directory", credentials, *scope)
+        cls.admin_key = (credentials / "admin.key").read_text().strip()
+        cls.ca_file = credentials / "ca.pem"
+        options = ["--port=0", "--partitions=2", "--data-directory", directory / "data", "--credentials"]
+        process = subprocess.Popen([LAUNCHER, "cluster", "up", *options, credentials / "node"])
+        cls.addClassCleanup(process.wait, 60)
+        cls.addClassCleanup(process.terminate)
+        description = directory / "data" / "cluster.json"
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while not description.exists():
+            if process.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError("the cluster did not start")
+            time.sleep(0.2)
+        cls.cluster = json.loads(description.read_text())
+
+    def open_client(self, **options):
+        options = {"api_key": self.admin_key, "ca_file": self.ca_file, **options}
+        return self.enterContext(Client(self.cluster["brokers"], **options))
+
+    def setUp(self):
+        self.client = self.open_client()
+
+    def test_reads_its_merge_back(self):
+        self.client.create_collection("tickets", analyzer="english")
+        tickets = [{"id": name, "text": "😀 Charged twice", "attributes": {"new": True}} for name in "ab"]
+        first_ts = self.client.write("tickets", upserts=tickets)
+        patch = {"id": "a", "attributes": {"duplicates": ["b"], "new": None}}
+        self.client.write("tickets", patches=[patch], deletes=[{"id": "b", "version": 2}])
+
+        page = self.client.search("tickets", "charging", count=True, facets=["duplicates"], highlight=True)
+        self.assertEqual((page["match_count"], page["facets"]), (1, {"duplicates": [{"value": "b", "count": 1}]}))
+        (hit,) = page["hits"]
+        (match,) = hit["highlights"][0]["matches"]
+        self.assertEqual(hit["text"][match["start"] : match["end"]], "Charged")
+        self.assertEqual(hit["attributes"], {"duplicates": ["b"]})
+        self.assertEqual(len(self.client.get_documents("tickets", ["a", "b"], snapshot_ts=first_ts)["documents"]), 2)
+        self.assertEqual(self.client.get_changes("tickets", first_ts)["changes"][0]["patches"], [patch])
+
+    def test_pages_keep_their_snapshot(self):
+        self.client.create_collection("pages", vector_dimensions=2)
+        ids = [f"{index:02}" for index in range(25)]
+        vector = array.array("f", [1, 2])
+        self.client.write("pages", upserts=[{"id": name, "text": "", "vector": vector} for name in ids])
+        pin = self.client.create_pin()
+        hits = self.client.iterate_hits("pages", mode="vector", vector=[1, 0], exact=True, limit=10)
+        first_hit = next(hits)
+        self.client.write("pages", deletes=ids)
+
+        self.assertEqual([hit["id"] for hit in [first_hit, *hits]], ids)
+        pages = self.client.scan_pages(
+            "pages", snapshot_ts=self.client.renew_pin(pin["pin_id"])["snapshot_ts"], limit=7
+        )
+        self.assertCountEqual([document["id"] for page in pages for document in page["documents"]], ids)
+        self.client.release_pin(pin["pin_id"])
+        self.assertEqual(self.client.get_status()["pin_count"], 0)
+        self.assertEqual(self.client.get_collection("pages")["document_count"], 0)
+        self.client.delete_collection("pages")
+
+    def test_reports_refusals(self):
+        self.client.create_collection("refusals")
+        for options, deletes, expected_code in [
+            ({"api_key": None}, [], "unauthorized"),
+            ({"api_key": self.read_key.strip()}, [], "forbidden"),
+            ({"ca_file": None, "max_attempt_count": 1}, [], "connection_failed"),
+            ({}, "an id instead of a list", "invalid_request"),
+        ]:
+            with self.subTest(expected_code), self.assertRaises(TidemarkError) as caught:
+                self.open_client(**options).write("refusals", deletes=deletes)
+            self.assertEqual((caught.exception.code, caught.exception.is_outcome_unknown), (expected_code, False))
+
+    def test_threads_read_their_writes_after_a_broker_dies(self):
+        def write_and_read(index):
+            commit_ts = self.client.write("failover", upserts=[{"id": str(index), "text": ""}], timeout_ms=TIMEOUT_MS)
+            (document,) = self.client.get_documents("failover", [str(index)], timeout_ms=TIMEOUT_MS)["documents"]
+            self.assertEqual(document["commit_ts"], commit_ts)
+
+        self.client.create_collection("failover")
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(write_and_read, range(20)))
+            os.kill(next(node["pid"] for node in self.cluster["nodes"] if node["roles"] == ["broker"]), signal.SIGKILL)
+            # Reads are repeatable, so these succeed even if they race with the process's exit.
+            for _ in self.cluster["brokers"]:
+                self.client.get_status()
+            list(executor.map(write_and_read, range(20)))

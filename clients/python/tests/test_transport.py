@@ -1,0 +1,81 @@
+"""Retries and read-your-writes against a scripted server."""
+
+import json
+import pickle
+import socket
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from tidemark import Client, TidemarkError
+
+COMMITTED = (200, '{"commit_ts": 7}')
+CONNECTION_CLOSED = (0, "")
+
+
+def format_error(status, code):
+    return status, json.dumps({"error": {"code": code, "message": "reason", "retryable": True}})
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        self.server.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        self.server.connections.append(self.connection)
+        status, body = self.server.replies.pop(0)
+        self.close_connection = status == 0
+        if status != 0:
+            self.send_response_only(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+
+class TransportTest(unittest.TestCase):
+    def setUp(self):
+        self.server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
+        self.server.requests, self.server.replies, self.server.connections = [], [], []
+        threading.Thread(target=self.server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(self.server.shutdown)
+        self.url = f"http://127.0.0.1:{self.server.server_port}"
+        self.client = self.enterContext(Client(self.url))
+
+    def test_retries_refused_write(self):
+        self.server.replies += [format_error(429, "overloaded"), format_error(503, "unavailable"), COMMITTED]
+        self.assertEqual(self.client.write("c", deletes=["a"]), 7)
+        self.assertEqual(len(self.server.requests), 3)
+
+    def test_never_resends_write_that_may_have_committed(self):
+        replies = [format_error(504, "commit_unknown"), format_error(500, "internal"), (502, "<html>"), (200, '{"c')]
+        for reply in [*replies, CONNECTION_CLOSED]:
+            with self.subTest(reply=reply):
+                self.server.requests.clear()
+                self.server.replies[:] = [reply, COMMITTED]
+                with self.assertRaises(TidemarkError) as caught:
+                    self.client.write("c", deletes=["a"])
+                self.assertTrue(pickle.loads(pickle.dumps(caught.exception)).is_outcome_unknown)
+                self.assertEqual(len(self.server.requests), 1)
+
+    def test_discards_connection_that_the_broker_closed(self):
+        self.server.replies += [COMMITTED] * 3
+        self.client.write("c")
+        self.client.write("c")
+        self.assertIs(self.server.connections[0], self.server.connections[1])
+        self.server.connections[0].shutdown(socket.SHUT_RDWR)
+        self.assertEqual(self.client.write("c"), 7)
+
+    def test_adds_min_ts_only_to_reads_that_choose_their_snapshot(self):
+        last_page = (200, '{"next_cursor": null}')
+        self.server.replies += [COMMITTED, (200, '{"next_cursor": "x"}'), CONNECTION_CLOSED, *[last_page] * 4]
+        self.client.write("c")
+        self.assertEqual(len(list(self.client.iterate_pages("c", "q"))), 2)
+        self.client.search("c", "q", snapshot_ts=3)
+        self.client.get_documents("c", ["a"], min_ts=3)
+        self.client.search("c", "q", min_ts=9)
+        self.assertEqual([body.get("min_ts") for body in self.server.requests[1:]], [7, None, None, None, 7, 9])
+
+    def test_refuses_unsafe_configuration(self):
+        for url, api_key in [("127.0.0.1:1", None), ("http://127.0.0.1.invalid", "key"), (self.url, "a\r\nHost: b")]:
+            with self.subTest(url=url), self.assertRaises(ValueError):
+                Client(url, api_key=api_key)

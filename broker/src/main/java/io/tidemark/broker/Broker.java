@@ -18,6 +18,7 @@ import io.tidemark.broker.http.AdminRoutes;
 import io.tidemark.broker.http.Authenticator;
 import io.tidemark.broker.http.BrokerMetrics;
 import io.tidemark.broker.http.CollectionRoutes;
+import io.tidemark.broker.http.ContentRoute;
 import io.tidemark.broker.http.Endpoint;
 import io.tidemark.broker.http.HttpServer;
 import io.tidemark.broker.http.PinRoutes;
@@ -70,6 +71,8 @@ public final class Broker implements AutoCloseable {
                 .listRoutes());
         routes.addAll(new AdminRoutes(controller, readers, selector).listRoutes());
         routes.addAll(new PinRoutes(new PinService(controller)).listRoutes());
+        routes.add(ContentRoute.forResource(
+                "/openapi.json", "openapi", "application/json", "io/tidemark/broker/openapi.json"));
         routes.addAll(ConsoleRoutes.listRoutes());
         NodeCredentials credentials = context.getCredentials();
         metrics = new BrokerMetrics(controller, readers, admission, freshness, credentials);

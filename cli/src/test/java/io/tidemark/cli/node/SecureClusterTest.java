@@ -97,6 +97,7 @@ class SecureClusterTest {
             POST   | /v1/admin/replicas               | root
             POST   | /v1/admin/log-shards             | root
             GET    | /                                | none unknown root monitor read-all read write owner outsider
+            GET    | /openapi.json                    | none unknown root monitor read-all read write owner outsider
             GET    | /v1/collections                  | root read-all read write owner outsider
             POST   | /v1/batch                        | root read-all read write owner outsider
             POST   | /v1/collections/acme-eu/scan     | root read-all read write owner

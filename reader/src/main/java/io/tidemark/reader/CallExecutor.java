@@ -114,7 +114,7 @@ public final class CallExecutor {
                 return documents.setUnreadIdCount(fetch.getIdsCount() - i);
             }
             StoredDocument document = scope.getSnapshot(fetch.getPartitions(i), request)
-                    .fetchDocument(request.getCollectionId(), fetch.getIds(i));
+                    .fetchDocument(request.getCollectionId(), fetch.getIds(i), fetch);
             if (document != null) {
                 documents.addDocuments(document);
                 remainingBytes -= document.getSerializedSize();

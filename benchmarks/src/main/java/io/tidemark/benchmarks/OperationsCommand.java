@@ -1,8 +1,11 @@
 package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.goodput.LatencySummary;
+import io.tidemark.benchmarks.operations.CollectionSettingSuite;
 import io.tidemark.benchmarks.operations.OperationSuite;
 import io.tidemark.benchmarks.operations.OperationTimer;
+import io.tidemark.benchmarks.operations.SearchOptionSuite;
+import io.tidemark.benchmarks.operations.TimedWorkload;
 import io.tidemark.benchmarks.replay.Loader;
 import io.tidemark.benchmarks.replay.ReplayListener;
 import io.tidemark.benchmarks.replay.TidemarkEngine;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,6 +57,18 @@ final class OperationsCommand implements Callable<Integer> {
             description = "Catalog sizes at which to time collection creation. The collections are not dropped.")
     private List<Integer> collectionCounts = new ArrayList<>();
 
+    @Option(
+            names = "--only",
+            paramLabel = "REGEX",
+            description = "Time only the operations whose name contains a match.")
+    private Pattern selection = Pattern.compile(".*");
+
+    @Option(
+            names = "--vector-dimensions",
+            paramLabel = "N",
+            description = "Also load and time a copy with the english analyzer, versions and vectors of this length.")
+    private @Nullable Integer vectorDimensionCount;
+
     @Option(names = "--launcher", paramLabel = "FILE", description = "bin/tidemark, to time command start-up.")
     private @Nullable Path launcher;
 
@@ -63,24 +79,37 @@ final class OperationsCommand implements Callable<Integer> {
         }
         Workload workload = new Workload(directory);
         try (TidemarkClient client = brokers.createClient(ClientOptions.NO_RETRIES)) {
-            OperationSuite suite =
-                    new OperationSuite(client, workload, new OperationTimer(sampleCount, this::printRow));
+            OperationTimer timer = new OperationTimer(sampleCount, selection.asPredicate(), this::printRow);
+            TimedWorkload target = TimedWorkload.readWorkload(client, timer, workload);
+            OperationSuite suite = new OperationSuite(target);
+            Loader loader = new Loader(
+                    new TidemarkEngine(client, TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION),
+                    new ReplayListener() {},
+                    LOAD_PARALLELISM);
+            CollectionSettingSuite settings =
+                    vectorDimensionCount == null ? null : new CollectionSettingSuite(target, vectorDimensionCount);
             if (!skipLoad) {
-                new Loader(
-                                new TidemarkEngine(client, TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION),
-                                new ReplayListener() {},
-                                LOAD_PARALLELISM)
-                        .loadWorkload(workload);
+                loader.loadWorkload(workload);
             }
             suite.warmUpCluster();
             spec.commandLine().getOut().println("| Operation | Samples | p50 ms | p99 ms |\n|---|---|---|---|");
             suite.timeSearches();
+            SearchOptionSuite options = new SearchOptionSuite(target);
+            options.timeConditions();
+            options.timeAggregations();
+            options.timeResponseOptions();
             suite.timeLookups();
             suite.timeWrites();
             if (launcher != null) {
                 suite.timeCommands(
                         launcher.toAbsolutePath().toString(),
                         brokers.getBrokers().getFirst().toString());
+            }
+            if (settings != null) {
+                if (!skipLoad) {
+                    settings.loadCopy(loader);
+                }
+                settings.timeOperations();
             }
             suite.timeCollectionCreation(
                     collectionCounts.stream().sorted().distinct().toList());

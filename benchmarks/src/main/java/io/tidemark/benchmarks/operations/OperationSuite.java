@@ -5,20 +5,24 @@ import io.tidemark.benchmarks.workload.NdjsonReader;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.Filter;
 import io.tidemark.client.GetRequest;
+import io.tidemark.client.Patch;
+import io.tidemark.client.ScanRequest;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 
-/** The timed operations, on a loaded {@code whole-corpus} workload, whose ids and attributes they rely on. */
+/** Times searches without options, lookups, writes, the catalog and the command line. */
 public final class OperationSuite {
     private static final int ASSIGNEE_COUNT = 1000;
     private static final int WARM_UP_QUERY_COUNT = 10_000;
@@ -27,34 +31,29 @@ public final class OperationSuite {
     private static final int CREATION_PARALLELISM = 64;
     private static final int COMMAND_TIMEOUT_SECONDS = 60;
 
+    private final TimedWorkload target;
     private final TidemarkClient client;
     private final OperationTimer timer;
     private final String collection;
     private final long documentCount;
-    private final List<Workload.QueryLine> queries;
     private final List<Workload.WriteLine> writes;
     private final SplittableRandom random = new SplittableRandom(1);
     private int nextWriteIndex;
 
-    public OperationSuite(TidemarkClient client, Workload workload, OperationTimer timer) {
-        List<Workload.CollectionLine> collections = workload.readCollections();
-        if (collections.size() != 1) {
-            throw new IllegalArgumentException(workload.directory() + " has " + collections.size()
-                    + " collections; generate a workload with --workload whole-corpus");
-        }
-        this.client = client;
-        this.timer = timer;
-        this.collection = collections.getFirst().collection();
-        this.documentCount = collections.getFirst().expectedDocumentCount();
-        this.queries = NdjsonReader.readAllRecords(workload.getQueriesFile(), Workload.QueryLine.class);
-        this.writes = NdjsonReader.readAllRecords(workload.getWritesFile(), Workload.WriteLine.class);
+    public OperationSuite(TimedWorkload target) {
+        this.target = target;
+        this.client = target.client();
+        this.timer = target.timer();
+        this.collection = target.collection();
+        this.documentCount = target.documentCount();
+        this.writes = NdjsonReader.readAllRecords(target.workload().getWritesFile(), Workload.WriteLine.class);
     }
 
     /** Sends enough traffic for the nodes' JIT compilers, with queries from the end of the file, which are not timed. */
     public void warmUpCluster() {
         try (BoundedExecutor executor = new BoundedExecutor(PARALLELISM)) {
             for (int index = 1; index <= WARM_UP_QUERY_COUNT; index++) {
-                SearchRequest request = getQuery(-index).toRequest().withTimeoutMs(30_000);
+                SearchRequest request = target.getQuery(-index).toRequest().withTimeoutMs(30_000);
                 executor.submitTask(() -> client.search(collection, request));
             }
         }
@@ -68,20 +67,22 @@ public final class OperationSuite {
 
     public void timeSearches() {
         timer.timeOperation(
-                "hybrid, workload mix", index -> prepareSearch(getQuery(index).toRequest()));
+                "hybrid, workload mix",
+                index -> target.prepareSearch(target.getQuery(index).toRequest()));
         for (SearchMode mode : SearchMode.values()) {
             String name = mode.name().toLowerCase(Locale.ROOT);
-            timeSearch(name + ", no filter", request -> request.withMode(mode));
+            target.timeSearch(name + ", no filter", request -> request.withMode(mode));
             for (int assigneeCount : List.of(500, 100, 10, 1)) {
-                timeSearch(name + ", filter " + 100.0 * assigneeCount / ASSIGNEE_COUNT + "%", request -> {
+                target.timeSearch(name + ", filter " + 100.0 * assigneeCount / ASSIGNEE_COUNT + "%", request -> {
                     long first = random.nextInt(ASSIGNEE_COUNT - assigneeCount);
                     return request.withMode(mode)
                             .withFilter(new Filter.Range("assignee_id", null, first, first + assigneeCount, null));
                 });
             }
-            timeSearch(name + ", limit 1000", request -> request.withMode(mode).withLimit(1000));
+            target.timeSearch(
+                    name + ", limit 1000", request -> request.withMode(mode).withLimit(1000));
         }
-        timeSearch(
+        target.timeSearch(
                 "vector, exact", request -> request.withMode(SearchMode.VECTOR).withExact(true));
         timeDeepPage("hybrid, hits 901-1000", SearchMode.HYBRID, 10);
         timeDeepPage("keyword, hits 4901-5000", SearchMode.KEYWORD, 50);
@@ -97,6 +98,11 @@ public final class OperationSuite {
                 return () -> client.getDocuments(collection, request);
             });
         }
+        AtomicReference<ScanRequest> scan = new AtomicReference<>(ScanRequest.DEFAULT);
+        timer.timeOperation(
+                "scan, page of 1000",
+                _ -> () -> scan.set(ScanRequest.DEFAULT.withCursor(
+                        client.scan(collection, scan.get()).nextCursor())));
         timer.timeOperation("document count", _ -> () -> client.getCollection(collection));
         timer.timeOperation("status", _ -> client::getStatusJson);
     }
@@ -104,9 +110,14 @@ public final class OperationSuite {
     public void timeWrites() {
         long firstTs = commitNextWrite();
         timer.timeOperation("write acknowledgment", _ -> this::commitNextWrite);
+        timer.timeOperation("patch acknowledgment", _ -> {
+            Patch patch = new Patch("t-" + random.nextLong(documentCount), Map.of("status", "solved"));
+            return () -> client.write(collection, WriteRequest.ofPatches(List.of(patch)));
+        });
         timer.timeOperation(
                 "hybrid with min_ts, after the acknowledgment",
-                index -> prepareSearch(SearchRequest.of(getQuery(index).query()).withMinTs(commitNextWrite())));
+                index -> target.prepareSearch(
+                        SearchRequest.of(target.getQuery(index).query()).withMinTs(commitNextWrite())));
         // A get does almost no work, so this bounds the wait for min_ts.
         timer.timeOperation("get with min_ts, after the acknowledgment", _ -> {
             GetRequest request = GetRequest.of(List.of("t-0")).withMinTs(commitNextWrite());
@@ -145,17 +156,10 @@ public final class OperationSuite {
         timeCommand(launcher, "search", "--url", url, "--collection", collection, "payment");
     }
 
-    private void timeSearch(String name, UnaryOperator<SearchRequest> refiner) {
-        timer.timeOperation(
-                name,
-                index -> prepareSearch(
-                        refiner.apply(SearchRequest.of(getQuery(index).query()))));
-    }
-
     private void timeDeepPage(String name, SearchMode mode, int pageNumber) {
         timer.timeSlowOperation(name, index -> {
             // The most frequent word makes the keyword ranking long enough.
-            SearchRequest request = SearchRequest.of(getQuery(index).query() + " the")
+            SearchRequest request = SearchRequest.of(target.getQuery(index).query() + " the")
                     .withMode(mode)
                     .withLimit(100)
                     .withRankWindow(1000);
@@ -166,7 +170,7 @@ public final class OperationSuite {
                 }
                 request = request.withCursor(cursor);
             }
-            return prepareSearch(request);
+            return target.prepareSearch(request);
         });
     }
 
@@ -186,14 +190,6 @@ public final class OperationSuite {
                 throw new UncheckedIOException(e);
             }
         });
-    }
-
-    private Runnable prepareSearch(SearchRequest request) {
-        return () -> client.search(collection, request);
-    }
-
-    private Workload.QueryLine getQuery(int index) {
-        return queries.get(Math.floorMod(index, queries.size()));
     }
 
     private Workload.WriteLine takeWrite() {

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** Reports each operation's latency. A failed request ends the run, so that no figure hides a refusal. */
 public final class OperationTimer {
@@ -16,11 +17,13 @@ public final class OperationTimer {
     private static final Duration MAX_WARM_UP = Duration.ofSeconds(3);
 
     private final int sampleCount;
+    private final Predicate<String> isSelected;
     private final BiConsumer<String, LatencySummary> reporter;
     private final SplittableRandom random = new SplittableRandom(1);
 
-    public OperationTimer(int sampleCount, BiConsumer<String, LatencySummary> reporter) {
+    public OperationTimer(int sampleCount, Predicate<String> isSelected, BiConsumer<String, LatencySummary> reporter) {
         this.sampleCount = sampleCount;
+        this.isSelected = isSelected;
         this.reporter = reporter;
     }
 
@@ -29,6 +32,9 @@ public final class OperationTimer {
      * the request that it returns is timed.
      */
     void timeOperation(String name, IntFunction<Runnable> preparer) {
+        if (!isSelected.test(name)) {
+            return;
+        }
         long endNanos = System.nanoTime() + MAX_WARM_UP.toNanos();
         for (int index = 0; index < sampleCount && System.nanoTime() - endNanos < 0; index++) {
             preparer.apply(sampleCount + index).run();
@@ -38,7 +44,9 @@ public final class OperationTimer {
 
     /** Like {@link #timeOperation}, with a tenth of the samples and no warm-up. */
     void timeSlowOperation(String name, IntFunction<Runnable> preparer) {
-        timeSamples(name, Math.ceilDiv(sampleCount, 10), preparer);
+        if (isSelected.test(name)) {
+            timeSamples(name, Math.ceilDiv(sampleCount, 10), preparer);
+        }
     }
 
     private void timeSamples(String name, int count, IntFunction<Runnable> preparer) {

@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,20 +196,19 @@ final class LogWriter {
         if (queuedBytes < FULL_BATCH_BYTES && hasConcurrentRecords && nowNanos - nextBatchNanos < 0) {
             return null;
         }
-        Stream<ShardAppender> available = appenders.stream().filter(ShardAppender::isAvailable);
-        Comparator<ShardAppender> preference = Comparator.comparingLong(
-                        (ShardAppender appender) -> appender.getPenaltyNanos(nowNanos))
-                .thenComparingInt(ShardAppender::getUnansweredCount);
+        Comparator<ShardAppender> byDelay = Comparator.comparingLong(appender -> appender.estimateDelayNanos(nowNanos));
         if (queuedBytes < FULL_BATCH_BYTES) {
-            // Waiting for a healthy shard's reply is faster than trying a shard that was slow.
-            return available
-                    .min(preference)
+            // If the best shard is busy, waiting for its reply is still faster than trying one that was slow.
+            return appenders.stream()
+                    .filter(ShardAppender::hasLeader)
+                    .min(byDelay)
                     .filter(appender -> appender.getUnansweredCount() == 0)
                     .orElse(null);
         }
-        return available
-                .filter(appender -> appender.getUnansweredCount() < MAX_FULL_BATCHES_PER_SHARD)
-                .min(preference)
+        return appenders.stream()
+                .filter(appender ->
+                        appender.isAvailable() && appender.getUnansweredCount() < MAX_FULL_BATCHES_PER_SHARD)
+                .min(byDelay)
                 .orElse(null);
     }
 

@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  * member that claims to lead. Probes carry no records, so they add little load to a leader that is merely slow.
  */
 final class ShardAppender {
-    /** A batch without a reply for this long no longer holds back later batches, and triggers probes. */
+    /** A batch without a reply for this long is late: it triggers probes and a penalty. */
     static final long SLOW_APPEND_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     /** After a late batch, other shards are preferred for this multiple of its latency, so few writes meet a slow one. */
     private static final int PENALTY_FACTOR = 100;
 
-    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
@@ -69,9 +69,16 @@ final class ShardAppender {
         return leader != null && !hasLateBatch();
     }
 
-    /** Returns for how much longer other shards are preferred, because this one was slow. */
-    long getPenaltyNanos(long nowNanos) {
-        return Math.max(0, penaltyEndNanos - nowNanos);
+    boolean hasLeader() {
+        return leader != null;
+    }
+
+    /** Returns the age of the oldest unanswered batch, plus what remains of the latency of the last late one. */
+    long estimateDelayNanos(long nowNanos) {
+        long ageNanos = recipients.isEmpty()
+                ? 0
+                : nowNanos - recipients.firstEntry().getKey().getCreatedNanos();
+        return ageNanos + Math.max(0, penaltyEndNanos - nowNanos) / PENALTY_FACTOR;
     }
 
     void addBatch(PendingBatch batch) {

@@ -137,6 +137,20 @@ class LogWriterTest {
     }
 
     @Test
+    void briefStallOfTheHealthyShardSendsNoBatchToTheSlowOne() {
+        WriterSimulation simulation = simulateLoad(5, 10_000);
+        simulation.shards.getFirst().commitDelayMs = 900;
+        simulation.scheduleAction(5_000, () -> simulation.shards.getLast().commitDelayMs = 250);
+        simulation.scheduleAction(5_200, () -> simulation.shards.getLast().commitDelayMs = 3);
+
+        simulation.runUntil(12_000);
+
+        assertThat(simulation.shards.getFirst().state.buildReport(0, -1).getNextSequence())
+                .isLessThanOrEqualTo(10);
+        assertThat(simulation.listCommits()).hasSameSizeAs(simulation.writes);
+    }
+
+    @Test
     void spacesBatchesUnderLoad() {
         WriterSimulation simulation = simulateLoad(1, 2_000);
 

@@ -2,6 +2,7 @@ package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.failure.FailureCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
+import io.tidemark.benchmarks.ingest.IngestCommand;
 import io.tidemark.benchmarks.partition.PartitionCommand;
 import io.tidemark.benchmarks.peer.CompareCommand;
 import io.tidemark.benchmarks.scale.ScaleCommand;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Spec;
             PartitionCommand.class,
             FailureCommand.class,
             FaultsCommand.class,
+            IngestCommand.class,
             ScaleCommand.class,
             CompareCommand.class
         })
@@ -36,6 +38,6 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() {
         throw new ParameterException(
                 spec.commandLine(),
-                "Missing subcommand: generate, run, operations, relevance, failure, faults, scale or compare");
+                "Missing subcommand: generate, run, operations, relevance, failure, faults, ingest, scale or compare");
     }
 }

@@ -43,6 +43,12 @@ final class Call {
         return received != null && !received.hasFailure();
     }
 
+    void recordLatency(long nowNanos) {
+        if (reader != null) {
+            reader.getLatency().recordLatency(nowNanos - startNanos, nowNanos);
+        }
+    }
+
     int getDepth() {
         return parent == null ? 0 : parent.getDepth() + 1;
     }

@@ -45,6 +45,7 @@ final class ReaderConnection {
     private final Lane lane;
     private final Supplier<Channel> channelSupplier;
     private final Consumer<ReaderProgress> progressListener;
+    private final LatencyEstimate latency = new LatencyEstimate(System.nanoTime());
     private final AtomicLong lastCallId = new AtomicLong();
     private final Map<Long, Consumer<ReaderResponse>> callbacks = new ConcurrentHashMap<>();
 
@@ -83,6 +84,10 @@ final class ReaderConnection {
 
     ServedPartitions getServedPartitions() {
         return servedPartitions;
+    }
+
+    LatencyEstimate getLatency() {
+        return latency;
     }
 
     int getPendingCallCount() {

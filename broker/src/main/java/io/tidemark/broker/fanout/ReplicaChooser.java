@@ -14,6 +14,9 @@ final class ReplicaChooser {
     /** All brokers prefer one replica for each snapshot, which gives it larger batches; see {@code journal/goodput.md}. */
     private static final int NOT_PREFERRED_COST = 32;
 
+    /** One broker of many has too few calls pending at a reader to show that it is slow; see {@code journal/scaling.md}. */
+    private static final int COST_PER_LATENCY_MS = 2;
+
     private static final int WARM_UP_COST = 128;
     private static final int SUSPECTED_COST = 1 << 20;
     private static final int BEHIND_COST = 1 << 21;
@@ -42,6 +45,7 @@ final class ReplicaChooser {
                 }
                 BitSet covered = served.selectPartitions(uncovered, Math.min(appliedTs, snapshotTs));
                 int cost = reader.getPendingCallCount()
+                        + (int) (COST_PER_LATENCY_MS * reader.getLatency().getLatencyMs(nowNanos))
                         + (i == 0 ? 0 : NOT_PREFERRED_COST)
                         + (covered.equals(uncovered) ? 0 : NOT_PREFERRED_COST + PARTIAL_COVER_COST)
                         + (reader.isWarmingUp(nowNanos) ? WARM_UP_COST : 0)

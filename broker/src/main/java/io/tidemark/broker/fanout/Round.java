@@ -226,8 +226,12 @@ public final class Round {
     /** Runs on a gRPC thread. */
     private void completeCall(Call call, ReaderResponse response) {
         call.response = response;
+        long nowNanos = System.nanoTime();
         if (response.hasHits()) {
-            hedgePolicy.recordResponse(System.nanoTime() - call.startNanos);
+            hedgePolicy.recordResponse(nowNanos - call.startNanos);
+        }
+        if (!response.hasFailure()) {
+            call.recordLatency(nowNanos);
         }
         fanOut.reportResponse(response.hasFailure());
     }
@@ -235,6 +239,10 @@ public final class Round {
     private void cancelCall(Call call) {
         if (call.reader != null && call.isPending()) {
             call.isCancelled = true;
+            if (!call.replacements.isEmpty()) {
+                // The call has lost to its hedge, so its latency is at least this.
+                call.recordLatency(System.nanoTime());
+            }
             call.reader.cancelCall(call.callId);
         }
         call.replacements.forEach(this::cancelCall);

@@ -20,6 +20,7 @@ record NodePlan(
         Path dataDirectory,
         List<String> command,
         @Nullable URI url) {
+    private static final int CORES_PER_EVENT_LOOP = 16;
     private static final String HOST = "127.0.0.1";
 
     static List<NodePlan> planNodes(LocalCluster.Options options) throws IOException {
@@ -60,7 +61,8 @@ record NodePlan(
         command.add("-Xmx" + computeHeapMebibytes(mainRole) + "m");
         int processorCount = computeProcessorCount(mainRole);
         command.add("-XX:ActiveProcessorCount=" + processorCount);
-        command.add("-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + processorCount / 2);
+        command.add("-Dio.grpc.netty.shaded.io.netty.eventLoopThreads="
+                + Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP));
         if (!needsOptimizingCompiler(mainRole)) {
             command.add("-XX:TieredStopAtLevel=1");
         }
@@ -110,7 +112,8 @@ record NodePlan(
     private static int computeProcessorCount(Role role) {
         int divisor = switch (role) {
             case CONTROLLER, LOG, BROKER -> 8;
-            case INDEXER, KEYWORD_READER, VECTOR_READER -> 4;
+            case INDEXER -> 4;
+            case KEYWORD_READER, VECTOR_READER -> 2;
         };
         // With one thread, a cold broker collapses under load.
         return Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), divisor));

@@ -59,10 +59,10 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     abstract double getReferenceLength(double averageLength);
 
     /**
-     * Copies the postings of a query term that is present and not dense, in a segment's layout, and returns their size in
-     * bytes. Reading a copy is faster than reading a file in place (journal/keyword-lane.md).
+     * Copies the postings of a query term that is present and not dense, in a segment's layout, to {@code start}, and returns
+     * their end. Reading a copy is faster than reading a file in place (journal/keyword-lane.md).
      */
-    abstract int copyPostings(BlockTerms terms, int term, double averageLength, byte[] postings);
+    abstract int copyPostings(BlockTerms terms, int term, double averageLength, byte[] postings, int start);
 
     /** Sets the bits of the rows below {@code bits.length()} that have the term with {@code ordinal}. */
     abstract void addTermRows(int ordinal, FixedBitSet bits);

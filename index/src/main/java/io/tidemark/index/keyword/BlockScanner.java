@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword;
 
+import java.lang.foreign.MemorySegment;
 import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
 
 import io.tidemark.api.proto.KeywordRequest;
@@ -21,9 +22,12 @@ final class BlockScanner {
     /** Covers float32 rounding in impacts and scores, so that a tie is never skipped. */
     private static final double ROUNDING_MARGIN = 1 + 1e-5;
     /** Adding a dense term to this many rows costs about as much as extracting and probing one candidate. */
-    private static final int ROWS_PER_CANDIDATE = 128;
-    /** Comparing and clearing this many sums costs about as much as listing and pruning one row. */
-    private static final int ROWS_PER_POSTING = 16;
+    private static final int ROWS_PER_CANDIDATE = 256;
+    /** Comparing and clearing this many sums costs about as much as visiting one posting again. */
+    private static final int ROWS_PER_POSTING = 10;
+
+    /** A mask with a lower share of the rows is applied to postings before they are added. */
+    private static final double SELECTIVE_SHARE = 0.125;
 
     private static final int SAMPLE_ROWS = 2048;
     /** The sums of this many rows stay in the L1 cache while dense terms are added. */
@@ -52,6 +56,8 @@ final class BlockScanner {
     private int blockIndex;
     /** The terms that are present: {@code sparseCount} sparse ones, then the dense ones. */
     private final int[] presentTerms;
+    private final int[] presentOffsets;
+    private final int[] presentWeights;
     /** The most that the present terms from each index on can add to a sum. */
     private final int[] remainingSums;
 
@@ -66,13 +72,14 @@ final class BlockScanner {
         this.collector = collector;
         averageLength = scorer.getAverageLength();
         termsByIdf = scorer.sortTermsByIdf();
-        sumPerScore = (MAX_SUM - 2 * termsByIdf.length - 1) / (1.01 * collector.getMaxScore());
+        sumPerScore = (MAX_SUM - 4 * termsByIdf.length - 1) / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * collector.getMaxScore());
         weights = new int[termsByIdf.length];
         for (int term = 0; term < weights.length; term++) {
             weights[term] = ImpactKernels.createWeight(scorer.getIdf(term) * sumPerScore / Bm25.MAX_IMPACT);
         }
         prefixSum = (int) Math.ceil(Bm25Formula.PREFIX_SCORE * sumPerScore);
         presentTerms = new int[termsByIdf.length];
+presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.length];
         remainingSums = new int[termsByIdf.length + 1];
     }
 
@@ -143,17 +150,22 @@ final class BlockScanner {
             return;
         }
         RowMask mask = block.selection().getMask(terms);
-        if (prefixRows == null && hasFewEssentialPostings(block)) {
+        if (prefixRows == null && presentCount == 1) {
+            collectFromSoleTerm(block, mask);
+        } else if (prefixRows == null && hasFewEssentialPostings(block)) {
             collectFromPostings(block, mask);
-            return;
+        } else {
+            for (int index = 0; index < sparseCount; index++) {
+                PostingKernels.addImpacts(buffers.postings, 0, copyPostings(block, mask, index, 0), presentWeights[index], buffers.sums);
+            }
+            if (prefixRows != null) {
+                ImpactKernels.addConstant(prefixRows.getBits(), prefixSum, buffers.sums);
+            }
+            for (int startRow = 0, endRow; startRow < terms.rowCount; startRow = endRow) {
+                endRow = findRangeEnd(terms, startRow);
+                collectFromSums(block, mask, startRow, endRow);
+            }
         }
-        for (int index = 0; index < sparseCount; index++) {
-            PostingKernels.addToAllRows(buffers, copyPostings(terms, index), weights[presentTerms[index]]);
-        }
-        if (prefixRows != null) {
-            ImpactKernels.addConstant(prefixRows.getBits(), prefixSum, buffers.sums);
-        }
-        collectFromSums(block, mask, sparseCount > 0 || prefixRows != null);
     }
 
     private void listPresentTerms(BlockTerms terms) {
@@ -172,6 +184,8 @@ final class BlockScanner {
         remainingSums[presentCount] = 0;
         for (int index = presentCount - 1; index >= 0; index--) {
             int term = presentTerms[index];
+            presentOffsets[index] = terms.postingOffsets[term];
+            presentWeights[index] = weights[term];
             remainingSums[index] =
                     remainingSums[index + 1] + ImpactKernels.weighImpact(terms.maxImpacts[term], weights[term]);
         }
@@ -198,93 +212,106 @@ final class BlockScanner {
                 && (collector.getThreshold() > 0 || block.estimateRows(postingCount) <= 4 * FIRST_RANGE_ROWS);
     }
 
-    private int copyPostings(BlockTerms terms, int index) {
-        return terms.block.copyPostings(terms, presentTerms[index], averageLength, buffers.postings);
+    private int findRangeEnd(BlockTerms terms, int startRow) {
+        return collector.getThreshold() == 0 || blockIndex == 0
+                ? Math.min(terms.rowCount, 4 * startRow + FIRST_RANGE_ROWS)
+                : terms.rowCount;
+    }
+
+    /** Copies a sparse term's postings to {@code start} in the buffer, and returns their end. */
+    private int copyPostings(QueryBlock block, RowMask mask, int index, int start) {
+        int end = block.terms().block.copyPostings(block.terms(), presentTerms[index], averageLength, buffers.postings, start);
+        long[] words = mask.words();
+        return words != null && block.selection().getMatchingShare() < SELECTIVE_SHARE
+                ? PostingKernels.retainRows(buffers.postings, start, end, words, mask.firstBit())
+                : end;
+    }
+
+    /** The sum of each candidate is its impact, from which {@link CandidateScorer} can derive its frequency. */
+    private void collectFromSoleTerm(QueryBlock block, RowMask mask) {
+        BlockTerms terms = block.terms();
+        terms.soleTerm = presentTerms[0];
+        boundPerSum *= presentWeights[0] / 256.0;
+        scorePerSum *= presentWeights[0] / 256.0;
+        updateMinimumSum();
+        if (sparseCount == 1) {
+            int end = PostingKernels.retainImpacts(buffers.postings, copyPostings(block, mask, 0, 0), Math.min(Bm25.MAX_IMPACT, minimumSum));
+            int count = PostingKernels.listCandidates(buffers.postings, end, buffers.candidates);
+            collectCandidates(block, presentCount, mask.retainCandidates(buffers.candidates, count), terms.rowCount);
+            return;
+        }
+        for (int startRow = 0, endRow; startRow < terms.rowCount && minimumSum <= Bm25.MAX_IMPACT; startRow = endRow) {
+            endRow = findRangeEnd(terms, startRow);
+            int count = DenseKernels.listImpacts(getData(block), presentOffsets[0], startRow, endRow, minimumSum, mask, buffers.candidates);
+            collectCandidates(block, presentCount, count, endRow);
+        }
     }
 
     private void collectFromPostings(QueryBlock block, RowMask mask) {
-        BlockTerms terms = block.terms();
-        int count =
-                PostingKernels.listRows(buffers, copyPostings(terms, 0), weights[presentTerms[0]], computeCutoff(1));
-        int index = 1;
+        byte[] postings = buffers.postings;
+        int essentialEnd = 0;
+        int index = 0;
         for (; computeCutoff(index) == 0; index++) {
-            count = PostingKernels.addAndListRows(
-                    buffers, copyPostings(terms, index), weights[presentTerms[index]], computeCutoff(index + 1), count);
+            int start = essentialEnd;
+            essentialEnd = copyPostings(block, mask, index, start);
+            int minimumImpact = ImpactKernels.findMinimumImpact(presentWeights[index], computeCutoff(index + 1));
+            if (index == 0 && 3 * minimumImpact > 2 * block.terms().maxImpacts[presentTerms[0]]) {
+                essentialEnd = PostingKernels.retainImpacts(postings, essentialEnd, Math.min(Bm25.MAX_IMPACT, minimumImpact));
+            }
+            PostingKernels.addImpacts(postings, start, essentialEnd, presentWeights[index], buffers.sums);
         }
-        count = PostingKernels.pruneRows(buffers, computeCutoff(index), mask, count);
-        for (; index < sparseCount && count > 0; index++) {
-            PostingKernels.addToListedRows(buffers, copyPostings(terms, index), weights[presentTerms[index]]);
-            count = PostingKernels.pruneRows(buffers, computeCutoff(index + 1), mask, count);
+        if (essentialEnd == 0) {
+            return;
         }
-        PostingKernels.drainRows(buffers, count);
-        collectCandidates(block, sparseCount, count, terms.rowCount);
-    }
-
-    private void collectFromSums(QueryBlock block, RowMask mask, boolean hasSums) {
-        int rowCount = block.terms().rowCount;
-        for (int startRow = 0; startRow < rowCount; ) {
-            int endRow = collector.getThreshold() == 0 || blockIndex == 0
-                    ? Math.min(rowCount, 4 * startRow + FIRST_RANGE_ROWS)
-                    : rowCount;
-            collectRange(block, mask, hasSums, startRow, endRow);
-            updateMinimumSum();
-            startRow = endRow;
+        for (; index < sparseCount; index++) {
+            PostingKernels.addToPositiveSums(
+                    postings, essentialEnd, copyPostings(block, mask, index, essentialEnd), presentWeights[index], buffers.sums);
         }
+        int count = PostingKernels.drainCandidates(postings, essentialEnd, computeCutoff(sparseCount), buffers.sums, buffers.candidates);
+        collectCandidates(block, sparseCount, mask.retainCandidates(buffers.candidates, count), block.terms().rowCount);
     }
 
     /** A sample at the start of the range decides how many dense terms are added to every row. */
-    private void collectRange(QueryBlock block, RowMask mask, boolean hasSums, int startRow, int endRow) {
+    private void collectFromSums(QueryBlock block, RowMask mask, int startRow, int endRow) {
         int sampleEnd = Math.min(endRow, startRow + SAMPLE_ROWS);
         int addedEnd = sparseCount;
         while (addedEnd < presentCount
-                && DenseKernels.countCandidates(buffers.sums, 0, startRow, sampleEnd, computeCutoff(addedEnd), mask)
+                && DenseKernels.countCandidates(buffers.sums, startRow, sampleEnd, computeCutoff(addedEnd), mask)
                         > (sampleEnd - startRow) / ROWS_PER_CANDIDATE) {
-            addDenseTerm(block.terms(), addedEnd++, startRow, sampleEnd, 0);
+            int count = Math.min(2, presentCount - addedEnd);
+            DenseKernels.addImpacts(getData(block), presentOffsets, presentWeights, addedEnd, count, startRow, sampleEnd, buffers.sums);
+            addedEnd += count;
         }
         int cutoff = computeCutoff(addedEnd);
-        int count = DenseKernels.drainCandidates(buffers, 0, startRow, sampleEnd, cutoff, mask, 0);
+        int count = DenseKernels.drainCandidates(buffers, startRow, sampleEnd, cutoff, mask, 0);
         for (int chunkStart = sampleEnd; chunkStart < endRow; chunkStart += CHUNK_ROWS) {
             int chunkEnd = Math.min(endRow, chunkStart + CHUNK_ROWS);
-            // If all sums are 0, every chunk can use the same ones.
-            int sumsOffset = hasSums ? 0 : -chunkStart;
-            for (int index = sparseCount; index < addedEnd; index++) {
-                addDenseTerm(block.terms(), index, chunkStart, chunkEnd, sumsOffset);
+            for (int index = sparseCount; index < addedEnd; index += DenseKernels.TERMS_PER_PASS) {
+                DenseKernels.addImpacts(
+                        getData(block), presentOffsets, presentWeights, index, addedEnd - index, chunkStart, chunkEnd, buffers.sums);
             }
-            count = DenseKernels.drainCandidates(buffers, sumsOffset, chunkStart, chunkEnd, cutoff, mask, count);
+            count = DenseKernels.drainCandidates(buffers, chunkStart, chunkEnd, cutoff, mask, count);
         }
         collectCandidates(block, addedEnd, count, endRow);
     }
 
-    private void addDenseTerm(BlockTerms terms, int index, int startRow, int endRow, int sumsOffset) {
-        int term = presentTerms[index];
-        DenseKernels.addImpacts(
-                ((SegmentBlock) terms.block).data,
-                terms.postingOffsets[term],
-                startRow,
-                endRow,
-                weights[term],
-                buffers.sums,
-                sumsOffset);
-    }
-
     /** Probes the dense terms from {@code firstIndex} on, and passes the remaining candidates to the collector. */
     private void collectCandidates(QueryBlock block, int firstIndex, int candidateCount, int endRow) {
-        BlockTerms terms = block.terms();
         int count = candidateCount;
         for (int index = firstIndex; index < presentCount && count > 0; index++) {
-            int term = presentTerms[index];
             count = ImpactKernels.probeDenseImpacts(
-                    ((SegmentBlock) terms.block).data,
-                    terms.postingOffsets[term],
-                    weights[term],
-                    computeCutoff(index + 1),
-                    buffers.candidates,
-                    count);
+                    getData(block), presentOffsets[index], presentWeights[index], computeCutoff(index + 1), buffers.candidates, count);
         }
         if (count > 0) {
-            count = block.selection().retainEligible(terms, buffers.candidates, count);
+            count = block.selection().retainEligible(block.terms(), buffers.candidates, count);
             double scannedShare = totalRows == 0 ? 1 : (scannedRows + block.estimateRows(endRow)) / totalRows;
             collector.addCandidates(blockIndex, buffers.candidates, count, boundPerSum, scorePerSum, scannedShare);
+            updateMinimumSum();
         }
+    }
+
+    /** Only a segment has dense terms. */
+    private static MemorySegment getData(QueryBlock block) {
+        return ((SegmentBlock) block.terms().block).data;
     }
 }

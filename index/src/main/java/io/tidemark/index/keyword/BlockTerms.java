@@ -24,6 +24,9 @@ final class BlockTerms {
     /** The offset in a segment's data, or the index in a head's postings. */
     final int[] postingOffsets;
 
+    /** The only term that is present, if the sum of each candidate is its impact; otherwise -1. */
+ int soleTerm = -1;
+
     /** A term with at least this many postings is dense. */
     private final int densePostingCount;
 

@@ -143,7 +143,7 @@ final class BlockWriter {
     }
 
     private void writePostings(byte[] data, int[] cursors) {
-        float inverseReferenceLength = (float) (1 / SegmentBlock.computeReferenceLength(totalLength, rowCount));
+        float inverseReferenceLength = SegmentBlock.computeInverseReferenceLength(totalLength, rowCount);
         for (int row = 0; row < rowCount; row++) {
             int start = rowTable[2 * row] + 1;
             float lengthNorm = Bm25.computeLengthNorm(rowTable[2 * row + 1], inverseReferenceLength);

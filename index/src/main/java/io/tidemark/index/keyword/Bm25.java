@@ -37,7 +37,7 @@ final class Bm25 {
         return (float) (K1 * (1 - B)) + (float) (K1 * B) * inverseAverageLength * (float) length;
     }
 
-    /** Returns {@code frequency / (frequency + lengthNorm)}, rounded up to a multiple of 1 / 255: 1 to 255. */
+    /** Returns {@code frequency / (frequency + lengthNorm)}, rounded up to a multiple of 1 / 255: 1 to 255. Part of the segment format. */
     static int computeImpact(float frequency, float lengthNorm) {
         return Math.min(MAX_IMPACT, (int) (MAX_IMPACT * frequency / (frequency + lengthNorm)) + 1);
     }
@@ -74,5 +74,10 @@ final class Bm25 {
             }
         }
         return (float) (score + prefixScore);
+    }
+
+    /** Returns the exact score of a row that has only one query term. */
+    float scoreTerm(int term, int frequency, int length) {
+        return (float) Bm25Formula.computeTermScore(idfs[term], frequency, Bm25Formula.computeLengthNorm(length, averageLength));
     }
 }

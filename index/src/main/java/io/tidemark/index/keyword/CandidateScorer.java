@@ -18,6 +18,7 @@ final class CandidateScorer {
 
     private final int[] blockIndexes = new int[BATCH_SIZE];
     private final int[] rows = new int[BATCH_SIZE];
+    private final int[] sums = new int[BATCH_SIZE];
     private final float[] scores = new float[BATCH_SIZE];
     /** Stored so that the compiler cannot remove the loads. */
     private final int[] prefetchResults = new int[BATCH_SIZE];
@@ -41,9 +42,11 @@ final class CandidateScorer {
         this.topHits = topHits;
     }
 
-    void addCandidate(int blockIndex, int row) {
+    /** {@code candidate} has the form that {@link ImpactKernels} defines. */
+    void addCandidate(int blockIndex, int candidate) {
         blockIndexes[count] = blockIndex;
-        rows[count++] = row;
+        sums[count] = candidate & ImpactKernels.MAX_SUM;
+        rows[count++] = candidate >>> ImpactKernels.SUM_BITS;
         if (count == BATCH_SIZE) {
             scoreBatch();
         }
@@ -53,7 +56,7 @@ final class CandidateScorer {
         prefetchTermVectors();
         int retainedCount = 0;
         for (int i = 0; i < count; i++) {
-            float score = scoreRow(blockIndexes[i], rows[i]);
+            float score = scoreRow(blockIndexes[i], rows[i], sums[i]);
             if (score >= topHits.getMinimumScore() && !isRejected(getBlock(i), rows[i], score)) {
                 blockIndexes[retainedCount] = blockIndexes[i];
                 rows[retainedCount] = rows[i];
@@ -80,7 +83,7 @@ final class CandidateScorer {
         prefetcher.loadLines();
         int previousKey = -1;
         for (int i = 0; i < count; i++) {
-            if (getBlock(i) instanceof SegmentBlock block && block.getTermVectorKey(rows[i]) != previousKey) {
+            if (getBlock(i) instanceof SegmentBlock block && blocks[blockIndexes[i]].terms().soleTerm < 0 && block.getTermVectorKey(rows[i]) != previousKey) {
                 previousKey = block.getTermVectorKey(rows[i]);
                 block.prefetchTermVector(rows[i], prefetcher);
             }
@@ -88,8 +91,15 @@ final class CandidateScorer {
         prefetcher.loadLines();
     }
 
-    private float scoreRow(int blockIndex, int row) {
+    private float scoreRow(int blockIndex, int row, int sum) {
         QueryBlock block = blocks[blockIndex];
+        if (block.terms().soleTerm >= 0 && block.terms().block instanceof SegmentBlock segmentBlock) {
+            int length = segmentBlock.getLength(row);
+            int frequency = segmentBlock.findFrequency(sum, length);
+            if (frequency > 0) {
+                return bm25.scoreTerm(block.terms().soleTerm, frequency, length);
+            }
+        }
         int vectorKey = block.terms().block.getTermVectorKey(row);
         long key = ~(((long) blockIndex << Integer.SIZE) | vectorKey);
         int slot = (vectorKey + blockIndex) & (SCORE_CACHE_SIZE - 1);

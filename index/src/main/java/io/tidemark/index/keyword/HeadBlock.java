@@ -217,7 +217,7 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized int copyPostings(BlockTerms terms, int term, double averageLength, byte[] output) {
+    synchronized int copyPostings(BlockTerms terms, int term, double averageLength, byte[] output, int outputStart) {
         int start = terms.postingOffsets[term];
         float inverseAverageLength = (float) (1 / averageLength);
         int end = start + terms.postingCounts[term];
@@ -230,9 +230,9 @@ final class HeadBlock extends Block {
             int impact = frequency == SATURATED_FREQUENCY
                     ? Bm25.MAX_IMPACT
                     : Bm25.computeImpact((float) frequency, Bm25.computeLengthNorm(lengths[row], inverseAverageLength));
-            PostingKernels.writePosting(output, SegmentBlock.POSTING_BYTES * (i - start), row, impact);
+            PostingKernels.writePosting(output, outputStart + SegmentBlock.POSTING_BYTES * (i - start), row, impact);
         }
-        return SegmentBlock.POSTING_BYTES * (end - start);
+        return outputStart + SegmentBlock.POSTING_BYTES * (end - start);
     }
 
     @Override

@@ -26,7 +26,7 @@ final class HitCollector {
     // The buffer, in the order of arrival.
     private final float[] bounds;
     private final int[] blockIndexes;
-    private final char[] rows;
+    private final int[] buffered;
     private int count;
 
     private boolean isPredicting = true;
@@ -46,7 +46,7 @@ final class HitCollector {
         estimator = new ThresholdEstimator(hitCount, (float) maxScore);
         bounds = new float[3 * hitCount + 256];
         blockIndexes = new int[bounds.length];
-        rows = new char[bounds.length];
+        buffered = new int[bounds.length];
         for (QueryBlock block : blocks) {
             isPredicting &= !block.selection().readsText();
         }
@@ -94,7 +94,7 @@ final class HitCollector {
             float bound = (float) ((candidates[i] & MAX_SUM) * boundPerSum);
             bounds[count] = bound;
             blockIndexes[count] = blockIndex;
-            rows[count] = (char) (candidates[i] >>> SUM_BITS);
+            buffered[count] = candidates[i];
             count += bound >= threshold ? 1 : 0;
             if (count == bounds.length) {
                 discardBelow(threshold);
@@ -151,7 +151,7 @@ final class HitCollector {
     private void scoreRange(float minimum, float end) {
         for (int i = 0; i < count; i++) {
             if (bounds[i] < end && bounds[i] >= minimum && bounds[i] >= topHits.getMinimumScore()) {
-                scorer.addCandidate(blockIndexes[i], rows[i]);
+                scorer.addCandidate(blockIndexes[i], buffered[i]);
             }
         }
         scorer.scoreBatch();
@@ -162,7 +162,7 @@ final class HitCollector {
         for (int i = 0; i < count; i++) {
             bounds[retainedCount] = bounds[i];
             blockIndexes[retainedCount] = blockIndexes[i];
-            rows[retainedCount] = rows[i];
+            buffered[retainedCount] = buffered[i];
             retainedCount += bounds[i] >= threshold ? 1 : 0;
         }
         count = retainedCount;

@@ -13,7 +13,7 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>A dense term is stored in groups of 64 rows, as 32 shorts: rows 0 to 31 in the low bytes and rows 32 to 63 in the
  * high bytes. A mask and a shift then widen it with any vector size. A <i>candidate</i> is {@code row << 15 | sum}, and
- * a <i>weight</i> is a multiplier with 8 fractional bits and at most 8 significant ones, unless it is an integer.
+ * a <i>weight</i> is a multiplier with 8 fractional bits.
  */
 final class ImpactKernels {
     static final int GROUP_ROWS = 64;
@@ -36,13 +36,14 @@ final class ImpactKernels {
         return (row & -GROUP_ROWS) | ((row & (HALF_GROUP_ROWS - 1)) << 1) | ((row / HALF_GROUP_ROWS) & 1);
     }
 
-    /**
-     * Returns a weight that multiplies by {@code factor}. It overestimates by less than 1% plus 2, and its
-     * intermediate products fit in 16 bits if the result fits in 15.
-     */
+    /** Returns a weight that multiplies by at least {@code factor}. */
     static int createWeight(double factor) {
-        int shift = Math.clamp(7L - Math.getExponent(factor), 0, 8);
-        return (int) Math.ceil(factor * (1 << shift)) << (Byte.SIZE - shift);
+        return (int) Math.ceil(factor * (1 << Byte.SIZE));
+    }
+
+    /** Returns the least impact whose weighted value reaches {@code cutoff}: at least 1, and possibly above 255. */
+    static int findMinimumImpact(int weight, int cutoff) {
+        return cutoff <= 1 ? 1 : ((cutoff - 1) << Byte.SIZE) / weight + 1;
     }
 
     static int weighImpact(int impact, int weight) {

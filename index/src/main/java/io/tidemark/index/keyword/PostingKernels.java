@@ -1,19 +1,23 @@
 package io.tidemark.index.keyword;
 
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
 import static io.tidemark.index.keyword.ImpactKernels.weighImpact;
 import static io.tidemark.index.keyword.SegmentBlock.POSTING_BYTES;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-
-/**
- * The inner loops over one sparse term, whose postings are in {@link ScanBuffers#postings}. A row is <i>listed</i> if it
- * is among the first {@code count} elements of {@link ScanBuffers#candidates}; exactly the listed rows have a sum above 0.
- */
+/** The inner loops over the sparse postings in bytes [start, end) of {@link ScanBuffers#postings}. */
 final class PostingKernels {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED.length() > Long.SIZE ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
+    /** The bytes of the whole postings in one vector. */
+    private static final int STRIDE = BYTES.length() / POSTING_BYTES * POSTING_BYTES;
+    /** One bit for each lane that holds an impact. */
+    private static final long IMPACT_LANES = 0x4924924924924924L;
 
     private PostingKernels() {}
 
@@ -23,60 +27,56 @@ final class PostingKernels {
         postings[offset + 2] = (byte) impact;
     }
 
-    /** Adds to the sums of all rows, without listing them. */
-    static void addToAllRows(ScanBuffers buffers, int byteCount, int weight) {
-        byte[] postings = buffers.postings;
-        short[] sums = buffers.sums;
-        for (int i = 0; i < byteCount; i += POSTING_BYTES) {
+    /** Moves the postings with at least {@code minimumImpact} to the start, and returns their end. */
+    static int retainImpacts(byte[] postings, int end, int minimumImpact) {
+        int newEnd = 0;
+        for (int i = 0; i < end; i += STRIDE) {
+            long lanes = ByteVector.fromArray(BYTES, postings, i).compare(VectorOperators.UGE, (byte) minimumImpact).toLong();
+            for (lanes &= IMPACT_LANES; lanes != 0; lanes &= lanes - 1) {
+                int offset = i + Long.numberOfTrailingZeros(lanes) - 2;
+                if (offset < end) {
+                    INTS.set(postings, newEnd, (int) INTS.get(postings, offset));
+                    newEnd += POSTING_BYTES;
+                }
+            }
+        }
+        return newEnd;
+    }
+
+    /** Moves the postings whose row has its bit set in {@code words} to {@code start}, and returns their end. */
+    static int retainRows(byte[] postings, int start, int end, long[] words, int firstBit) {
+        int newEnd = start;
+        for (int i = start; i < end; i += POSTING_BYTES) {
+            int posting = (int) INTS.get(postings, i);
+            int bit = firstBit + (posting & 0xFFFF);
+            if (((words[bit >>> 6] >>> bit) & 1) != 0) {
+                INTS.set(postings, newEnd, posting);
+                newEnd += POSTING_BYTES;
+            }
+        }
+        return newEnd;
+    }
+
+    /** Turns postings into candidates whose sum is the impact, and returns their number. */
+    static int listCandidates(byte[] postings, int end, int[] candidates) {
+        int count = end / POSTING_BYTES;
+        for (int i = 0; i < count; i++) {
+            int posting = (int) INTS.get(postings, POSTING_BYTES * i);
+            candidates[i] = ((posting & 0xFFFF) << SUM_BITS) | getImpact(posting);
+        }
+        return count;
+    }
+
+    static void addImpacts(byte[] postings, int start, int end, int weight, short[] sums) {
+        for (int i = start; i < end; i += POSTING_BYTES) {
             int posting = (int) INTS.get(postings, i);
             int row = posting & 0xFFFF;
             sums[row] = (short) (sums[row] + weighImpact(getImpact(posting), weight));
         }
     }
 
-    /** Lists the rows that get at least {@code cutoff} from the first term, and returns their number. */
-    static int listRows(ScanBuffers buffers, int byteCount, int weight, int cutoff) {
-        byte[] postings = buffers.postings;
-        int[] rows = buffers.candidates;
-        int minimumImpact = findMinimumImpact(weight, cutoff);
-        int count = 0;
-        for (int i = 0; i < byteCount; i += POSTING_BYTES) {
-            int posting = (int) INTS.get(postings, i);
-            rows[count] = posting;
-            count += (minimumImpact - 1 - getImpact(posting)) >>> 31;
-        }
-        short[] sums = buffers.sums;
-        for (int i = 0; i < count; i++) {
-            sums[rows[i] & 0xFFFF] = (short) weighImpact(getImpact(rows[i]), weight);
-            rows[i] &= 0xFFFF;
-        }
-        return count;
-    }
-
-    /** Adds to the listed rows, and lists the others that get at least {@code cutoff}. Returns the new count. */
-    static int addAndListRows(ScanBuffers buffers, int byteCount, int weight, int cutoff, int count) {
-        byte[] postings = buffers.postings;
-        short[] sums = buffers.sums;
-        int[] rows = buffers.candidates;
-        int newCount = count;
-        for (int i = 0; i < byteCount; i += POSTING_BYTES) {
-            int posting = (int) INTS.get(postings, i);
-            int row = posting & 0xFFFF;
-            int sum = sums[row];
-            int addend = weighImpact(getImpact(posting), weight);
-            int listedMask = -sum >> 31;
-            int retainedMask = listedMask | ((cutoff - 1 - addend) >> 31);
-            sums[row] = (short) (sum + (addend & retainedMask));
-            rows[newCount] = row;
-            newCount += listedMask - retainedMask;
-        }
-        return newCount;
-    }
-
-    static void addToListedRows(ScanBuffers buffers, int byteCount, int weight) {
-        byte[] postings = buffers.postings;
-        short[] sums = buffers.sums;
-        for (int i = 0; i < byteCount; i += POSTING_BYTES) {
+    static void addToPositiveSums(byte[] postings, int start, int end, int weight, short[] sums) {
+        for (int i = start; i < end; i += POSTING_BYTES) {
             int posting = (int) INTS.get(postings, i);
             int row = posting & 0xFFFF;
             if (sums[row] != 0) {
@@ -85,39 +85,21 @@ final class PostingKernels {
         }
     }
 
-    /** Removes the listed rows that are below {@code cutoff} or not in {@code mask}. Returns the new count. */
-    static int pruneRows(ScanBuffers buffers, int cutoff, RowMask mask, int count) {
-        short[] sums = buffers.sums;
-        int[] rows = buffers.candidates;
-        int newCount = 0;
-        for (int i = 0; i < count; i++) {
-            int row = rows[i];
+    /** Clears the sums of the postings' rows, lists those that reach a positive {@code cutoff}, and returns their number. */
+    static int drainCandidates(byte[] postings, int end, int cutoff, short[] sums, int[] candidates) {
+        int count = 0;
+        for (int i = 0; i < end; i += POSTING_BYTES) {
+            int row = (int) INTS.get(postings, i) & 0xFFFF;
             int sum = sums[row];
-            int retainedBit = ((cutoff - 1 - sum) >>> 31) & mask.getBit(row);
-            sums[row] = (short) (sum & -retainedBit);
-            rows[newCount] = row;
-            newCount += retainedBit;
-        }
-        return newCount;
-    }
-
-    /** Turns the listed rows into candidates, and clears their sums. */
-    static void drainRows(ScanBuffers buffers, int count) {
-        short[] sums = buffers.sums;
-        int[] rows = buffers.candidates;
-        for (int i = 0; i < count; i++) {
-            int row = rows[i];
-            rows[i] = (row << SUM_BITS) | sums[row];
             sums[row] = 0;
+            if (sum >= cutoff) {
+                candidates[count++] = (row << SUM_BITS) | sum;
+            }
         }
+        return count;
     }
 
     private static int getImpact(int posting) {
         return (posting >>> Character.SIZE) & 0xFF;
-    }
-
-    /** Returns the least impact whose weighted value reaches {@code cutoff}. */
-    private static int findMinimumImpact(int weight, int cutoff) {
-        return cutoff <= 1 ? 0 : ((cutoff - 1) << Byte.SIZE) / weight + 1;
     }
 }

@@ -9,10 +9,18 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record RowMask(long @Nullable [] words, int firstBit, int rowCount) {
-    /** Returns 1 or 0. */
-    int getBit(int row) {
-        int bit = firstBit + row;
-        return words == null ? 1 : (int) (words[bit >>> 6] >>> bit) & 1;
+    /** Retains those of {@code count} candidates whose row is set, and returns their number. */
+    int retainCandidates(int[] candidates, int count) {
+        if (words == null) {
+            return count;
+        }
+        int retainedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int bit = firstBit + (candidates[i] >>> ImpactKernels.SUM_BITS);
+            candidates[retainedCount] = candidates[i];
+            retainedCount += (int) (words[bit >>> 6] >>> bit) & 1;
+        }
+        return retainedCount;
     }
 
     /** Returns the bits of 64 rows from {@code startRow}, a multiple of 64. Those beyond the block are 0. */

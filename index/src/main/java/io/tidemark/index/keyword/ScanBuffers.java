@@ -9,8 +9,8 @@ final class ScanBuffers {
     final short[] sums = new short[CAPACITY];
 
     final int[] candidates = new int[CAPACITY];
-    /** Holds any postings list, and one more byte so that the last posting can be read as an int. */
-    final byte[] postings = new byte[SegmentBlock.POSTING_BYTES * CAPACITY];
+    /** Holds the postings that a scan retains, any one list after them, and room for a SIMD load at the end. */
+    final byte[] postings = new byte[SegmentBlock.POSTING_BYTES * (CAPACITY + CAPACITY / 4)];
 
     static ScanBuffers getForThread() {
         return BUFFERS.get();

@@ -44,6 +44,7 @@ final class SegmentBlock extends Block {
     private final int termCount;
     private final int slotCount;
     private final long totalLength;
+    private final float inverseReferenceLength;
     private final long recordOffsetsStart;
     private final long rowsStart;
     private final long vectorsStart;
@@ -61,6 +62,7 @@ final class SegmentBlock extends Block {
         termCount = data.get(INT, 4);
         slotCount = data.get(INT, 8);
         totalLength = data.get(LONG, 16);
+inverseReferenceLength = computeInverseReferenceLength(totalLength, rowCount);
         recordOffsetsStart = HEADER_BYTES + (long) Long.BYTES * slotCount;
         rowsStart = recordOffsetsStart + (long) Integer.BYTES * termCount;
         vectorsStart = rowsStart + (long) Long.BYTES * rowCount;
@@ -75,7 +77,11 @@ final class SegmentBlock extends Block {
         return rowCount >= 256 ? Math.ceilDiv(rowCount, MAX_ROWS_PER_DENSE_POSTING) : Integer.MAX_VALUE;
     }
 
-    static double computeReferenceLength(long totalLength, int rowCount) {
+    static float computeInverseReferenceLength(long totalLength, int rowCount) {
+        return (float) (1 / computeReferenceLength(totalLength, rowCount));
+    }
+
+    private static double computeReferenceLength(long totalLength, int rowCount) {
         return (double) Math.max(1, totalLength) / rowCount;
     }
 
@@ -145,6 +151,15 @@ final class SegmentBlock extends Block {
                 data,
                 vectorsStart + (long) Integer.BYTES * getTermVectorKey(row),
                 Integer.BYTES * Math.min(1 + getLength(row), MAX_PREFETCHED_ENTRY_COUNT));
+    }
+
+    /** Returns the only frequency that gives {@code impact} in a row of {@code length}, or 0 if it is not certain. */
+    int findFrequency(int impact, int length) {
+        float lengthNorm = Bm25.computeLengthNorm(length, inverseReferenceLength);
+        // The frequency factor is in [impact - 1, impact) / 255. The margins cover float32 rounding.
+        float lowest = lengthNorm * (impact - 1.01f) / (Bm25.MAX_IMPACT - impact + 1.01f);
+        float highest = lengthNorm * (impact + 0.01f) / (Bm25.MAX_IMPACT - impact - 0.01f);
+        return impact < Bm25.MAX_IMPACT && (int) highest - (int) lowest == 1 ? (int) highest : 0;
     }
 
     int getLength(int row) {
@@ -280,10 +295,10 @@ final class SegmentBlock extends Block {
     }
 
     @Override
-    int copyPostings(BlockTerms terms, int term, double averageLength, byte[] postings) {
+    int copyPostings(BlockTerms terms, int term, double averageLength, byte[] postings, int start) {
         int byteCount = POSTING_BYTES * terms.postingCounts[term];
-        MemorySegment.copy(data, ValueLayout.JAVA_BYTE, terms.postingOffsets[term], postings, 0, byteCount);
-        return byteCount;
+        MemorySegment.copy(data, ValueLayout.JAVA_BYTE, terms.postingOffsets[term], postings, start, byteCount);
+        return start + byteCount;
     }
 
     @Override

@@ -1,13 +1,12 @@
 package io.tidemark.index.filter;
 
 import static io.tidemark.index.io.Columns.SHORT;
-import static io.tidemark.index.io.Columns.getInt;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -27,31 +26,37 @@ final class AttributeBlock {
     /** A column scan reads this many rows in the time that one posting takes. */
     private static final int ROWS_PER_POSTING = 16;
 
+    static final int LOOKUP_STEP_COUNT = 3;
+    private static final int MAX_PREFETCHED_POSTING_BYTES = 1024;
+
+    private final MemorySegment data;
     private final int rowCount;
     private final int termCount;
     private final int columnCount;
-    private final MemorySegment postingStarts;
-    private final MemorySegment termOffsets;
     private final int slotCount;
-    private final MemorySegment slots;
-    private final MemorySegment columnTerms;
-    private final MemorySegment columns;
-    private final MemorySegment postings;
-    private final MemorySegment termBytes;
+
+    // The offsets of the sections in data.
+    private static final long POSTING_STARTS = 2 * Integer.BYTES;
+    private final long termOffsets;
+    private final long slots;
+    private final long columnTerms;
+    private final long columns;
+    private final long postings;
+    private final long termBytes;
 
     AttributeBlock(MemorySegment data, int rowCount) {
+        this.data = data;
         this.rowCount = rowCount;
-        termCount = getInt(data, 0);
-        columnCount = getInt(data, 1);
+        termCount = getInt(0, 0);
+        columnCount = getInt(0, 1);
         long tableBytes = (termCount + 1L) * Integer.BYTES;
-        postingStarts = data.asSlice(2L * Integer.BYTES);
-        termOffsets = postingStarts.asSlice(tableBytes);
+        termOffsets = POSTING_STARTS + tableBytes;
         slotCount = countSlots(termCount);
-        slots = termOffsets.asSlice(tableBytes);
-        columnTerms = slots.asSlice((long) Integer.BYTES * slotCount);
-        columns = columnTerms.asSlice(2L * Integer.BYTES * columnCount);
-        postings = columns.asSlice((long) Short.BYTES * columnCount * rowCount);
-        termBytes = postings.asSlice((long) Short.BYTES * getInt(postingStarts, termCount));
+        slots = termOffsets + tableBytes;
+        columnTerms = slots + (long) Integer.BYTES * slotCount;
+        columns = columnTerms + 2L * Integer.BYTES * columnCount;
+        postings = columns + (long) Short.BYTES * columnCount * rowCount;
+        termBytes = postings + (long) Short.BYTES * getInt(POSTING_STARTS, termCount);
     }
 
     /** Returns the size of the linear-probing table whose slots hold a term's ordinal plus one, or zero. */
@@ -61,21 +66,45 @@ final class AttributeBlock {
 
     /** Part of the file format. */
     static int getFirstSlot(BytesRef term, int slotCount) {
-        long hash = Integer.toUnsignedLong(StringHelper.murmurhash3_x86_32(term, 0));
-        return (int) ((hash * slotCount) >>> Integer.SIZE);
+        return getFirstSlot(hashTerm(term), slotCount);
     }
 
-    /** Sets bit {@code row + bitOffset} for each row in [startRow, endRow) with a term in [minimum, maximum]. */
-    void addMatches(byte[] minimum, byte[] maximum, int startRow, int endRow, FixedBitSet bits, int bitOffset) {
-        boolean isOneTerm = Arrays.equals(minimum, maximum);
-        int firstTerm = isOneTerm ? findTerm(minimum) : findRangeStart(minimum);
-        if (firstTerm < 0) {
+    static int hashTerm(BytesRef term) {
+        return StringHelper.murmurhash3_x86_32(term, 0);
+    }
+
+    private static int getFirstSlot(int hash, int slotCount) {
+        return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+    }
+
+    /** Queues what one of the {@link #LOOKUP_STEP_COUNT} steps reads if a term is in its first or second slot. */
+    void prefetchTerm(int hash, int step, Prefetcher prefetcher) {
+        int slot = getFirstSlot(hash, slotCount);
+        if (step == 0) {
+            prefetcher.addRange(data, slots + (long) Integer.BYTES * slot, 2 * Integer.BYTES);
             return;
         }
-        int endTerm = isOneTerm ? firstTerm + 1 : findRangeEnd(firstTerm, maximum);
-        if (firstTerm < endTerm) {
-            addRows(firstTerm, endTerm, startRow, endRow, bits, bitOffset);
+        for (int end = Math.min(slotCount, slot + 2); slot < end && getInt(slots, slot) > 0; slot++) {
+            int term = getInt(slots, slot) - 1;
+            if (step == 1) {
+                prefetcher.addLine(data, termOffsets + (long) Integer.BYTES * term);
+                prefetcher.addLine(data, POSTING_STARTS + (long) Integer.BYTES * term);
+            } else {
+                int start = getInt(POSTING_STARTS, term);
+                int byteCount = Short.BYTES * (getInt(POSTING_STARTS, term + 1) - start);
+                prefetcher.addLine(data, getTermStart(term));
+                prefetcher.addRange(
+                        data, postings + (long) Short.BYTES * start, Math.min(MAX_PREFETCHED_POSTING_BYTES, byteCount));
+            }
         }
+    }
+
+    IntegerTerms findIntegerTerms(Condition.IntegerRange range) {
+        int firstTerm = findRangeStart(range.termPrefix());
+        int endTerm = findRangeEnd(firstTerm, AttributeTerms.encodeInteger(range.field(), Long.MAX_VALUE));
+        int termLength = range.termPrefix().length + Long.BYTES;
+        return IntegerTerms.readTerms(
+                data, firstTerm, endTerm - firstTerm, getTermStart(firstTerm) + termLength, termLength);
     }
 
     /** Visits each row whose bit {@code row + bitOffset} is set, for each term in [minimum, maximum]. */
@@ -90,7 +119,7 @@ final class AttributeBlock {
         int endTerm = findRangeEnd(firstTerm, maximum);
         for (int step = 0; step < endTerm - firstTerm; step++) {
             int term = isAscending ? firstTerm + step : endTerm - 1 - step;
-            for (int index = getInt(postingStarts, term), end = getInt(postingStarts, term + 1L);
+            for (int index = getInt(POSTING_STARTS, term), end = getInt(POSTING_STARTS, term + 1);
                     index < end;
                     index++) {
                 int bit = getPosting(index) + bitOffset;
@@ -106,17 +135,17 @@ final class AttributeBlock {
     }
 
     ByteString getTerm(int term) {
-        return Columns.copyByteString(termBytes, getInt(termOffsets, term), getInt(termOffsets, term + 1L));
+        return Columns.copyByteString(data, getTermStart(term), getTermStart(term + 1));
     }
 
     /** Returns the value of an integer term. */
     long getInteger(int term) {
-        return AttributeTerms.decodeInteger(termBytes, getInt(termOffsets, term + 1L));
+        return AttributeTerms.decodeInteger(data, getTermStart(term + 1));
     }
 
     /** Returns the term's ordinal, or -1. */
-    private int findTerm(byte[] term) {
-        for (int slot = getFirstSlot(new BytesRef(term), slotCount); ; slot = slot + 1 == slotCount ? 0 : slot + 1) {
+    int findTerm(byte[] term, int hash) {
+        for (int slot = getFirstSlot(hash, slotCount); ; slot = slot + 1 == slotCount ? 0 : slot + 1) {
             int ordinal = getInt(slots, slot) - 1;
             if (ordinal < 0 || compareTerm(ordinal, term) == 0) {
                 return ordinal;
@@ -128,34 +157,26 @@ final class AttributeBlock {
         return Columns.findFirst(0, termCount, term -> compareTerm(term, minimum) >= 0);
     }
 
-    /** A range without an upper bound ends with its field, so the end of the field's column is tried first. */
     private int findRangeEnd(int firstTerm, byte[] maximum) {
-        int column = findColumn(firstTerm);
-        if (column >= 0) {
-            int columnEnd = getInt(columnTerms, 2L * column + 1);
-            if (compareTerm(columnEnd - 1, maximum) <= 0
-                    && (columnEnd == termCount || compareTerm(columnEnd, maximum) > 0)) {
-                return columnEnd;
-            }
-        }
         return Columns.findFirst(firstTerm, termCount, term -> compareTerm(term, maximum) > 0);
     }
 
     /** Returns the column of the term's field, or -1. */
     private int findColumn(int term) {
-        int column = Columns.findFirst(0, columnCount, index -> getInt(columnTerms, 2L * index + 1) > term);
-        return column < columnCount && getInt(columnTerms, 2L * column) <= term ? column : -1;
+        int column = Columns.findFirst(0, columnCount, index -> getInt(columnTerms, 2 * index + 1) > term);
+        return column < columnCount && getInt(columnTerms, 2 * column) <= term ? column : -1;
     }
 
-    private void addRows(int firstTerm, int endTerm, int startRow, int endRow, FixedBitSet bits, int bitOffset) {
-        int startPosting = getInt(postingStarts, firstTerm);
-        int endPosting = getInt(postingStarts, endTerm);
+    /** Sets bit {@code row + bitOffset} for each row in [startRow, endRow) with a term in [firstTerm, endTerm). */
+    void addRows(int firstTerm, int endTerm, int startRow, int endRow, FixedBitSet bits, int bitOffset) {
+        int startPosting = getInt(POSTING_STARTS, firstTerm);
+        int endPosting = getInt(POSTING_STARTS, endTerm);
         if (endPosting - startPosting > (endRow - startRow) / ROWS_PER_POSTING) {
             int column = findColumn(firstTerm);
             if (column >= 0) {
-                int baseTerm = getInt(columnTerms, 2L * column);
+                int baseTerm = getInt(columnTerms, 2 * column);
                 scanColumn(
-                        columns.asSlice((long) Short.BYTES * column * rowCount),
+                        data.asSlice(columns + (long) Short.BYTES * column * rowCount),
                         (short) (firstTerm - baseTerm),
                         (short) (endTerm - 1 - baseTerm),
                         startRow,
@@ -179,11 +200,19 @@ final class AttributeBlock {
     }
 
     private int getPosting(int index) {
-        return postings.getAtIndex(SHORT, index);
+        return data.get(SHORT, postings + (long) Short.BYTES * index);
+    }
+
+    private long getTermStart(int term) {
+        return termBytes + getInt(termOffsets, term);
+    }
+
+    private int getInt(long section, int index) {
+        return data.get(Columns.INT, section + (long) Integer.BYTES * index);
     }
 
     private int compareTerm(int term, byte[] other) {
-        return Columns.compareBytes(termBytes, getInt(termOffsets, term), getInt(termOffsets, term + 1L), other);
+        return Columns.compareBytes(data, getTermStart(term), getTermStart(term + 1), other);
     }
 
     private static void scanColumn(

@@ -7,14 +7,18 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows.RowFilter;
 import io.tidemark.index.spi.Rows.RowRange;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +28,15 @@ public final class AttributeIndex {
     private static final int MIN_CACHED_ROW_COUNT = 1 << 11;
 
     /** A bitmap with fewer than one match in this many rows is cheap to rebuild from postings, and is not cached. */
-    private static final int MAX_CACHED_ROWS_PER_MATCH = 32;
+    private static final int MAX_CACHED_ROWS_PER_MATCH = 256;
 
     /** The heap that a cache entry takes besides its bits and its filter, roughly. */
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     /** Reading and encoding one row's attributes takes about as long as testing this many postings. */
     private static final int POSTINGS_PER_ROW_READ = 128;
+
+    private static final int MAX_INTEGER_FIELD_COUNT = 32;
 
     private static final AtomicLong NEXT_INDEX_ID = new AtomicLong();
     /** Shared by the process. Entries of closed segments reference no file, and age out. */
@@ -43,6 +49,8 @@ public final class AttributeIndex {
 
     private final long indexId = NEXT_INDEX_ID.getAndIncrement();
     private final AttributeBlock[] blocks;
+    /** By field and block, filled on first use. A race only repeats a search: a record's final fields publish it safely. */
+    private final Map<String, @Nullable IntegerTerms[]> integerFields = new ConcurrentHashMap<>();
 
     public AttributeIndex(MemorySegment data, int rowCount) {
         blocks = new AttributeBlock[Math.ceilDiv(rowCount, MAX_ROW_COUNT)];
@@ -111,7 +119,7 @@ public final class AttributeIndex {
 
     private Matches findMatches(RowRange range, Filter filter) {
         CompiledFilter compiled = CompiledFilter.compileFilter(filter);
-        if (range.getRowCount() < MIN_CACHED_ROW_COUNT) {
+        if (range.getRowCount() < MIN_CACHED_ROW_COUNT || !compiled.isRepeated()) {
             return computeMatches(range, compiled.condition());
         }
         CacheKey key = new CacheKey(indexId, range.startRow(), compiled.serialized());
@@ -128,7 +136,7 @@ public final class AttributeIndex {
 
     /** Returns true if the cost of {@code condition} is one lookup and its matches. */
     private static boolean isSimple(Condition condition) {
-        return condition instanceof Condition.TermRanges terms && terms.minimums().length == 1;
+        return condition instanceof Condition.AnyTerm any && any.values().length == 1;
     }
 
     private Matches computeMatches(RowRange range, Condition condition) {
@@ -149,32 +157,76 @@ public final class AttributeIndex {
                 addMatches(not.child(), range, bits);
                 bits.flip(0, bits.length());
             }
-            case Condition.Or _, Condition.TermRanges _ -> addMatches(condition, range, bits);
+            case Condition.Or _, Condition.AnyTerm _, Condition.IntegerRange _ -> addMatches(condition, range, bits);
         }
         return bits;
     }
 
     private void addMatches(Condition condition, RowRange range, FixedBitSet bits) {
         switch (condition) {
-            case Condition.TermRanges terms -> addTermMatches(terms, range, bits);
+            case Condition.AnyTerm any -> {
+                for (byte[] value : any.values()) {
+                    addTermRows(value, range, bits);
+                }
+            }
+            case Condition.IntegerRange integers -> addIntegerRows(integers, range, bits);
             case Condition.Or or -> or.children().forEach(child -> addMatches(child, range, bits));
             case Condition.And _, Condition.Not _ -> bits.or(evaluateCondition(condition, range));
         }
     }
 
-    private void addTermMatches(Condition.TermRanges terms, RowRange range, FixedBitSet bits) {
-        for (int block = range.startRow() / MAX_ROW_COUNT; block <= (range.endRow() - 1) / MAX_ROW_COUNT; block++) {
-            int baseRow = block * MAX_ROW_COUNT;
-            for (int index = 0; index < terms.minimums().length; index++) {
-                blocks[block].addMatches(
-                        terms.minimums()[index],
-                        terms.maximums()[index],
-                        Math.max(0, range.startRow() - baseRow),
-                        Math.min(MAX_ROW_COUNT, range.endRow() - baseRow),
-                        bits,
-                        baseRow - range.startRow());
+    private void addTermRows(byte[] value, RowRange range, FixedBitSet bits) {
+        int firstBlock = range.startRow() / MAX_ROW_COUNT;
+        int lastBlock = (range.endRow() - 1) / MAX_ROW_COUNT;
+        int hash = AttributeBlock.hashTerm(new BytesRef(value));
+        Prefetcher prefetcher = Prefetcher.getForThread();
+        for (int step = 0; step < AttributeBlock.LOOKUP_STEP_COUNT; step++) {
+            for (int block = firstBlock; block <= lastBlock; block++) {
+                blocks[block].prefetchTerm(hash, step, prefetcher);
+            }
+            prefetcher.loadLines();
+        }
+        for (int block = firstBlock; block <= lastBlock; block++) {
+            int term = blocks[block].findTerm(value, hash);
+            if (term >= 0) {
+                addBlockRows(block, term, term + 1, range, bits);
             }
         }
+    }
+
+    private void addIntegerRows(Condition.IntegerRange condition, RowRange range, FixedBitSet bits) {
+        @Nullable IntegerTerms[] fieldTerms = integerFields.get(condition.field());
+        if (fieldTerms == null) {
+            fieldTerms = new IntegerTerms[blocks.length];
+            if (integerFields.size() < MAX_INTEGER_FIELD_COUNT) {
+                integerFields.put(condition.field(), fieldTerms);
+            }
+        }
+        for (int block = range.startRow() / MAX_ROW_COUNT; block <= (range.endRow() - 1) / MAX_ROW_COUNT; block++) {
+            IntegerTerms terms = fieldTerms[block];
+            if (terms == null) {
+                terms = blocks[block].findIntegerTerms(condition);
+                fieldTerms[block] = terms;
+            }
+            int firstTerm = condition.minimum() == Long.MIN_VALUE
+                    ? terms.firstTerm()
+                    : terms.findFirstAbove(condition.minimum() - 1);
+            int endTerm = terms.findFirstAbove(condition.maximum());
+            if (firstTerm < endTerm) {
+                addBlockRows(block, firstTerm, endTerm, range, bits);
+            }
+        }
+    }
+
+    private void addBlockRows(int block, int firstTerm, int endTerm, RowRange range, FixedBitSet bits) {
+        int baseRow = block * MAX_ROW_COUNT;
+        blocks[block].addRows(
+                firstTerm,
+                endTerm,
+                Math.max(0, range.startRow() - baseRow),
+                Math.min(MAX_ROW_COUNT, range.endRow() - baseRow),
+                bits,
+                baseRow - range.startRow());
     }
 
     private record CacheKey(long indexId, int startRow, ByteString filter) {}

@@ -1,10 +1,12 @@
 package io.tidemark.index.filter;
 
 import io.tidemark.api.proto.Filter;
+import io.tidemark.api.proto.Value;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 
-/** A filter compiled to ranges of {@link AttributeTerms}. */
+/** A filter compiled to {@link AttributeTerms}. */
 public sealed interface Condition {
     /** Tests the result of {@link AttributeTerms#encodeTerms}. */
     boolean matchesTerms(byte[] terms);
@@ -25,26 +27,30 @@ public sealed interface Condition {
     }
 
     private static Condition compileIn(Filter.In in) {
-        byte[][] terms = in.getValuesList().stream()
-                .filter(AttributeTerms::isScalar)
-                .map(value -> AttributeTerms.encodeTerm(in.getField(), value))
-                .sorted(Arrays::compareUnsigned)
-                .toArray(byte[][]::new);
-        return new TermRanges(terms, terms);
+        byte[][] terms = new byte[in.getValuesCount()][];
+        int count = 0;
+        for (Value value : in.getValuesList()) {
+            if (AttributeTerms.isScalar(value)) {
+                terms[count++] = AttributeTerms.encodeTerm(in.getField(), value);
+            }
+        }
+        Arrays.sort(terms, 0, count, Arrays::compareUnsigned);
+        return new AnyTerm(Arrays.copyOf(terms, count));
     }
 
     private static Condition compileRange(Filter.Range range) {
-        if (range.getMinimum() > range.getMaximum()) {
-            return new Or(List.of());
-        }
-        return new TermRanges(
-                new byte[][] {AttributeTerms.encodeInteger(range.getField(), range.getMinimum())},
-                new byte[][] {AttributeTerms.encodeInteger(range.getField(), range.getMaximum())});
+        return range.getMinimum() > range.getMaximum()
+                ? new Or(List.of())
+                : new IntegerRange(
+                        range.getField(),
+                        IntegerField.encodePrefix(range.getField()),
+                        range.getMinimum(),
+                        range.getMaximum());
     }
 
-    /** Matches a row with a term in any of the ascending, inclusive ranges. Each stays within one field and type. */
+    /** Matches a row with any of the ascending {@code values}, which are terms. */
     @SuppressWarnings("ArrayRecordComponent")
-    record TermRanges(byte[][] minimums, byte[][] maximums) implements Condition {
+    record AnyTerm(byte[][] values) implements Condition {
         @Override
         public boolean matchesTerms(byte[] terms) {
             for (int start = 0; start < terms.length; ) {
@@ -59,19 +65,29 @@ public sealed interface Condition {
 
         private boolean containsTerm(byte[] terms, int start, int end) {
             int low = 0;
-            int high = minimums.length;
+            int high = values.length;
             while (low < high) {
                 int middle = (low + high) >>> 1;
-                if (Arrays.compareUnsigned(terms, start, end, minimums[middle], 0, minimums[middle].length) < 0) {
-                    high = middle;
-                } else if (Arrays.compareUnsigned(terms, start, end, maximums[middle], 0, maximums[middle].length)
-                        > 0) {
-                    low = middle + 1;
-                } else {
+                int order = Arrays.compareUnsigned(terms, start, end, values[middle], 0, values[middle].length);
+                if (order == 0) {
                     return true;
+                } else if (order < 0) {
+                    high = middle;
+                } else {
+                    low = middle + 1;
                 }
             }
             return false;
+        }
+    }
+
+    /** The bounds are inclusive. {@code termPrefix} starts the field's integer terms. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record IntegerRange(String field, byte[] termPrefix, long minimum, long maximum) implements Condition {
+        @Override
+        public boolean matchesTerms(byte[] terms) {
+            OptionalLong value = IntegerField.findValue(terms, termPrefix);
+            return value.isPresent() && value.getAsLong() >= minimum && value.getAsLong() <= maximum;
         }
     }
 

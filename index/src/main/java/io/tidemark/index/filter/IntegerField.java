@@ -1,7 +1,8 @@
 package io.tidemark.index.filter;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.OptionalLong;
+import org.apache.lucene.util.NumericUtils;
 
 /** Reads one field's integer values for a sort. */
 public final class IntegerField {
@@ -18,8 +19,21 @@ public final class IntegerField {
     public IntegerField(String field, boolean isAscending) {
         this.field = field;
         this.isAscending = isAscending;
+        termPrefix = encodePrefix(field);
+    }
+
+    /** Returns the bytes that start each integer term of {@code field}. */
+    static byte[] encodePrefix(String field) {
         byte[] term = AttributeTerms.encodeInteger(field, 0);
-        termPrefix = Arrays.copyOf(term, term.length - Long.BYTES);
+        return Arrays.copyOf(term, term.length - Long.BYTES);
+    }
+
+    /** Searches one row's {@code terms}. */
+    static OptionalLong findValue(byte[] terms, byte[] termPrefix) {
+        int start = AttributeTerms.findTerm(terms, 0, termPrefix);
+        return start < 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(NumericUtils.sortableBytesToLong(terms, start + 1 + termPrefix.length));
     }
 
     /** Visits the rows of one collection whose value is in [minimum, maximum], in no particular order. */
@@ -36,14 +50,9 @@ public final class IntegerField {
             return;
         }
         RowSet.visitBits(rowSet.bits(), bit -> {
-            byte[] terms = rowSet.rows().getAttributeTerms(rowSet.getSourceRow(bit));
-            int start = AttributeTerms.findTerm(terms, 0, termPrefix);
-            if (start >= 0) {
-                long value = AttributeTerms.decodeInteger(
-                        MemorySegment.ofArray(terms), AttributeTerms.findTermEnd(terms, start));
-                if (value >= minimum && value <= maximum) {
-                    visitor.visitValue(bit, value);
-                }
+            OptionalLong value = findValue(rowSet.rows().getAttributeTerms(rowSet.getSourceRow(bit)), termPrefix);
+            if (value.isPresent() && value.getAsLong() >= minimum && value.getAsLong() <= maximum) {
+                visitor.visitValue(bit, value.getAsLong());
             }
             return true;
         });

@@ -1,12 +1,12 @@
 package io.tidemark.index.keyword;
 
-import java.lang.foreign.MemorySegment;
 import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
 
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.TopHits;
 import io.tidemark.text.Bm25Formula;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -40,7 +40,7 @@ final class BlockScanner {
     private static final int PREFETCH_BATCH_BYTES = 32 << 10;
 
     private final ScanBuffers buffers = ScanBuffers.getForThread();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final Prefetcher prefetcher = Prefetcher.getForThread();
     private final List<QueryBlock> blocks;
     private final double averageLength;
     private final HitCollector collector;
@@ -56,6 +56,7 @@ final class BlockScanner {
     private int blockIndex;
     /** The terms that are present: {@code sparseCount} sparse ones, then the dense ones. */
     private final int[] presentTerms;
+
     private final int[] presentOffsets;
     private final int[] presentWeights;
     /** The most that the present terms from each index on can add to a sum. */
@@ -72,14 +73,16 @@ final class BlockScanner {
         this.collector = collector;
         averageLength = scorer.getAverageLength();
         termsByIdf = scorer.sortTermsByIdf();
-        sumPerScore = (MAX_SUM - 4 * termsByIdf.length - 1) / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * collector.getMaxScore());
+        sumPerScore = (MAX_SUM - 4 * termsByIdf.length - 1)
+                / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * collector.getMaxScore());
         weights = new int[termsByIdf.length];
         for (int term = 0; term < weights.length; term++) {
             weights[term] = ImpactKernels.createWeight(scorer.getIdf(term) * sumPerScore / Bm25.MAX_IMPACT);
         }
         prefixSum = (int) Math.ceil(Bm25Formula.PREFIX_SCORE * sumPerScore);
         presentTerms = new int[termsByIdf.length];
-presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.length];
+        presentOffsets = new int[termsByIdf.length];
+        presentWeights = new int[termsByIdf.length];
         remainingSums = new int[termsByIdf.length + 1];
     }
 
@@ -156,7 +159,8 @@ presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.
             collectFromPostings(block, mask);
         } else {
             for (int index = 0; index < sparseCount; index++) {
-                PostingKernels.addImpacts(buffers.postings, 0, copyPostings(block, mask, index, 0), presentWeights[index], buffers.sums);
+                PostingKernels.addImpacts(
+                        buffers.postings, 0, copyPostings(block, mask, index, 0), presentWeights[index], buffers.sums);
             }
             if (prefixRows != null) {
                 ImpactKernels.addConstant(prefixRows.getBits(), prefixSum, buffers.sums);
@@ -220,7 +224,9 @@ presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.
 
     /** Copies a sparse term's postings to {@code start} in the buffer, and returns their end. */
     private int copyPostings(QueryBlock block, RowMask mask, int index, int start) {
-        int end = block.terms().block.copyPostings(block.terms(), presentTerms[index], averageLength, buffers.postings, start);
+        int end = block.terms()
+                .block
+                .copyPostings(block.terms(), presentTerms[index], averageLength, buffers.postings, start);
         long[] words = mask.words();
         return words != null && block.selection().getMatchingShare() < SELECTIVE_SHARE
                 ? PostingKernels.retainRows(buffers.postings, start, end, words, mask.firstBit())
@@ -235,14 +241,16 @@ presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.
         scorePerSum *= presentWeights[0] / 256.0;
         updateMinimumSum();
         if (sparseCount == 1) {
-            int end = PostingKernels.retainImpacts(buffers.postings, copyPostings(block, mask, 0, 0), Math.min(Bm25.MAX_IMPACT, minimumSum));
+            int end = PostingKernels.retainImpacts(
+                    buffers.postings, copyPostings(block, mask, 0, 0), Math.min(Bm25.MAX_IMPACT, minimumSum));
             int count = PostingKernels.listCandidates(buffers.postings, end, buffers.candidates);
             collectCandidates(block, presentCount, mask.retainCandidates(buffers.candidates, count), terms.rowCount);
             return;
         }
         for (int startRow = 0, endRow; startRow < terms.rowCount && minimumSum <= Bm25.MAX_IMPACT; startRow = endRow) {
             endRow = findRangeEnd(terms, startRow);
-            int count = DenseKernels.listImpacts(getData(block), presentOffsets[0], startRow, endRow, minimumSum, mask, buffers.candidates);
+            int count = DenseKernels.listImpacts(
+                    getData(block), presentOffsets[0], startRow, endRow, minimumSum, mask, buffers.candidates);
             collectCandidates(block, presentCount, count, endRow);
         }
     }
@@ -256,7 +264,8 @@ presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.
             essentialEnd = copyPostings(block, mask, index, start);
             int minimumImpact = ImpactKernels.findMinimumImpact(presentWeights[index], computeCutoff(index + 1));
             if (index == 0 && 3 * minimumImpact > 2 * block.terms().maxImpacts[presentTerms[0]]) {
-                essentialEnd = PostingKernels.retainImpacts(postings, essentialEnd, Math.min(Bm25.MAX_IMPACT, minimumImpact));
+                essentialEnd =
+                        PostingKernels.retainImpacts(postings, essentialEnd, Math.min(Bm25.MAX_IMPACT, minimumImpact));
             }
             PostingKernels.addImpacts(postings, start, essentialEnd, presentWeights[index], buffers.sums);
         }
@@ -265,9 +274,14 @@ presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.
         }
         for (; index < sparseCount; index++) {
             PostingKernels.addToPositiveSums(
-                    postings, essentialEnd, copyPostings(block, mask, index, essentialEnd), presentWeights[index], buffers.sums);
+                    postings,
+                    essentialEnd,
+                    copyPostings(block, mask, index, essentialEnd),
+                    presentWeights[index],
+                    buffers.sums);
         }
-        int count = PostingKernels.drainCandidates(postings, essentialEnd, computeCutoff(sparseCount), buffers.sums, buffers.candidates);
+        int count = PostingKernels.drainCandidates(
+                postings, essentialEnd, computeCutoff(sparseCount), buffers.sums, buffers.candidates);
         collectCandidates(block, sparseCount, mask.retainCandidates(buffers.candidates, count), block.terms().rowCount);
     }
 
@@ -279,7 +293,8 @@ presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.
                 && DenseKernels.countCandidates(buffers.sums, startRow, sampleEnd, computeCutoff(addedEnd), mask)
                         > (sampleEnd - startRow) / ROWS_PER_CANDIDATE) {
             int count = Math.min(2, presentCount - addedEnd);
-            DenseKernels.addImpacts(getData(block), presentOffsets, presentWeights, addedEnd, count, startRow, sampleEnd, buffers.sums);
+            DenseKernels.addImpacts(
+                    getData(block), presentOffsets, presentWeights, addedEnd, count, startRow, sampleEnd, buffers.sums);
             addedEnd += count;
         }
         int cutoff = computeCutoff(addedEnd);
@@ -288,7 +303,14 @@ presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.
             int chunkEnd = Math.min(endRow, chunkStart + CHUNK_ROWS);
             for (int index = sparseCount; index < addedEnd; index += DenseKernels.TERMS_PER_PASS) {
                 DenseKernels.addImpacts(
-                        getData(block), presentOffsets, presentWeights, index, addedEnd - index, chunkStart, chunkEnd, buffers.sums);
+                        getData(block),
+                        presentOffsets,
+                        presentWeights,
+                        index,
+                        addedEnd - index,
+                        chunkStart,
+                        chunkEnd,
+                        buffers.sums);
             }
             count = DenseKernels.drainCandidates(buffers, chunkStart, chunkEnd, cutoff, mask, count);
         }
@@ -300,7 +322,12 @@ presentOffsets = new int[termsByIdf.length];presentWeights = new int[termsByIdf.
         int count = candidateCount;
         for (int index = firstIndex; index < presentCount && count > 0; index++) {
             count = ImpactKernels.probeDenseImpacts(
-                    getData(block), presentOffsets[index], presentWeights[index], computeCutoff(index + 1), buffers.candidates, count);
+                    getData(block),
+                    presentOffsets[index],
+                    presentWeights[index],
+                    computeCutoff(index + 1),
+                    buffers.candidates,
+                    count);
         }
         if (count > 0) {
             count = block.selection().retainEligible(block.terms(), buffers.candidates, count);

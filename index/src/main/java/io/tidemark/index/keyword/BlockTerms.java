@@ -25,7 +25,7 @@ final class BlockTerms {
     final int[] postingOffsets;
 
     /** The only term that is present, if the sum of each candidate is its impact; otherwise -1. */
- int soleTerm = -1;
+    int soleTerm = -1;
 
     /** A term with at least this many postings is dense. */
     private final int densePostingCount;

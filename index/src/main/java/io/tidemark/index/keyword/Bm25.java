@@ -78,6 +78,7 @@ final class Bm25 {
 
     /** Returns the exact score of a row that has only one query term. */
     float scoreTerm(int term, int frequency, int length) {
-        return (float) Bm25Formula.computeTermScore(idfs[term], frequency, Bm25Formula.computeLengthNorm(length, averageLength));
+        return (float) Bm25Formula.computeTermScore(
+                idfs[term], frequency, Bm25Formula.computeLengthNorm(length, averageLength));
     }
 }

@@ -14,7 +14,7 @@ final class CandidateScorer {
     private final QueryBlock[] blocks;
     private final Bm25 bm25;
     private final TopHits topHits;
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final Prefetcher prefetcher = Prefetcher.getForThread();
 
     private final int[] blockIndexes = new int[BATCH_SIZE];
     private final int[] rows = new int[BATCH_SIZE];
@@ -83,7 +83,9 @@ final class CandidateScorer {
         prefetcher.loadLines();
         int previousKey = -1;
         for (int i = 0; i < count; i++) {
-            if (getBlock(i) instanceof SegmentBlock block && blocks[blockIndexes[i]].terms().soleTerm < 0 && block.getTermVectorKey(rows[i]) != previousKey) {
+            if (getBlock(i) instanceof SegmentBlock block
+                    && blocks[blockIndexes[i]].terms().soleTerm < 0
+                    && block.getTermVectorKey(rows[i]) != previousKey) {
                 previousKey = block.getTermVectorKey(rows[i]);
                 block.prefetchTermVector(rows[i], prefetcher);
             }

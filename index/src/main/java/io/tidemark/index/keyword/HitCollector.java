@@ -1,7 +1,6 @@
 package io.tidemark.index.keyword;
 
 import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
-import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
 
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.SearchAfter;

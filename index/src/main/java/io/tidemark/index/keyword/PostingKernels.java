@@ -1,19 +1,21 @@
 package io.tidemark.index.keyword;
 
-import java.nio.ByteOrder;
-import jdk.incubator.vector.ByteVector;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
 import static io.tidemark.index.keyword.ImpactKernels.weighImpact;
 import static io.tidemark.index.keyword.SegmentBlock.POSTING_BYTES;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
 /** The inner loops over the sparse postings in bytes [start, end) of {@link ScanBuffers#postings}. */
 final class PostingKernels {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED.length() > Long.SIZE ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Byte> BYTES =
+            ByteVector.SPECIES_PREFERRED.length() > Long.SIZE ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
     /** The bytes of the whole postings in one vector. */
     private static final int STRIDE = BYTES.length() / POSTING_BYTES * POSTING_BYTES;
     /** One bit for each lane that holds an impact. */
@@ -31,7 +33,9 @@ final class PostingKernels {
     static int retainImpacts(byte[] postings, int end, int minimumImpact) {
         int newEnd = 0;
         for (int i = 0; i < end; i += STRIDE) {
-            long lanes = ByteVector.fromArray(BYTES, postings, i).compare(VectorOperators.UGE, (byte) minimumImpact).toLong();
+            long lanes = ByteVector.fromArray(BYTES, postings, i)
+                    .compare(VectorOperators.UGE, (byte) minimumImpact)
+                    .toLong();
             for (lanes &= IMPACT_LANES; lanes != 0; lanes &= lanes - 1) {
                 int offset = i + Long.numberOfTrailingZeros(lanes) - 2;
                 if (offset < end) {

@@ -62,7 +62,7 @@ final class SegmentBlock extends Block {
         termCount = data.get(INT, 4);
         slotCount = data.get(INT, 8);
         totalLength = data.get(LONG, 16);
-inverseReferenceLength = computeInverseReferenceLength(totalLength, rowCount);
+        inverseReferenceLength = computeInverseReferenceLength(totalLength, rowCount);
         recordOffsetsStart = HEADER_BYTES + (long) Long.BYTES * slotCount;
         rowsStart = recordOffsetsStart + (long) Integer.BYTES * termCount;
         vectorsStart = rowsStart + (long) Long.BYTES * rowCount;

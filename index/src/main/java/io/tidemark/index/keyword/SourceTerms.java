@@ -47,7 +47,7 @@ record SourceTerms(Source<KeywordIndex> source, List<BlockTerms> blocks) {
 
     /** Runs each lookup step for many blocks before the next one, so that their cache misses overlap. */
     static void findTerms(TermKey[] keys, List<BlockTerms> blocks) {
-        Prefetcher prefetcher = new Prefetcher();
+        Prefetcher prefetcher = Prefetcher.getForThread();
         int batchSize = 1 + LOOKUPS_PER_BATCH / Math.max(1, keys.length);
         for (int start = 0; start < blocks.size(); start += batchSize) {
             int end = Math.min(blocks.size(), start + batchSize);

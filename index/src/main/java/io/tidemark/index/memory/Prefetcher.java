@@ -14,12 +14,23 @@ public final class Prefetcher {
     @SuppressWarnings("restricted")
     private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+    private static final ThreadLocal<Prefetcher> INSTANCES = ThreadLocal.withInitial(Prefetcher::new);
+
     private final long[] addresses = new long[256];
     private int count;
 
     /** Stored so that the compiler cannot remove the loads. */
     @SuppressWarnings("UnusedVariable")
     private int checksum;
+
+    private Prefetcher() {}
+
+    /** Returns the calling thread's instance, without any lines that a failed caller left in it. */
+    public static Prefetcher getForThread() {
+        Prefetcher prefetcher = INSTANCES.get();
+        prefetcher.count = 0;
+        return prefetcher;
+    }
 
     /** Queues the line at {@code offset} of an off-heap segment. An offset outside the segment is ignored. */
     public void addLine(MemorySegment segment, long offset) {

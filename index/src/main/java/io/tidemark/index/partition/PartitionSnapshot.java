@@ -22,18 +22,20 @@ import org.jspecify.annotations.Nullable;
 /** One partition at one timestamp. It keeps its files mapped until it is closed. */
 public final class PartitionSnapshot implements AutoCloseable {
     private final SourceList sources;
+    private final List<RowSource> largestFirst;
     private final long snapshotTs;
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
     PartitionSnapshot(SourceList sources, long snapshotTs) {
         this.sources = sources;
+        this.largestFirst = sources.listLargestFirst(snapshotTs);
         this.snapshotTs = snapshotTs;
     }
 
     /** Returns sources that are valid until {@link #close()}. */
     public <I> PartitionSources<I> getSources(IndexComponent<I> component) {
-        List<PartitionSources.Source<I>> result = new ArrayList<>(sources.largestFirst.size());
-        for (RowSource source : sources.largestFirst) {
+        List<PartitionSources.Source<I>> result = new ArrayList<>(largestFirst.size());
+        for (RowSource source : largestFirst) {
             if (source.mayHaveVisibleRows(snapshotTs)) {
                 result.add(new PartitionSources.Source<>(
                         source.getRows(),
@@ -61,7 +63,7 @@ public final class PartitionSnapshot implements AutoCloseable {
      */
     public StoredDocuments scanDocuments(long collectionId, ScanRequest request) {
         DocumentKey after = new DocumentKey(collectionId, request.getAfterId());
-        List<Iterator<DocumentKey>> sourceKeys = sources.newestFirst.stream()
+        List<Iterator<DocumentKey>> sourceKeys = largestFirst.stream()
                 .filter(source -> source.hasVersions() || source.mayHaveVisibleRows(snapshotTs))
                 .map(source -> source.iterateKeysAfter(after))
                 .toList();
@@ -90,7 +92,7 @@ public final class PartitionSnapshot implements AutoCloseable {
         if (version != RowSource.NO_VERSION) {
             document.setVersion(version);
         }
-        for (RowSource source : sources.largestFirst) {
+        for (RowSource source : largestFirst) {
             int row = source.mayHaveVisibleRows(snapshotTs) ? source.findVisibleRow(key, snapshotTs) : -1;
             if (row >= 0) {
                 StoredText stored = source.getIndex(StoredTextComponent.INSTANCE);

@@ -17,10 +17,13 @@ final class SourceList implements AutoCloseable {
     final List<Segment> segments;
     final List<Segment> runs;
     final List<HeadSource> heads;
-    /** The order in which a lane raises its score threshold soonest. */
-    final List<RowSource> largestFirst;
-    /** The order in which a recently edited key is found soonest. */
+    /** Without history segments, in the order in which a recently edited key is found soonest. */
     final List<RowSource> newestFirst;
+
+    private final List<RowSource> largestFirst;
+    private final List<RowSource> largestFirstWithoutHistory;
+    /** No history segment has a row that is visible at or above this timestamp. */
+    private final long historyEndTs;
 
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -34,10 +37,24 @@ final class SourceList implements AutoCloseable {
         List<RowSource> sources = Stream.of(this.segments, this.runs, this.heads)
                 .<RowSource>flatMap(List::stream)
                 .toList();
-        newestFirst = List.copyOf(sources.reversed());
+        newestFirst = removeHistory(sources.reversed());
         largestFirst = sources.stream()
                 .sorted(Comparator.comparingInt(source -> -source.getRows().getRowCount()))
                 .toList();
+        largestFirstWithoutHistory = removeHistory(largestFirst);
+        historyEndTs = Stream.concat(segments.stream(), runs.stream())
+                .mapToLong(segment -> segment.getInfo().getExpiresTs())
+                .max()
+                .orElse(0);
+    }
+
+    private static List<RowSource> removeHistory(List<RowSource> sources) {
+        return sources.stream().filter(source -> !source.isHistory()).toList();
+    }
+
+    /** Returns the sources that a snapshot needs, in the order in which a lane raises its score threshold soonest. */
+    List<RowSource> listLargestFirst(long snapshotTs) {
+        return snapshotTs >= historyEndTs ? largestFirstWithoutHistory : largestFirst;
     }
 
     static List<Segment> sortByTimestamp(List<Segment> segments) {

@@ -55,6 +55,23 @@ final class EndTimestamps {
         return endTs == 0 ? RowTable.NOT_ENDED : endTs;
     }
 
+    /** Returns a bit for each row that has not ended at {@code snapshotTs}. Without branches, the cache misses overlap. */
+    long findLiveRows(int[] rows, int startIndex, int count, long snapshotTs) {
+        long ended = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[startIndex + i];
+            ended |= ((endedWords[row >> 6] >>> row) & 1) << i;
+        }
+        long live = (count == Long.SIZE ? -1L : (1L << count) - 1) & ~ended;
+        for (; ended != 0; ended &= ended - 1) {
+            int i = Long.numberOfTrailingZeros(ended);
+            long endTs = timestamps.getAtIndex(JAVA_LONG, rows[startIndex + i]);
+            // Negative if endTs is above the snapshot, or zero.
+            live |= (((snapshotTs - endTs) | (endTs - 1)) >>> 63) << i;
+        }
+        return live;
+    }
+
     int getLogLength() {
         return logLength;
     }

@@ -25,7 +25,9 @@ public final class MergePolicy {
      */
     private static final int MINIMUM_SIZE = 64;
 
-    private static final int MAX_HISTORY_SEGMENT_COUNT = 8;
+    /** Fresh queries skip them, and at the default retention most expire before there are this many. */
+    private static final int MAX_HISTORY_SEGMENT_COUNT = 32;
+
     private static final int HISTORY_MERGE_WIDTH = 4;
 
     /** A segment is rewritten by itself once one in this many of its rows is in a dropped collection. */

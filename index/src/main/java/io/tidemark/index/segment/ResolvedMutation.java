@@ -31,7 +31,7 @@ public record ResolvedMutation(
     /**
      * Returns null if the mutation changes nothing.
      *
-     * @param newestFirst every earlier operation of the partition; read only for a conditional mutation
+     * @param newestFirst every earlier operation of the partition, without history segments; read only for a conditional mutation
      */
     public static @Nullable ResolvedMutation resolveMutation(Mutation mutation, List<? extends RowSource> newestFirst) {
         Operation operation = mutation.operation();
@@ -54,9 +54,6 @@ public record ResolvedMutation(
     /** The newest source with an operation on the key decides, so a row need not have its end from a newer source. */
     private static @Nullable SourceRow findLiveRow(DocumentKey key, List<? extends RowSource> newestFirst) {
         for (RowSource source : newestFirst) {
-            if (source.isHistory()) {
-                continue;
-            }
             int row = source.getRowTable().findLiveRow(key);
             if (row >= 0) {
                 return new SourceRow(source, row);

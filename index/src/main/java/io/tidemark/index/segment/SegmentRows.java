@@ -135,6 +135,13 @@ final class SegmentRows implements RowTable {
     }
 
     @Override
+    public long findVisibleRows(int[] rows, int startIndex, int count, long snapshotTs) {
+        return snapshotTs >= maxCommitTs
+                ? ends.findLiveRows(rows, startIndex, count, snapshotTs)
+                : RowTable.super.findVisibleRows(rows, startIndex, count, snapshotTs);
+    }
+
+    @Override
     public long getMaxCommitTs() {
         return maxCommitTs;
     }

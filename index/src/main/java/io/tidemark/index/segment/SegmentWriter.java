@@ -57,7 +57,7 @@ public final class SegmentWriter {
     /**
      * Writes one partition's {@code mutations}, which are all of those in (afterTs, throughTs], in commit order.
      *
-     * @param olderSources the partition through {@code afterTs}, newest first; only read, and only for mutations that are
+     * @param olderSources the partition through {@code afterTs} without history segments, newest first; only read, and only for mutations that are
      *     {@linkplain ResolvedMutation#isConditional conditional}
      */
     public List<SegmentInfo> flushMutations(

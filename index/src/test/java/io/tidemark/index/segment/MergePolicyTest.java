@@ -45,7 +45,7 @@ class MergePolicyTest {
 
     @Test
     void mergesOnlyUnexpiredHistory() {
-        List<SegmentInfo> history = IntStream.rangeClosed(1, 12)
+        List<SegmentInfo> history = IntStream.rangeClosed(1, 36)
                 .mapToObj(timestamp -> createSegment(timestamp, 2000, timestamp))
                 .toList();
         assertThat(MergePolicy.listExpiredSegments(history, 3)).isEqualTo(history.subList(0, 3));

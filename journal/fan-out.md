@@ -36,6 +36,8 @@ lane. A last page with a full window repeats the lane at the fused list's length
 
 ## Admission control
 
+[admission.md](admission.md) has the limit that replaced the one below; the queue is unchanged.
+
 A fixed concurrency limit cannot fit both 2 cores and 400 readers, and refusing on latency alone refuses on a cold JVM. The
 limit adapts to hold the median at 45 ms, and shrinks only while at least half of it is in use. Reads over the limit queue.
 Only a queue that has not drained for 700 ms counts as overload.

@@ -52,7 +52,7 @@ Both left 2 to 3 cores unused. The 540 answers a second at an offered 3,200 are 
 60 ms. One side-by-side run supports that: with a minimum of 64, refusals at 1,500 queries/s fell from 23% to 2%, and at 1,100 from
 20% to 7%. We did not adopt it: write p99 was 183 to 204 ms, and a cluster that really serves only 300 queries/s would then admit
 reads that take over 200 ms. The limit should follow the readers' queueing delay, not the whole latency, much of which is
-fixed waits that a lower limit cannot shorten. That is the next thing to try.
+fixed waits that a lower limit cannot shorten. [admission.md](admission.md) has what replaced it.
 
 ## What is left
 

@@ -26,6 +26,9 @@ final class PendingBatch {
     // The shard's ranges that start by the deadline, from the batch's creation through scannedTs.
     private final List<ShardRange> ranges = new ArrayList<>();
     private long scannedTs;
+    /** A member has shown that no entry through this index holds the batch. */
+    private long absentThroughIndex = -1;
+
     private AppendReply reply = AppendReply.getDefaultInstance();
 
     /** {@code latestTs} is a cut that is already committed, so every record commits above it. */
@@ -59,6 +62,10 @@ final class PendingBatch {
     void addReply(AppendReply newReply) {
         if (reply.getOutcome() != AppendReply.Outcome.APPLIED && newReply.getOutcome() != AppendReply.Outcome.UNKNOWN) {
             reply = newReply;
+        }
+        if (newReply.hasAppliedIndex()
+                && !ShardState.isExpired(batch.getCommitDeadlineTs(), newReply.getMaxDeadlineTs())) {
+            absentThroughIndex = Math.max(absentThroughIndex, newReply.getAppliedIndex());
         }
     }
 
@@ -94,8 +101,9 @@ final class PendingBatch {
             }
             return true;
         }
-        // Without a reply, the batch could be in any range of its shard.
-        if (scannedTs >= batch.getCommitDeadlineTs() && (isApplied || ranges.isEmpty())) {
+        // Without a reply, the batch could be in any range of its shard that no member has checked.
+        boolean isAbsent = ranges.isEmpty() || ranges.getLast().getLastIndex() <= absentThroughIndex;
+        if (scannedTs >= batch.getCommitDeadlineTs() && (isApplied || isAbsent)) {
             records.forEach(voidSink);
             return true;
         }

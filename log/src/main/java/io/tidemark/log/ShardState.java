@@ -103,7 +103,10 @@ final class ShardState {
     synchronized AppendReply findBatch(BatchId id) {
         AcceptedBatch batch = acceptedBatches.get(id);
         return batch == null
-                ? AppendReply.getDefaultInstance()
+                ? AppendReply.newBuilder()
+                        .setAppliedIndex(getAppliedIndex())
+                        .setMaxDeadlineTs(maxDeadlineTs)
+                        .build()
                 : AppendReply.newBuilder()
                         .setOutcome(AppendReply.Outcome.APPLIED)
                         .setFirstSequence(batch.getFirstSequence())
@@ -183,7 +186,7 @@ final class ShardState {
         snapshot.getBatchesList().forEach(batch -> acceptedBatches.put(batch.getId(), batch));
     }
 
-    private static boolean isExpired(long commitDeadlineTs, long maxDeadlineTs) {
+    static boolean isExpired(long commitDeadlineTs, long maxDeadlineTs) {
         return commitDeadlineTs + DEDUPLICATION_WINDOW_MICROS <= maxDeadlineTs;
     }
 

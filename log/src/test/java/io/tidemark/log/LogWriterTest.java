@@ -12,6 +12,8 @@ import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.WriterSimulation.Commit;
 import io.tidemark.log.WriterSimulation.Shard;
 import io.tidemark.log.WriterSimulation.Write;
+import io.tidemark.log.proto.BatchId;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,27 @@ class LogWriterTest {
 
         assertThat(simulation.writes.stream().filter(write -> getLatencyMs(write) > 200))
                 .hasSizeBetween(1, 10);
+        assertThat(simulation.listCommits()).hasSameSizeAs(simulation.writes);
+    }
+
+    @Test
+    void movesABatchThatAShardLacksAlthoughItSequencedAnotherWritersBatch() {
+        WriterSimulation simulation = simulateLoad(5, 4_000);
+        Shard shard = simulation.shards.getFirst();
+        simulation.scheduleAction(500, () -> shard.commitDelayMs = 8_000);
+        simulation.scheduleAction(
+                1_000,
+                () -> WriterSimulation.applyBatch(
+                        shard,
+                        LogFormat.buildBatch(
+                                BatchId.newBuilder().setWriterId(2).build(),
+                                0,
+                                List.of(TestRecords.buildRecord(1, "other", 0, 0)))));
+
+        simulation.runUntil(20_000);
+
+        assertThat(simulation.writes)
+                .allSatisfy(write -> assertThat(write.result()).isCompleted());
         assertThat(simulation.listCommits()).hasSameSizeAs(simulation.writes);
     }
 

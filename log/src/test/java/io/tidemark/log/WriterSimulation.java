@@ -176,7 +176,7 @@ final class WriterSimulation {
         });
     }
 
-    private static AppendReply applyBatch(Shard shard, Batch batch) {
+    static AppendReply applyBatch(Shard shard, Batch batch) {
         shard.log.add(batch);
         return shard.state.applyBatch(1, shard.log.size() - 1, batch);
     }

@@ -36,13 +36,16 @@ final class FollowerAppender extends LogAppenderBase {
 
     private static final long RETRY_INTERVAL_MS = 50;
 
+    private final GuardedTransport transport;
     private final BlockingQueue<Boolean> signals = new ArrayBlockingQueue<>(1);
     private volatile long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean isReachable = true;
 
-    FollowerAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+    FollowerAppender(
+            GuardedTransport transport, RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
         super(division, leaderState, follower);
+        this.transport = transport;
     }
 
     @Override
@@ -127,7 +130,8 @@ final class FollowerAppender extends LogAppenderBase {
         resetHeartbeatTrigger();
         Timestamp sendTime = Timestamp.currentTime();
         follower.updateLastRpcSendTime(entries.isEmpty());
-        AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
+        // No heartbeat runs beside the request, so a slow fsync would otherwise make the leader step down.
+        AppendEntriesReplyProto reply = transport.appendEntries(request, follower::updateLastRpcResponseTime);
         follower.updateLastRpcResponseTime();
         follower.updateLastRespondedAppendEntriesSendTime(sendTime);
         switch (reply.getResult()) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
@@ -51,6 +52,7 @@ final class GuardedTransport implements RaftServerRpc {
     private static final Logger LOG = LoggerFactory.getLogger(GuardedTransport.class);
     private static final Duration CONTROL_TIMEOUT = Duration.ofMillis(500);
     private static final Duration DATA_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(100);
     private static final Duration STATUS_RETRY_INTERVAL = Duration.ofMillis(100);
     private static final int STATUS_ATTEMPTS_PER_WARNING = 100;
 
@@ -86,7 +88,7 @@ final class GuardedTransport implements RaftServerRpc {
     }
 
     FollowerAppender createAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-        FollowerAppender appender = new FollowerAppender(division, state, follower);
+        FollowerAppender appender = new FollowerAppender(this, division, state, follower);
         appenders.put(follower.getId(), appender);
         return appender;
     }
@@ -115,13 +117,32 @@ final class GuardedTransport implements RaftServerRpc {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        return appendEntries(request, () -> {});
+    }
+
+    /**
+     * @param livenessListener called on an event loop whenever the follower proves to be in the request's term while the
+     *     request is still running
+     */
+    AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request, Runnable livenessListener)
+            throws IOException {
         Duration timeout = request.getEntriesCount() == 0 ? CONTROL_TIMEOUT : DATA_TIMEOUT;
         String address = getRecipient(request.getServerRequest());
         CompletableFuture<RatisMessage> reply = appendStreams.sendRequest(address, wrapRequest(request));
         try {
-            return AppendEntriesReplyProto.parseFrom(reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS)
-                    .getPayload()
-                    .toByteArray());
+            for (long waitCount = timeout.dividedBy(LIVENESS_INTERVAL); ; ) {
+                try {
+                    return AppendEntriesReplyProto.parseFrom(
+                            reply.get(LIVENESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+                                    .getPayload()
+                                    .toByteArray());
+                } catch (TimeoutException exception) {
+                    if (--waitCount == 0) {
+                        throw exception;
+                    }
+                    checkLiveness(address, request.getLeaderTerm(), livenessListener);
+                }
+            }
         } catch (ExecutionException | TimeoutException exception) {
             throw createCallFailure(address, Throwables.getRootCause(exception));
         } catch (InterruptedException exception) {
@@ -130,6 +151,21 @@ final class GuardedTransport implements RaftServerRpc {
         } finally {
             reply.cancel(false);
         }
+    }
+
+    private void checkLiveness(String address, long term, Runnable listener) {
+        var status = RaftServiceGrpc.newFutureStub(context.getChannel(address))
+                .withDeadlineAfter(CONTROL_TIMEOUT)
+                .getMemberStatus(
+                        MemberStatusRequest.newBuilder().setGroupName(groupName).build());
+        status.addListener(
+                () -> {
+                    if (status.state() == Future.State.SUCCESS
+                            && status.resultNow().getTerm() == term) {
+                        listener.run();
+                    }
+                },
+                Runnable::run);
     }
 
     @Override

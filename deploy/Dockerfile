@@ -6,7 +6,7 @@ RUN bin/package
 
 FROM eclipse-temurin:25-jdk
 COPY --from=build /source/target/tidemark /opt/tidemark
-RUN useradd --system --uid 7700 --user-group --home-dir /var/lib/tidemark tidemark \
+RUN useradd --uid 7700 --user-group --home-dir /var/lib/tidemark tidemark \
     && install --directory --owner tidemark --group tidemark --mode 700 /var/lib/tidemark
 USER 7700
 WORKDIR /var/lib/tidemark

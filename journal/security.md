@@ -54,6 +54,12 @@ Each cell is without / with credentials. Both clusters failed the latency gates 
 in trial 4, which had only 20 samples a class. The cold trial differs most: the cluster with credentials failed 1,309 of 19,286
 queries, and the other 166. The warm median latency rose by 0.3 to 0.6 ms. The cost at saturation, where messages are batched, was not measured.
 
+## Across hosts
+
+Five nodes and a client ran in six network namespaces on one bridge. A node without credentials, and one whose certificate lacked
+its address, both refused to start. `verify` found no violation over HTTPS, before and after the authority was replaced in three
+rolling restarts. The old node certificate was then refused, and so was TLS 1.1 on the public port.
+
 ## Console
 
 The three lists are three searches: the first that succeeds fixes `snapshot_ts` for the others. One deep hybrid page would also

@@ -109,7 +109,9 @@ export async function startFixture({ hasCredentials }) {
   async function writeDocuments(collection, request) {
     const path = `/v1/collections/${collection}`;
     const { commit_ts } = await callApi("POST", `${path}/write`, request);
-    await callApi("POST", `${path}/search`, { query: "any", min_ts: commit_ts, timeout_ms: 30_000 });
+    const { vector_dimensions } = await callApi("GET", path);
+    const vector = vector_dimensions && Array(vector_dimensions).fill(1);
+    await callApi("POST", `${path}/search`, { query: "any", vector, min_ts: commit_ts, timeout_ms: 30_000 });
     return commit_ts;
   }
 

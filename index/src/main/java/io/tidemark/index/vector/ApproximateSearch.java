@@ -20,7 +20,9 @@ final class ApproximateSearch {
     /** Bounds the memory of a scan that meets a very large number of duplicates. */
     private static final int MAX_CANDIDATE_COUNT = 1 << 16;
 
+    private static final int FIRST_ROWS_PER_HIT = 2;
     private static final int TARGET_COUNT_FACTOR = 4;
+    private static final double EXPECTED_EXCESS = 1.8;
     private static final double PREDICTION_INTERVAL_FACTOR = 1.4;
 
     private final QueryScorer scorer;
@@ -35,11 +37,12 @@ final class ApproximateSearch {
     /** The rows of this level and above have been scored. */
     private int endLevel = END_LEVEL;
 
-    // The state of the current scan. The candidates include every match with a level in [minimumLevel, endLevel).
+    // The state of the current scan. The candidates include every match, and maybe invisible rows, with a level in [minimumLevel, endLevel).
     private int minimumLevel = END_LEVEL;
     private int targetCount;
     private int candidateCount;
     private boolean isLevelPartlyScored;
+    private long scannedBlockCount;
     private double scannedMatchCount;
     private double nextPredictionMatchCount;
 
@@ -56,12 +59,12 @@ final class ApproximateSearch {
         this.targetCount = Math.min(MAX_CANDIDATE_COUNT, targetCount);
         this.hits = hits;
         this.buffer = buffer;
+        totalMatchCount = layouts.stream()
+                .map(BlockLayout::source)
+                .filter(SourceRows::isSegment)
+                .mapToDouble(SourceRows::getEstimatedMatchCount)
+                .sum();
         scans = layouts.stream().map(SourceScan::new).toList();
-        double matchCount = 0;
-        for (SourceScan scan : scans) {
-            matchCount += scan.matchWeight * scan.layout.source().getEstimatedMatchCount();
-        }
-        totalMatchCount = matchCount;
     }
 
     /** Returns the searches of the next scan, or none if the partition is finished. Call {@link #scoreLevels} first. */
@@ -76,6 +79,7 @@ final class ApproximateSearch {
             histogram.clear();
         }
         minimumLevel = requiredLevel;
+        scannedBlockCount = 0;
         scannedMatchCount = 0;
         nextPredictionMatchCount = 0;
         return scans;
@@ -86,8 +90,13 @@ final class ApproximateSearch {
         if (!isLevelPartlyScored && Math.max(minimumLevel, computeRequiredLevel()) >= endLevel) {
             return false;
         }
-        // The required level cannot rise until no row is missing, so the levels up to then need no order.
-        int level = histogram.findLevel(minimumLevel, endLevel, leadingScores.countMissingRows());
+        updateHistogram();
+        // The required level cannot rise until no row is missing, so the levels up to then need no order. The highest go
+        // first nevertheless, so that few later rows displace a hit.
+        long rowCount = Math.min(
+                leadingScores.countMissingRows(),
+                endLevel == END_LEVEL ? FIRST_ROWS_PER_HIT * leadingScores.getCapacity() : Long.MAX_VALUE);
+        int level = histogram.findLevel(minimumLevel, endLevel, rowCount);
         if (level < endLevel - 1 || histogram.getCount(level) > 0) {
             scoreCandidates(level);
         }
@@ -111,8 +120,9 @@ final class ApproximateSearch {
     /** Scores the candidates in [level, endLevel), which is a single level after the leading ones. */
     private void scoreCandidates(int level) {
         for (SourceScan scan : scans) {
-            for (int index = 0; index < scan.candidates.getCount(); ) {
+            for (int index = 0; index < scan.candidates.count; ) {
                 index = scan.candidates.selectRows(index, (byte) level, (byte) (endLevel - 1), buffer);
+                scan.layout.source().removeInvisibleRows(buffer);
                 if (isInLeadingLevels) {
                     offerLeadingRows(scan.layout.source());
                 } else {
@@ -150,13 +160,30 @@ final class ApproximateSearch {
     private void removeCandidatesBelow(int level) {
         candidateCount = 0;
         for (SourceScan scan : scans) {
-            scan.candidates.removeRowsBelow(level);
-            candidateCount += scan.candidates.getCount();
+            CandidateList candidates = scan.candidates;
+            candidates.retainRows(0, i -> candidates.levels[i] >= level && candidates.levels[i] < endLevel);
+            scan.countedCount = candidates.count;
+            candidateCount += candidates.count;
+        }
+    }
+
+    private void predictMinimumLevel() {
+        nextPredictionMatchCount = PREDICTION_INTERVAL_FACTOR * scannedMatchCount;
+        updateHistogram();
+        minimumLevel = histogram.predictLevel(
+                minimumLevel, endLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount));
+    }
+
+    private void updateHistogram() {
+        for (SourceScan scan : scans) {
+            histogram.addRows(scan.candidates, scan.countedCount);
+            scan.countedCount = scan.candidates.count;
         }
     }
 
     /** Leaves the lower levels to a later scan. If only one level is left, its rows need no order and are scored now. */
     private void shrinkCandidates() {
+        updateHistogram();
         if (minimumLevel == endLevel - 1) {
             isLevelPartlyScored = true;
             scoreCandidates(minimumLevel);
@@ -170,13 +197,15 @@ final class ApproximateSearch {
 
     private final class SourceScan implements SourceSearch {
         final BlockLayout layout;
-        final CandidateList candidates = new CandidateList();
-        /** A head has no weight in the scan's progress, because its number of matches is unknown. */
-        final int matchWeight;
+        final CandidateList candidates;
+        /** The number of candidates that the histogram includes. */
+        int countedCount;
 
         SourceScan(BlockLayout layout) {
             this.layout = layout;
-            matchWeight = layout.source().getIndex().isSortedByCollection() ? 1 : 0;
+            int matchCount = layout.source().getEstimatedMatchCount();
+            candidates = new CandidateList(
+                    (int) Math.min(matchCount, EXPECTED_EXCESS * targetCount * matchCount / (totalMatchCount + 1)));
         }
 
         @Override
@@ -201,34 +230,27 @@ final class ApproximateSearch {
 
         @Override
         public void searchBlocks(int firstBlock, int endBlock) {
+            SourceRows source = layout.source();
             for (int block = firstBlock; block < endBlock; ) {
-                // The first rows would all become candidates, so they are taken in small steps.
-                int stopBlock = minimumLevel == MIN_LEVEL && totalMatchCount > targetCount
-                        ? Math.min(endBlock, block + 2)
-                        : endBlock;
-                scannedMatchCount += matchWeight * layout.scanBlocks(block, stopBlock, minimumLevel, buffer);
-                addCandidates();
+                // A low minimum level admits most rows, so the first steps are small.
+                int stopBlock = Math.min(endBlock, block + Math.clamp(scannedBlockCount, 1, BlockMasks.CAPACITY));
+                scannedBlockCount += stopBlock - block;
+                int startIndex = candidates.count;
+                double matchCount = layout.scanBlocks(block, stopBlock, minimumLevel, buffer, candidates);
+                if (source.isSegment()) {
+                    scannedMatchCount += matchCount;
+                } else {
+                    // A head's number of matches is unknown, so it is not part of the scan's progress.
+                    candidates.retainRows(startIndex, i -> source.isMatch(candidates.rows[i]));
+                }
+                candidateCount += candidates.count - startIndex;
                 if (scannedMatchCount > nextPredictionMatchCount) {
-                    nextPredictionMatchCount = PREDICTION_INTERVAL_FACTOR * scannedMatchCount;
-                    minimumLevel = histogram.predictLevel(
-                            minimumLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount));
+                    predictMinimumLevel();
                 }
                 if (candidateCount > MAX_CANDIDATE_COUNT) {
                     shrinkCandidates();
                 }
                 block = stopBlock;
-            }
-        }
-
-        private void addCandidates() {
-            SourceRows source = layout.source();
-            for (int i = 0; i < buffer.count; i++) {
-                byte level = buffer.levels[i];
-                if (level < endLevel && source.isMatch(buffer.rows[i])) {
-                    candidates.addRow(buffer.rows[i], level);
-                    histogram.addRow(level);
-                    candidateCount++;
-                }
             }
         }
     }

@@ -12,10 +12,10 @@ sealed interface BlockLayout permits RowLayout, ListLayout, FloatLayout {
     int getEndBlock();
 
     /**
-     * Fills {@code buffer} with the rows of at most {@link BlockMasks#CAPACITY} blocks that reach {@code minimumLevel} and
-     * are in the filter's bit set, and with their levels.
+     * Appends to {@code candidates} the rows of at most {@link BlockMasks#CAPACITY} blocks that reach {@code minimumLevel}
+     * and are in the filter's bit set.
      *
      * @return an estimate of the filter's matches in the blocks, at any level
      */
-    double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer);
+    double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates);
 }

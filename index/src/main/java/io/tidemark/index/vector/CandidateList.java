@@ -1,37 +1,53 @@
 package io.tidemark.index.vector;
 
+import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
+
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The matches that a scan found in one source, in scan order, with their levels. */
+/** The rows that a scan found in one source, in scan order, with their levels. */
 final class CandidateList {
     private static final VectorSpecies<Byte> BYTES = CodeScanKernel.BYTES;
 
-    private int[] rows = new int[BYTES.length()];
+    int[] rows;
     /** Its length is a multiple of the vector width. */
-    private byte[] levels = new byte[BYTES.length()];
+    byte[] levels;
 
-    private int count;
+    int count;
 
-    int getCount() {
-        return count;
+    CandidateList(int expectedCount) {
+        rows = new int[(expectedCount / BLOCK_ROW_COUNT + 2) * BLOCK_ROW_COUNT];
+        levels = new byte[rows.length];
     }
 
-    void addRow(int row, byte level) {
-        if (count == rows.length) {
-            rows = Arrays.copyOf(rows, 4 * count);
-            levels = Arrays.copyOf(levels, 4 * count);
+    /** Appends the slots of the buffer's selection, for the caller to replace with their rows. */
+    void addSlots(RowBuffer buffer) {
+        BlockMasks selection = buffer.selection;
+        int index = count;
+        for (long blocks = selection.activeBlocks; blocks != 0; blocks &= blocks - 1) {
+            if (index + BLOCK_ROW_COUNT > rows.length) {
+                rows = Arrays.copyOf(rows, 2 * rows.length);
+                levels = Arrays.copyOf(levels, rows.length);
+            }
+            int i = Long.numberOfTrailingZeros(blocks);
+            int firstSlot = (selection.firstBlock + i) * BLOCK_ROW_COUNT;
+            for (long mask = selection.masks[i]; mask != 0; mask &= mask - 1) {
+                int lane = Long.numberOfTrailingZeros(mask);
+                rows[index] = firstSlot + lane;
+                levels[index++] = buffer.blockLevels[i * BLOCK_ROW_COUNT + lane];
+            }
         }
-        rows[count] = row;
-        levels[count++] = level;
+        count = index;
     }
 
-    void removeRowsBelow(int minimumLevel) {
-        int keptCount = 0;
-        for (int i = 0; i < count; i++) {
-            if (levels[i] >= minimumLevel) {
+    /** Removes the rows from {@code startIndex} on that fail {@code isKept}, which takes an index and may change its entry. */
+    void retainRows(int startIndex, IntPredicate isKept) {
+        int keptCount = startIndex;
+        for (int i = startIndex; i < count; i++) {
+            if (isKept.test(i)) {
                 rows[keptCount] = rows[i];
                 levels[keptCount++] = levels[i];
             }
@@ -42,7 +58,7 @@ final class CandidateList {
     /**
      * Fills {@code buffer} with the rows whose level is in [minimumLevel, maximumLevel], starting at {@code startIndex}.
      *
-     * @return the {@code startIndex} of the next call; at least {@link #getCount()} at the end
+     * @return the {@code startIndex} of the next call; at least {@link #count} at the end
      */
     int selectRows(int startIndex, byte minimumLevel, byte maximumLevel, RowBuffer buffer) {
         int rowCount = 0;

@@ -1,5 +1,7 @@
 package io.tidemark.index.vector;
 
+import static io.tidemark.index.vector.NativeMemory.ADDRESS_MASK;
+import static io.tidemark.index.vector.NativeMemory.ALL;
 import static io.tidemark.text.Embedding.DIMENSION_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static jdk.incubator.vector.VectorOperators.ADD;
@@ -10,6 +12,7 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
@@ -138,17 +141,28 @@ final class EmbeddingScorer implements QueryScorer {
     @Override
     public void scoreRows(SourceRows source, float minimumScore, RowBuffer buffer) {
         MemorySegment vectors = source.getStorage().vectors();
+        long address = NativeMemory.getAddress(vectors, 0, vectors.byteSize());
+        int rowCapacity = source.getStorage().getRowCapacity();
         int[] rows = buffer.rows;
+        int rowCount = buffer.count;
         // Java has no prefetch instruction; a short loop of independent loads overlaps the cache misses.
         int checksum = 0;
-        for (int i = 0; i < buffer.count; i++) {
-            checksum += vectors.get(JAVA_BYTE, (long) rows[i] * DIMENSION_COUNT);
+        for (int i = 0; i < rowCount; i++) {
+            long offset = (long) Objects.checkIndex(rows[i], rowCapacity) * DIMENSION_COUNT;
+            checksum += ALL.get(JAVA_BYTE, (address + offset) & ADDRESS_MASK);
         }
         buffer.prefetchChecksum = checksum;
+        computeProducts(address, rows, rowCount, buffer.products);
         long squaredBound = computeSquaredBound(minimumScore);
-        for (int i = 0; i < buffer.count; i++) {
-            long products = computeProducts(vectors, rows[i]);
+        for (int i = 0; i < rowCount; i++) {
+            long products = buffer.products[i];
             buffer.scores[i] = canReachScore(products, squaredBound) ? computeScore(products) : Float.NaN;
+        }
+    }
+
+    private void computeProducts(long address, int[] rows, int rowCount, long[] products) {
+        for (int i = 0; i < rowCount; i++) {
+            products[i] = computeProducts(address + (long) rows[i] * DIMENSION_COUNT);
         }
     }
 
@@ -156,12 +170,12 @@ final class EmbeddingScorer implements QueryScorer {
      * Returns the row's dot product with the query in the high 32 bits and its squared norm in the low 32 bits, so that
      * one reduction yields both. Row components are at least -127, so the sum of two products fits a short.
      */
-    private long computeProducts(MemorySegment vectors, int row) {
+    private long computeProducts(long address) {
         IntVector dots = ShortVector.zero(SHORTS).reinterpretAsInts();
         IntVector squares = dots;
         for (int pair = 0; pair < PAIR_COUNT; pair += SHORTS.length()) {
             ShortVector pairs = ShortVector.fromMemorySegment(
-                    SHORTS, vectors, (long) row * DIMENSION_COUNT + 2L * pair, ByteOrder.LITTLE_ENDIAN);
+                    SHORTS, ALL, (address + 2L * pair) & ADDRESS_MASK, ByteOrder.LITTLE_ENDIAN);
             ShortVector even = pairs.lanewise(LSHL, 8).lanewise(ASHR, 8);
             ShortVector odd = pairs.lanewise(ASHR, 8);
             IntVector pairDots = even.mul(ShortVector.fromArray(SHORTS, evenComponents, pair))

@@ -27,12 +27,13 @@ record FloatLayout(SourceRows source, FloatTable table, int slotCount, SignQuant
     }
 
     @Override
-    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer) {
+    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         int matchCount = buffer.selection.selectSlots(firstBlock, endBlock, 0, slotCount, source.getFilterBits());
         SignScanKernel.scanBlocks(table.codes(), query, minimumLevel, buffer);
-        buffer.expandSelection();
-        for (int i = 0; i < buffer.count; i++) {
-            buffer.rows[i] = table.getRow(buffer.rows[i]);
+        int startIndex = candidates.count;
+        candidates.addSlots(buffer);
+        for (int i = startIndex; i < candidates.count; i++) {
+            candidates.rows[i] = table.getRow(candidates.rows[i]);
         }
         return matchCount;
     }

@@ -32,7 +32,7 @@ final class HitCollector {
         }
         if (!topHits.offerHit(score, source.getRows(), row)
                 && score != afterScore
-                && source.getIndex().isSortedByCollection()) {
+                && source.isSegment()) {
             rejectedSource = source;
             rejectedScore = score;
             rejectedRow = row;

@@ -20,8 +20,11 @@ final class LevelHistogram {
         Arrays.fill(counts, 0);
     }
 
-    void addRow(int level) {
-        counts[level - MIN_LEVEL]++;
+    /** Counts the entries of {@code candidates} from {@code startIndex} on. */
+    void addRows(CandidateList candidates, int startIndex) {
+        for (int i = startIndex; i < candidates.count; i++) {
+            counts[candidates.levels[i] - MIN_LEVEL]++;
+        }
     }
 
     int getCount(int level) {
@@ -38,14 +41,14 @@ final class LevelHistogram {
     }
 
     /**
-     * Predicts a level, at least {@code minimumLevel}, that {@code targetCount} rows will reach, assuming that the {@code
+     * Predicts a level, at least {@code minimumLevel}, that {@code targetCount} rows below {@code endLevel} will reach, assuming that the {@code
      * scannedFraction} of the rows so far is a random sample.
      */
-    int predictLevel(int minimumLevel, double targetCount, double scannedFraction) {
+    int predictLevel(int minimumLevel, int endLevel, double targetCount, double scannedFraction) {
         double expectedCount = targetCount * scannedFraction;
         double requiredCount = expectedCount + SAFETY_FACTOR * (Math.sqrt(expectedCount * (1 - scannedFraction)) + 1);
         double count = 0;
-        for (int level = END_LEVEL - 1; level > minimumLevel; level--) {
+        for (int level = endLevel - 1; level > minimumLevel; level--) {
             if (getCount(level) > 0) {
                 count = Math.min(count + getCount(level), MAX_LEVEL_GROWTH * count + MAX_LEVEL_EXCESS);
                 if (count >= requiredCount) {

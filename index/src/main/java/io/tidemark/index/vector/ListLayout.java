@@ -28,16 +28,16 @@ record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer
     }
 
     @Override
-    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer) {
-        buffer.count = 0;
+    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         long activeBlocks = findBlocks(firstBlock, endBlock, minimumLevel);
         if (activeBlocks != 0) {
             buffer.selection.selectSlots(
                     firstBlock, endBlock, 0, source.getRange().getRowCount(), null);
             buffer.selection.activeBlocks = activeBlocks;
             CodeScanKernel.scanBlocks(lists.getCodes(), scorer.getTables(), (byte) minimumLevel, buffer);
-            buffer.expandSelection();
-            resolveRows(minimumLevel, buffer);
+            int startIndex = candidates.count;
+            candidates.addSlots(buffer);
+            resolveRows(candidates, startIndex, minimumLevel);
         }
         return (double) source.getEstimatedMatchCount() * (endBlock - firstBlock) / getEndBlock();
     }
@@ -60,23 +60,23 @@ record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer
         return blocks;
     }
 
-    /** Replaces the buffer's slots with their rows, and drops those that the list's level or the filter excludes. */
-    private void resolveRows(int minimumLevel, RowBuffer buffer) {
+    /** Replaces slots with their rows, and drops those that the list's level or the filter excludes. */
+    private void resolveRows(CandidateList candidates, int startIndex, int minimumLevel) {
         MemorySegment slotRows = lists.getSlotRows();
         byte[] listLevels = scorer.getListLevels();
         FixedBitSet filterBits = source.getFilterBits();
         int startRow = source.getRange().startRow();
-        int keptCount = 0;
-        for (int i = 0; i < buffer.count; i++) {
-            int slot = buffer.rows[i];
+        int keptCount = startIndex;
+        for (int i = startIndex; i < candidates.count; i++) {
+            int slot = candidates.rows[i];
             int row = Columns.getInt(slotRows, slot);
             if (filterBits == null || filterBits.get(row - startRow)) {
-                int level = Math.min(buffer.levels[i], listLevels[lists.findList(slot)]);
-                buffer.rows[keptCount] = row;
-                buffer.levels[keptCount] = (byte) level;
+                int level = Math.min(candidates.levels[i], listLevels[lists.findList(slot)]);
+                candidates.rows[keptCount] = row;
+                candidates.levels[keptCount] = (byte) level;
                 keptCount += level >= minimumLevel ? 1 : 0;
             }
         }
-        buffer.count = keptCount;
+        candidates.count = keptCount;
     }
 }

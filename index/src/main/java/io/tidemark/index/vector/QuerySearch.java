@@ -14,10 +14,14 @@ final class QuerySearch {
     /** With fewer than one match in this many documents, scoring every match costs less than scanning lists. */
     private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 400;
 
-    /** The candidates that a first scan collects for each leading hit or requested hit. It affects only the cost. */
-    private static final int CANDIDATES_PER_HIT = 24;
+    /**
+     * A first scan collects {@code hitCount * FACTOR * (matchCount / hitCount) ^ EXPONENT} candidates, which nearly always
+     * covers the required levels. It affects only the cost.
+     */
+    private static final double CANDIDATE_FACTOR = 2.0;
 
-    private static final int EXTRA_CANDIDATE_COUNT = 300;
+    private static final double CANDIDATE_EXPONENT = 0.27;
+    private static final double MIN_CANDIDATES_PER_MISSING_ROW = 1.1;
 
     private final VectorQuery query;
     private final int partitionCount;
@@ -63,13 +67,22 @@ final class QuerySearch {
         int hitCount = Math.max(
                 leadingScores.getCapacity(),
                 query.request().getHitCount() / query.partitions().size());
+        double matchCount = 0;
+        double rowCount = 0;
+        for (SourceRows source : sources) {
+            matchCount += source.getEstimatedMatchCount();
+            rowCount += source.getRange().getRowCount();
+        }
+        double liveCount = Math.max(
+                MIN_CANDIDATES_PER_MISSING_ROW * leadingScores.countMissingRows(),
+                hitCount * CANDIDATE_FACTOR * Math.pow(matchCount / hitCount, CANDIDATE_EXPONENT));
         approximateSearches.add(new ApproximateSearch(
                 sources.stream()
                         .map(source -> scorer.createLayout(source, usesLists))
                         .toList(),
                 scorer,
                 leadingScores,
-                Math.clamp((long) CANDIDATES_PER_HIT * hitCount + EXTRA_CANDIDATE_COUNT, 0, Integer.MAX_VALUE),
+                (int) (liveCount * Math.max(1, rowCount / documentCount)),
                 hits,
                 buffer));
     }

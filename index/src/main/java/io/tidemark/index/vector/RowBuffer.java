@@ -11,23 +11,21 @@ final class RowBuffer {
     final byte[] blockLevels = new byte[CAPACITY];
 
     final int[] rows = new int[CAPACITY];
-    final byte[] levels = new byte[CAPACITY];
+    final long[] products = new long[CAPACITY];
     final float[] scores = new float[CAPACITY];
     int count;
 
     /** Written only so that the compiler keeps loads whose purpose is to fill the cache. */
     int prefetchChecksum;
 
-    /** Replaces the rows and levels with those of the slots in {@link #selection}. */
+    /** Replaces the rows with the slots in {@link #selection}. */
     void expandSelection() {
         int slotCount = 0;
         for (long blocks = selection.activeBlocks; blocks != 0; blocks &= blocks - 1) {
             int i = Long.numberOfTrailingZeros(blocks);
             int firstSlot = (selection.firstBlock + i) * BLOCK_ROW_COUNT;
             for (long mask = selection.masks[i]; mask != 0; mask &= mask - 1) {
-                int lane = Long.numberOfTrailingZeros(mask);
-                rows[slotCount] = firstSlot + lane;
-                levels[slotCount++] = blockLevels[i * BLOCK_ROW_COUNT + lane];
+                rows[slotCount++] = firstSlot + Long.numberOfTrailingZeros(mask);
             }
         }
         count = slotCount;

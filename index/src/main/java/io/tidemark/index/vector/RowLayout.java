@@ -26,28 +26,22 @@ record RowLayout(SourceRows source, EmbeddingScorer scorer, boolean usesLists) i
     }
 
     @Override
-    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer) {
+    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         int matchCount = source.selectRows(firstBlock, endBlock, buffer.selection);
         CodeScanKernel.scanBlocks(source.getStorage().codes(), scorer.getTables(), (byte) minimumLevel, buffer);
-        buffer.expandSelection();
+        int startIndex = candidates.count;
+        candidates.addSlots(buffer);
         if (usesLists) {
-            applyListLevels(minimumLevel, buffer);
+            // Finding a row's list costs far more than testing the row.
+            candidates.retainRows(
+                    startIndex, i -> source.isMatch(candidates.rows[i]) && applyListLevel(candidates, i) >= minimumLevel);
         }
         return matchCount;
     }
 
-    private void applyListLevels(int minimumLevel, RowBuffer buffer) {
-        int keptCount = 0;
-        for (int i = 0; i < buffer.count; i++) {
-            int row = buffer.rows[i];
-            // Finding a row's list costs far more than testing the row.
-            if (source.isMatch(row)) {
-                int level = Math.min(buffer.levels[i], scorer.computeListLevel(source.getStorage(), row));
-                buffer.rows[keptCount] = row;
-                buffer.levels[keptCount] = (byte) level;
-                keptCount += level >= minimumLevel ? 1 : 0;
-            }
-        }
-        buffer.count = keptCount;
+    private byte applyListLevel(CandidateList candidates, int index) {
+        int listLevel = scorer.computeListLevel(source.getStorage(), candidates.rows[index]);
+        candidates.levels[index] = (byte) Math.min(candidates.levels[index], listLevel);
+        return candidates.levels[index];
     }
 }

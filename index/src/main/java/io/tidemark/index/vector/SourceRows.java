@@ -44,6 +44,11 @@ final class SourceRows {
         return index;
     }
 
+    /** Returns false for a head. */
+    boolean isSegment() {
+        return index.isSortedByCollection();
+    }
+
     long getCollectionId() {
         return collectionId;
     }
@@ -97,6 +102,17 @@ final class SourceRows {
             }
             buffer.count = keptCount;
         }
+    }
+
+    void removeInvisibleRows(RowBuffer buffer) {
+        int keptCount = 0;
+        for (int i = 0; i < buffer.count; i++) {
+            int row = buffer.rows[i];
+            if (rows.isVisible(row, snapshotTs)) {
+                buffer.rows[keptCount++] = row;
+            }
+        }
+        buffer.count = keptCount;
     }
 
     /** Applies the remaining conditions to a row that is in the range and in the filter's bit set. */

@@ -34,10 +34,15 @@ final class ApproximateSearch {
     private final double totalMatchCount;
 
     private boolean isInLeadingLevels = true;
+    /** The leading levels reach down to this one, unless further scores raise it. */
+    private int leadingLevel = MIN_LEVEL;
+    /** Set at the end of the leading levels. */
+    private float lastLeadingScore;
     /** The rows of this level and above have been scored. */
     private int endLevel = END_LEVEL;
 
-    // The state of the current scan. The candidates include every match, and maybe invisible rows, with a level in [minimumLevel, endLevel).
+    // The state of the current scan. The candidates include every match, and maybe invisible rows, with a level in
+    // [minimumLevel, endLevel).
     private int minimumLevel = END_LEVEL;
     private int targetCount;
     private int candidateCount;
@@ -91,28 +96,33 @@ final class ApproximateSearch {
             return false;
         }
         updateHistogram();
-        // The required level cannot rise until no row is missing, so the levels up to then need no order. The highest go
+        // The required level cannot rise until no row is missing, so the levels up to then need no order. The highest
+        // go
         // first nevertheless, so that few later rows displace a hit.
         long rowCount = Math.min(
                 leadingScores.countMissingRows(),
-                endLevel == END_LEVEL ? FIRST_ROWS_PER_HIT * leadingScores.getCapacity() : Long.MAX_VALUE);
+                endLevel == END_LEVEL ? (long) FIRST_ROWS_PER_HIT * leadingScores.getCapacity() : Long.MAX_VALUE);
         int level = histogram.findLevel(minimumLevel, endLevel, rowCount);
         if (level < endLevel - 1 || histogram.getCount(level) > 0) {
             scoreCandidates(level);
         }
         endLevel = level;
         isLevelPartlyScored = false;
-        if (isInLeadingLevels && leadingScores.computeRequiredLevel(scorer) >= endLevel) {
-            isInLeadingLevels = false;
+        if (isInLeadingLevels) {
+            leadingLevel = leadingScores.computeRequiredLevel(scorer);
+            if (leadingLevel >= endLevel) {
+                isInLeadingLevels = false;
+                lastLeadingScore = leadingScores.computeLastScore();
+            }
         }
         return true;
     }
 
     private int computeRequiredLevel() {
         if (isInLeadingLevels) {
-            return leadingScores.computeRequiredLevel(scorer);
+            return leadingLevel;
         }
-        return hits.getMinimumScore() >= leadingScores.getLastScore()
+        return hits.getMinimumScore() >= lastLeadingScore
                 ? END_LEVEL
                 : scorer.computeMinimumLevel(hits.getMinimumScore(), Margin.DEEP);
     }
@@ -122,6 +132,9 @@ final class ApproximateSearch {
         for (SourceScan scan : scans) {
             for (int index = 0; index < scan.candidates.count; ) {
                 index = scan.candidates.selectRows(index, (byte) level, (byte) (endLevel - 1), buffer);
+                if (buffer.count == 0) {
+                    break;
+                }
                 scan.layout.source().removeInvisibleRows(buffer);
                 if (isInLeadingLevels) {
                     offerLeadingRows(scan.layout.source());
@@ -134,11 +147,9 @@ final class ApproximateSearch {
 
     private void offerLeadingRows(SourceRows source) {
         scorer.scoreRows(source, Float.NEGATIVE_INFINITY, buffer);
+        leadingScores.addScores(buffer);
         for (int i = 0; i < buffer.count; i++) {
             float score = buffer.scores[i];
-            if (!Float.isNaN(score)) {
-                leadingScores.addScore(score);
-            }
             if (score >= hits.getMinimumScore()) {
                 hits.offerHit(score, source, buffer.rows[i]);
             }
@@ -150,7 +161,7 @@ final class ApproximateSearch {
         for (int i = 0; i < buffer.count; i++) {
             float score = buffer.scores[i];
             if (score >= hits.getMinimumScore()
-                    && score < leadingScores.getLastScore()
+                    && score < lastLeadingScore
                     && level >= scorer.computeMinimumLevel(score, Margin.DEEP)) {
                 hits.offerHit(score, source, buffer.rows[i]);
             }

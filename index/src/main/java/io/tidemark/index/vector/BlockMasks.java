@@ -4,6 +4,9 @@ import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +15,17 @@ final class BlockMasks {
     /** The codes of this many blocks of embeddings stay in the level 1 cache. */
     static final int CAPACITY = 32;
 
+    private static final int PREFETCH_WORD_COUNT = 512;
+    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+
     /** The slots of block {@code firstBlock + i}, if bit {@code i} of {@link #activeBlocks} is set. */
     final long[] masks = new long[CAPACITY];
 
     int firstBlock;
     long activeBlocks;
+
+    /** Written only so that the compiler keeps loads whose purpose is to fill the cache. */
+    long prefetchChecksum;
 
     /** Returns bits [start, end), for {@code start < end}. */
     static long createRangeMask(int start, int end) {
@@ -58,6 +67,12 @@ final class BlockMasks {
     }
 
     private int selectMatches(long[] words, int firstWord, int blockCount, int shift) {
+        if (firstWord % PREFETCH_WORD_COUNT < blockCount) {
+            prefetchWords(words, firstWord);
+        }
+        if (blockCount == CAPACITY && firstWord > 0 && firstWord + CAPACITY <= words.length) {
+            return selectInnerMatches(words, firstWord, shift);
+        }
         long previous = firstWord > 0 ? words[firstWord - 1] : 0;
         long active = 0;
         int slotCount = 0;
@@ -71,5 +86,33 @@ final class BlockMasks {
         }
         activeBlocks = active;
         return slotCount;
+    }
+
+    /** A window has too few words for the processor to prefetch, and each would wait for its own cache miss. */
+    private void prefetchWords(long[] words, int firstWord) {
+        long checksum = 0;
+        int endWord = Math.min(words.length, firstWord + PREFETCH_WORD_COUNT + CAPACITY);
+        for (int i = firstWord; i < endWord; i += VectorStorage.CACHE_LINE_BYTES / Long.BYTES) {
+            checksum += words[i];
+        }
+        prefetchChecksum = checksum;
+    }
+
+    /** The vectorized form of {@link #selectMatches}, for a whole window that needs no word outside {@code words}. */
+    private int selectInnerMatches(long[] words, int firstWord, int shift) {
+        long active = 0;
+        LongVector slotCounts = LongVector.zero(LONGS);
+        for (int i = 0; i < CAPACITY; i += LONGS.length()) {
+            LongVector selected = LongVector.fromArray(LONGS, words, firstWord + i)
+                    .lanewise(VectorOperators.LSHL, shift)
+                    .or(LongVector.fromArray(LONGS, words, firstWord + i - 1)
+                            .lanewise(VectorOperators.LSHR, 1)
+                            .lanewise(VectorOperators.LSHR, Long.SIZE - 1 - shift));
+            selected.intoArray(masks, i);
+            active |= selected.compare(VectorOperators.NE, 0).toLong() << i;
+            slotCounts = slotCounts.add(selected.lanewise(VectorOperators.BIT_COUNT));
+        }
+        activeBlocks = active;
+        return (int) slotCounts.reduceLanes(VectorOperators.ADD);
     }
 }

@@ -151,7 +151,7 @@ final class EmbeddingScorer implements QueryScorer {
             long offset = (long) Objects.checkIndex(rows[i], rowCapacity) * DIMENSION_COUNT;
             checksum += ALL.get(JAVA_BYTE, (address + offset) & ADDRESS_MASK);
         }
-        buffer.prefetchChecksum = checksum;
+        buffer.selection.prefetchChecksum = checksum;
         computeProducts(address, rows, rowCount, buffer.products);
         long squaredBound = computeSquaredBound(minimumScore);
         for (int i = 0; i < rowCount; i++) {

@@ -27,7 +27,8 @@ record FloatLayout(SourceRows source, FloatTable table, int slotCount, SignQuant
     }
 
     @Override
-    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
+    public double scanBlocks(
+            int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         int matchCount = buffer.selection.selectSlots(firstBlock, endBlock, 0, slotCount, source.getFilterBits());
         SignScanKernel.scanBlocks(table.codes(), query, minimumLevel, buffer);
         int startIndex = candidates.count;

@@ -30,9 +30,7 @@ final class HitCollector {
         if (score == rejectedScore && source == rejectedSource && row > rejectedRow) {
             return;
         }
-        if (!topHits.offerHit(score, source.getRows(), row)
-                && score != afterScore
-                && source.isSegment()) {
+        if (!topHits.offerHit(score, source.getRows(), row) && score != afterScore && source.isSegment()) {
             rejectedSource = source;
             rejectedScore = score;
             rejectedRow = row;

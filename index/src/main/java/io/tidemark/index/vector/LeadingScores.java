@@ -2,10 +2,9 @@ package io.tidemark.index.vector;
 
 import io.tidemark.api.Limits;
 import io.tidemark.index.vector.QueryScorer.Margin;
-import java.util.Arrays;
 
 /**
- * The best scores that a search has seen in one partition, and the rule for how far down the levels it must go. Ids hash
+ * A histogram of the scores that a search has seen in one partition, and the rule for how far down the levels it must go. Ids hash
  * uniformly, so a partition's part of the collection's top hits is binomial. The constants determine results.
  */
 final class LeadingScores {
@@ -16,20 +15,22 @@ final class LeadingScores {
     private static final int MIN_NARROW_RANK = 6;
     private static final int MIN_WIDE_RANK = 3;
     private static final int MIN_SCORED_COUNT = 64;
+    private static final int BUCKETS_PER_UNIT = 512;
 
     private final int narrowRank;
     private final int wideRank;
     private final int requiredCount;
-    /** Descending. */
-    private final float[] scores;
+    private final int capacity;
+    /** Bucket 0 also holds the negative scores. */
+    private final int[] bucketCounts = new int[BUCKETS_PER_UNIT + 1];
 
+    private int highestBucket;
     private long scoredCount;
 
     LeadingScores(int partitionCount) {
         narrowRank = Math.max(MIN_NARROW_RANK, Math.ceilDiv(COLLECTION_HIT_COUNT, partitionCount));
         wideRank = Math.max(MIN_WIDE_RANK, Math.ceilDiv(COLLECTION_TOP_HIT_COUNT, partitionCount));
-        scores = new float[Math.max(narrowRank, computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2)];
-        Arrays.fill(scores, Float.NEGATIVE_INFINITY);
+        capacity = Math.max(narrowRank, computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2);
         requiredCount = Math.max(MIN_SCORED_COUNT, computeShareBound(Limits.MAX_HIT_COUNT, partitionCount, 6));
     }
 
@@ -40,7 +41,7 @@ final class LeadingScores {
 
     /** Returns the number of leading hits. It covers what a broker asks of one partition for a default query. */
     int getCapacity() {
-        return scores.length;
+        return capacity;
     }
 
     /** Returns the number of further matches that must be scored, so that they can fill this share of the largest page. */
@@ -48,20 +49,38 @@ final class LeadingScores {
         return Math.max(0, requiredCount - scoredCount);
     }
 
-    /** Returns the score of the last leading hit. */
-    float getLastScore() {
-        return scores[scores.length - 1];
+    /** Returns a lower bound of the score of the last leading hit. */
+    float computeLastScore() {
+        return computeScore(capacity);
     }
 
-    void addScore(float score) {
-        scoredCount++;
-        int index = scores.length - 1;
-        if (score > scores[index]) {
-            for (; index > 0 && scores[index - 1] < score; index--) {
-                scores[index] = scores[index - 1];
+    /** Counts the buffer's scores, except NaN. */
+    void addScores(RowBuffer buffer) {
+        int highest = highestBucket;
+        int count = 0;
+        for (int i = 0; i < buffer.count; i++) {
+            float score = buffer.scores[i];
+            if (!Float.isNaN(score)) {
+                int bucket = Math.max(0, (int) (score * BUCKETS_PER_UNIT));
+                bucketCounts[bucket]++;
+                highest = Math.max(highest, bucket);
+                count++;
             }
-            scores[index] = score;
         }
+        highestBucket = highest;
+        scoredCount += count;
+    }
+
+    /** Returns the lower bound of the bucket that holds the score at {@code rank}. */
+    private float computeScore(int rank) {
+        long count = 0;
+        for (int bucket = highestBucket; bucket > 0; bucket--) {
+            count += bucketCounts[bucket];
+            if (count >= rank) {
+                return (float) bucket / BUCKETS_PER_UNIT;
+            }
+        }
+        return Float.NEGATIVE_INFINITY;
     }
 
     /** Returns the lowest level that must be scored, given the scores so far. Further scores never lower it. */
@@ -69,7 +88,7 @@ final class LeadingScores {
         return countMissingRows() > 0
                 ? QueryScorer.MIN_LEVEL
                 : Math.min(
-                        scorer.computeMinimumLevel(scores[narrowRank - 1], Margin.NARROW),
-                        scorer.computeMinimumLevel(scores[wideRank - 1], Margin.WIDE));
+                        scorer.computeMinimumLevel(computeScore(narrowRank), Margin.NARROW),
+                        scorer.computeMinimumLevel(computeScore(wideRank), Margin.WIDE));
     }
 }

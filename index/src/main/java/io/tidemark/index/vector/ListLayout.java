@@ -28,7 +28,8 @@ record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer
     }
 
     @Override
-    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
+    public double scanBlocks(
+            int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         long activeBlocks = findBlocks(firstBlock, endBlock, minimumLevel);
         if (activeBlocks != 0) {
             buffer.selection.selectSlots(

@@ -66,17 +66,19 @@ final class ProductQuantizer {
      */
     static byte[] buildTables(byte[] query) {
         int[] direction = computeDirection(query);
-        byte[] tables = new byte[SUBSPACE_COUNT * ENTRY_COUNT];
+        int[] entries = new int[SUBSPACE_COUNT * ENTRY_COUNT];
         for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
-            for (int entry = 0; entry < ENTRY_COUNT; entry++) {
-                int dot = 0;
-                for (int i = 0; i < SUBSPACE_DIMENSION_COUNT; i++) {
-                    dot += direction[subspace * SUBSPACE_DIMENSION_COUNT + i] * CODEBOOK[i * ENTRY_COUNT + entry];
-                }
-                int rounded =
-                        Math.floorDiv(dot * TABLE_SCALE + UNIT_LENGTH * UNIT_LENGTH / 2, UNIT_LENGTH * UNIT_LENGTH);
-                tables[subspace * ENTRY_COUNT + entry] = (byte) (rounded - TABLE_BIAS);
+            for (int entry = 0; entry < ENTRY_COUNT; entry += INTS.length()) {
+                computeDots(direction, subspace * SUBSPACE_DIMENSION_COUNT, entry)
+                        .mul(TABLE_SCALE)
+                        .add(UNIT_LENGTH * UNIT_LENGTH / 2)
+                        .lanewise(VectorOperators.ASHR, 2 * Integer.numberOfTrailingZeros(UNIT_LENGTH))
+                        .intoArray(entries, subspace * ENTRY_COUNT + entry);
             }
+        }
+        byte[] tables = new byte[entries.length];
+        for (int i = 0; i < tables.length; i++) {
+            tables[i] = (byte) (entries[i] - TABLE_BIAS);
         }
         return tables;
     }
@@ -123,18 +125,22 @@ final class ProductQuantizer {
     private static int findNearestEntry(int[] direction, int offset) {
         IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
         for (int entry = 0; entry < ENTRY_COUNT; entry += INTS.length()) {
-            IntVector dot = IntVector.fromArray(INTS, CODEBOOK, entry)
-                    .mul(direction[offset])
-                    .add(IntVector.fromArray(INTS, CODEBOOK, ENTRY_COUNT + entry)
-                            .mul(direction[offset + 1]))
-                    .add(IntVector.fromArray(INTS, CODEBOOK, 2 * ENTRY_COUNT + entry)
-                            .mul(direction[offset + 2]))
-                    .add(IntVector.fromArray(INTS, CODEBOOK, 3 * ENTRY_COUNT + entry)
-                            .mul(direction[offset + 3]));
+            IntVector dot = computeDots(direction, offset, entry);
             minimum = minimum.min(IntVector.fromArray(INTS, ENTRY_KEYS, entry)
                     .sub(dot.lanewise(VectorOperators.LSHL, ENTRY_BITS + 1)));
         }
         return minimum.reduceLanes(VectorOperators.MIN) & (ENTRY_COUNT - 1);
+    }
+
+    /** Returns the dot products of one subspace with the entries from {@code entry} on. */
+    private static IntVector computeDots(int[] direction, int offset, int entry) {
+        return IntVector.fromArray(INTS, CODEBOOK, entry)
+                .mul(direction[offset])
+                .add(IntVector.fromArray(INTS, CODEBOOK, ENTRY_COUNT + entry).mul(direction[offset + 1]))
+                .add(IntVector.fromArray(INTS, CODEBOOK, 2 * ENTRY_COUNT + entry)
+                        .mul(direction[offset + 2]))
+                .add(IntVector.fromArray(INTS, CODEBOOK, 3 * ENTRY_COUNT + entry)
+                        .mul(direction[offset + 3]));
     }
 
     private static int[] computeEntryKeys() {

@@ -18,7 +18,7 @@ final class QuerySearch {
      * A first scan collects {@code hitCount * FACTOR * (matchCount / hitCount) ^ EXPONENT} candidates, which nearly always
      * covers the required levels. It affects only the cost.
      */
-    private static final double CANDIDATE_FACTOR = 2.0;
+    private static final double CANDIDATE_FACTOR = 2.1;
 
     private static final double CANDIDATE_EXPONENT = 0.27;
     private static final double MIN_CANDIDATES_PER_MISSING_ROW = 1.1;

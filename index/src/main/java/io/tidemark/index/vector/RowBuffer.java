@@ -15,9 +15,6 @@ final class RowBuffer {
     final float[] scores = new float[CAPACITY];
     int count;
 
-    /** Written only so that the compiler keeps loads whose purpose is to fill the cache. */
-    int prefetchChecksum;
-
     /** Replaces the rows with the slots in {@link #selection}. */
     void expandSelection() {
         int slotCount = 0;

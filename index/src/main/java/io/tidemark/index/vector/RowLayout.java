@@ -26,7 +26,8 @@ record RowLayout(SourceRows source, EmbeddingScorer scorer, boolean usesLists) i
     }
 
     @Override
-    public double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
+    public double scanBlocks(
+            int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         int matchCount = source.selectRows(firstBlock, endBlock, buffer.selection);
         CodeScanKernel.scanBlocks(source.getStorage().codes(), scorer.getTables(), (byte) minimumLevel, buffer);
         int startIndex = candidates.count;
@@ -34,7 +35,8 @@ record RowLayout(SourceRows source, EmbeddingScorer scorer, boolean usesLists) i
         if (usesLists) {
             // Finding a row's list costs far more than testing the row.
             candidates.retainRows(
-                    startIndex, i -> source.isMatch(candidates.rows[i]) && applyListLevel(candidates, i) >= minimumLevel);
+                    startIndex,
+                    i -> source.isMatch(candidates.rows[i]) && applyListLevel(candidates, i) >= minimumLevel);
         }
         return matchCount;
     }

@@ -106,10 +106,11 @@ final class SourceRows {
 
     void removeInvisibleRows(RowBuffer buffer) {
         int keptCount = 0;
-        for (int i = 0; i < buffer.count; i++) {
-            int row = buffer.rows[i];
-            if (rows.isVisible(row, snapshotTs)) {
-                buffer.rows[keptCount++] = row;
+        for (int start = 0; start < buffer.count; start += Long.SIZE) {
+            long visible =
+                    rows.findVisibleRows(buffer.rows, start, Math.min(Long.SIZE, buffer.count - start), snapshotTs);
+            for (; visible != 0; visible &= visible - 1) {
+                buffer.rows[keptCount++] = buffer.rows[start + Long.numberOfTrailingZeros(visible)];
             }
         }
         buffer.count = keptCount;

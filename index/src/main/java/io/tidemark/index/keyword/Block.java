@@ -13,10 +13,12 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     static final int MAX_ROW_COUNT = 65_535;
 
     /**
-     * A block accepts no more rows once its term vector entries and dictionary words reach this number. That bounds the
-     * writer's heap, and leaves 24-bit ordinals enough room for the largest permitted text.
+     * A block accepts no more rows once its term vector entries and its terms, which count as {@link #TERM_SIZE} entries,
+     * reach this number. That bounds the writer's heap, and leaves 24-bit ordinals room for the largest permitted text.
      */
-    static final int MAX_SIZE = 1 << 22;
+    private static final int MAX_SIZE = 6 << 20;
+
+    private static final int TERM_SIZE = 12;
 
     final Rows rows;
     final LiveCounts liveCounts = new LiveCounts();
@@ -25,34 +27,35 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
         this.rows = rows;
     }
 
+    static boolean exceedsSizeLimit(int entryCount, TermTable dictionary) {
+        return entryCount + TERM_SIZE * dictionary.getTermCount() + 2 * dictionary.countTailWords() >= MAX_SIZE;
+    }
+
     abstract int getRowCount();
 
     abstract int getTermCount();
 
-    /** Returns the sum of the lengths of all rows, visible or not. */
-    abstract long getTotalLength();
+    /** Returns the sum of the lengths of the searched rows, visible or not. The caller holds the monitor. */
+    abstract long sumLengths(int searchedRowCount);
 
     abstract int toSourceRow(int row);
 
     abstract int fromSourceRow(int sourceRow);
 
-    /** Sets the keys of {@code batch} from its ordinals, which it may overwrite. */
-    abstract void readTerms(TermBatch batch);
+    /** Replaces the contents of {@code batch} with the terms of {@code count} ordinals. */
+    abstract void readTerms(int[] ordinals, int count, TermBatch batch);
 
     abstract void readTermVector(int row, TermVector vector);
 
     /** Returns a non-negative key. Rows with equal keys have equal term vectors. */
     abstract int getTermVectorKey(int row);
 
-    /** Returns a number of rows that includes all that are committed at {@code snapshotTs}. */
+    /** Returns the number of <i>searched rows</i>: the leading ones that include all that {@code snapshotTs} has. */
     abstract int countSearchedRows(long snapshotTs);
 
-    abstract void findTerms(TermKey[] keys, BlockTerms terms);
+    abstract void findTerms(TermBatch keys, BlockTerms terms);
 
-    /** Returns the number of rows, visible or not, with a query term that is present. The caller holds the monitor. */
-    abstract int getPostingCount(BlockTerms terms, int term);
-
-    /** Visits the rows that were committed after the snapshot of {@code terms}. The caller holds the monitor. */
+    /** Visits the searched rows that were committed after the snapshot of {@code terms}. The caller holds the monitor. */
     abstract void visitUncommittedRows(BlockTerms terms, IntConsumer visitor);
 
     /** Returns the average length that this block's impacts assume, for a query with {@code averageLength}. */

@@ -45,7 +45,7 @@ final class BlockWriter {
     }
 
     boolean isFull() {
-        return entryCount + dictionary.getSizeInWords() >= Block.MAX_SIZE;
+        return Block.exceedsSizeLimit(entryCount, dictionary);
     }
 
     void copyRow(Block block, int row) {
@@ -81,9 +81,7 @@ final class BlockWriter {
             batchInputOrdinals[count] = inputOrdinal;
             count += (ordinalMap[inputOrdinal] - 1) >>> 31;
         }
-        batch.count = count;
-        System.arraycopy(batchInputOrdinals, 0, batch.ordinals, 0, count);
-        block.readTerms(batch);
+        block.readTerms(batchInputOrdinals, count, batch);
         dictionary.internTerms(batch);
         for (int i = 0; i < count; i++) {
             ordinalMap[batchInputOrdinals[i]] = batch.ordinals[i] + 1;
@@ -93,7 +91,7 @@ final class BlockWriter {
     /** Returns the index of an earlier vector that equals the one at vectorIntCount, or else retains that one. */
     private int internVector(int hash, int intCount) {
         int start = vectorIntCount;
-        int slot = TermKey.getFirstSlot(hash * 0x9E3779B1, vectorsByHash.length);
+        int slot = TermBatch.getFirstSlot(hash * 0x9E3779B1, vectorsByHash.length);
         int earlier = vectorsByHash[slot] - 1;
         if (earlier >= 0 && Arrays.equals(vectors, earlier, earlier + intCount, vectors, start, start + intCount)) {
             return earlier;
@@ -115,7 +113,7 @@ final class BlockWriter {
         for (int ordinal = 0; ordinal < termCount; ordinal++) {
             recordOffsets[ordinal] = size;
             size += SegmentBlock.RECORD_HEADER_BYTES
-                    + Long.BYTES * TermKey.countWords(dictionary.getByteCount(ordinal));
+                    + Long.BYTES * TermBatch.countWords(dictionary.getByteCount(ordinal));
             boolean isDense = SegmentBlock.isDense(postingCounts[ordinal], rowCount);
             cursors[2 * ordinal] = isDense ? ~size : size;
             size += isDense
@@ -173,15 +171,15 @@ final class BlockWriter {
         int byteCount = dictionary.getByteCount(ordinal);
         data.putInt(record, byteCount);
         data.putInt(record + Integer.BYTES, (maxImpact << Character.SIZE) | postingCounts[ordinal]);
-        for (int i = 0, wordCount = TermKey.countWords(byteCount); i < wordCount; i++) {
+        for (int i = 0, wordCount = TermBatch.countWords(byteCount); i < wordCount; i++) {
             data.putLong(record + SegmentBlock.RECORD_HEADER_BYTES + Long.BYTES * i, dictionary.getWord(ordinal, i));
         }
     }
 
     private static void writeSlot(ByteBuffer data, int slotCount, int hash, int ordinal, int record) {
-        int slot = TermKey.getFirstSlot(hash, slotCount);
+        int slot = TermBatch.getFirstSlot(hash, slotCount);
         while (data.getLong(SegmentBlock.HEADER_BYTES + Long.BYTES * slot) != 0) {
-            slot = TermKey.getNextSlot(slot, slotCount);
+            slot = TermBatch.getNextSlot(slot, slotCount);
         }
         data.putLong(
                 SegmentBlock.HEADER_BYTES + Long.BYTES * slot,

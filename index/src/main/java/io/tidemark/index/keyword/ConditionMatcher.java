@@ -21,7 +21,7 @@ final class ConditionMatcher {
     private final PhraseMatcher phraseMatcher;
 
     /** The distinct tokens of all phrases. A phrase is an array of indexes into it. */
-    private final TermKey[] phraseKeys;
+    private final TermBatch phraseKeys;
 
     private final List<int[]> requiredPhrases;
     private final List<int[]> excludedPhrases;
@@ -38,7 +38,7 @@ final class ConditionMatcher {
         Map<ByteString, Integer> tokenIndexes = new LinkedHashMap<>();
         requiredPhrases = indexTokens(conditions.getRequiredPhrasesList(), tokenIndexes);
         excludedPhrases = indexTokens(conditions.getExcludedPhrasesList(), tokenIndexes);
-        phraseKeys = tokenIndexes.keySet().stream().map(TermKey::copyOf).toArray(TermKey[]::new);
+        phraseKeys = TermBatch.copyOf(tokenIndexes.keySet());
         phraseMatcher = new PhraseMatcher(conditions);
     }
 
@@ -99,8 +99,8 @@ final class ConditionMatcher {
     private FixedBitSet applyPhrases(BlockTerms queryTerms, FixedBitSet rows) {
         FixedBitSet unverifiedRows = new FixedBitSet(rows.length());
         BlockTerms terms =
-                new BlockTerms(queryTerms.block, queryTerms.snapshotTs, queryTerms.endedCount, phraseKeys.length);
-        terms.block.findTerms(phraseKeys, terms);
+                new BlockTerms(queryTerms.block, queryTerms.snapshotTs, queryTerms.endedCount, phraseKeys.count);
+        SourceTerms.findTerms(phraseKeys, List.of(terms));
         for (int[] phrase : requiredPhrases) {
             retainRowsWithTerms(terms, phrase, rows);
             if (phrase.length > 1) {

@@ -2,45 +2,37 @@ package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Analyzer;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 
-/** An append-only block on the heap, in commit order. Its monitor is held for one row or one term at a time. */
+/**
+ * An append-only block on the heap, in commit order. Appending a row only stores its term vector. A query first inverts
+ * the rows since the last one, so a head that is written to a segment unsearched never has postings.
+ */
 final class HeadBlock extends Block {
-    /** A posting has the row in its high half and the frequency, saturated at this value, in its low half. */
-    private static final int SATURATED_FREQUENCY = 0xFFFF;
-
-    // The fields of a term in termStates. They are adjacent, so that a token costs one cache miss here.
-    private static final int POSTINGS_START = 0;
-    private static final int POSTING_COUNT = 1;
-    /** The term's frequency in the row that is being appended. */
-    private static final int PENDING_FREQUENCY = 2;
-
-    private static final int STATE_INTS = 3;
-
-    private static final int MIN_POSTINGS_CAPACITY = 2;
-    private static final ThreadLocal<TermBatch> TOKENS = ThreadLocal.withInitial(TermBatch::new);
+    private static final ThreadLocal<TermBatch> TOKENS =
+            ThreadLocal.withInitial(() -> new TermBatch(TermBatch.CAPACITY));
 
     private final TermTable dictionary = new TermTable(32);
-    private int[] termStates = new int[32 * STATE_INTS];
+    private final HeadPostings postings = new HeadPostings();
+    private int invertedRowCount;
 
-    /** Each term has a slice whose capacity is a power of two. A full one is copied to the end, and not reused. */
-    private int[] postings = new int[64];
-
-    private int postingsEnd;
     private int[] entries = new int[64];
     private int entryCount;
     private int[] entryStarts = new int[4];
     private int[] sourceRows = new int[4];
-    private int[] lengths = new int[4];
-    private int rowCount;
-    private long totalLength;
+    /** For each row count, the total length of that many rows. */
+    private long[] lengthSums = new long[4];
 
-    /** The distinct terms of the row that is being appended. */
-    private int[] pendingOrdinals = new int[32];
+    private int rowCount;
+
+    /** By ordinal, the frequencies in the row that is being appended. Its distinct terms follow the entries. */
+    private int[] pendingFrequencies = new int[32];
 
     private int pendingCount;
 
@@ -49,78 +41,70 @@ final class HeadBlock extends Block {
     }
 
     synchronized boolean isFull() {
-        return rowCount == MAX_ROW_COUNT || entryCount + dictionary.getSizeInWords() >= MAX_SIZE;
+        return rowCount == MAX_ROW_COUNT || exceedsSizeLimit(entryCount, dictionary);
     }
 
     synchronized void appendRow(int sourceRow, AnalyzerKind analyzer, ByteString text) {
         TermBatch tokens = TOKENS.get();
-        tokens.count = 0;
+        tokens.clear();
         Analyzer.tokenizeText(analyzer, text, (buffer, offset, byteCount) -> {
-            tokens.keys[tokens.count++].setBytes(buffer, offset, byteCount);
+            tokens.addTerm(buffer, offset, byteCount);
             if (tokens.count == TermBatch.CAPACITY) {
                 countTokens(tokens);
             }
         });
         countTokens(tokens);
-        int length = 0;
-        for (int i = 0; i < pendingCount; i++) {
-            int state = STATE_INTS * pendingOrdinals[i];
-            int frequency = termStates[state + PENDING_FREQUENCY];
-            termStates[state + PENDING_FREQUENCY] = 0;
-            length += frequency;
-            appendPosting(state, frequency);
-            appendEntries(pendingOrdinals[i], frequency);
+        int length = finishEntries();
+        if (rowCount + 2 > entryStarts.length) {
+            entryStarts = Buffers.ensureCapacity(entryStarts, rowCount + 2);
+            sourceRows = Buffers.ensureCapacity(sourceRows, rowCount + 2);
+            lengthSums = Buffers.ensureCapacity(lengthSums, rowCount + 2);
         }
-        pendingCount = 0;
-        entryStarts = Buffers.ensureCapacity(entryStarts, rowCount + 2);
-        sourceRows = Buffers.ensureCapacity(sourceRows, rowCount + 1);
-        lengths = Buffers.ensureCapacity(lengths, rowCount + 1);
         sourceRows[rowCount] = sourceRow;
-        lengths[rowCount] = length;
+        lengthSums[rowCount + 1] = lengthSums[rowCount] + length;
         entryStarts[++rowCount] = entryCount;
-        totalLength += length;
     }
 
     /** Moves {@code tokens} to the pending terms. */
     private void countTokens(TermBatch tokens) {
         dictionary.internTerms(tokens);
-        termStates = Buffers.ensureCapacity(termStates, STATE_INTS * dictionary.getTermCount());
-        pendingOrdinals = Buffers.ensureCapacity(pendingOrdinals, pendingCount + tokens.count);
-        int count = pendingCount;
+        int end = entryCount + pendingCount;
+        if (pendingFrequencies.length < dictionary.getTermCount() || entries.length < end + tokens.count) {
+            pendingFrequencies = Buffers.ensureCapacity(pendingFrequencies, dictionary.getTermCount());
+            entries = Buffers.ensureCapacity(entries, end + tokens.count);
+        }
         for (int i = 0; i < tokens.count; i++) {
             int ordinal = tokens.ordinals[i];
-            pendingOrdinals[count] = ordinal;
-            count += (termStates[STATE_INTS * ordinal + PENDING_FREQUENCY]++ - 1) >>> 31;
+            entries[end] = ordinal;
+            end += (pendingFrequencies[ordinal]++ - 1) >>> 31;
         }
-        pendingCount = count;
-        tokens.count = 0;
+        pendingCount = end - entryCount;
+        tokens.clear();
     }
 
-    private void appendPosting(int state, int frequency) {
-        int start = termStates[state + POSTINGS_START];
-        int count = termStates[state + POSTING_COUNT]++;
-        if (count != 1 && Integer.bitCount(count) <= 1) {
-            int capacity = Math.max(MIN_POSTINGS_CAPACITY, 2 * count);
-            if (postingsEnd + capacity > postings.length) {
-                postings = Buffers.ensureCapacity(postings, postingsEnd + capacity);
+    /** Turns the pending terms into entries, and returns the sum of their frequencies. */
+    private int finishEntries() {
+        int length = 0;
+        int end = entryCount + pendingCount;
+        for (int i = entryCount; i < end; i++) {
+            int ordinal = entries[i];
+            int frequency = pendingFrequencies[ordinal];
+            pendingFrequencies[ordinal] = 0;
+            length += frequency;
+            if (frequency >= TermVector.CONTINUATION) {
+                int extraCount = frequency / TermVector.CONTINUATION;
+                entries = Buffers.ensureCapacity(entries, end + extraCount);
+                System.arraycopy(entries, i, entries, i + extraCount, end - i);
+                Arrays.fill(entries, i, i + extraCount, TermVector.createEntry(ordinal, TermVector.CONTINUATION));
+                frequency %= TermVector.CONTINUATION;
+                i += extraCount;
+                end += extraCount;
             }
-            if (count > 0) {
-                System.arraycopy(postings, start, postings, postingsEnd, count);
-            }
-            start = postingsEnd;
-            termStates[state + POSTINGS_START] = start;
-            postingsEnd += capacity;
+            entries[i] = TermVector.createEntry(ordinal, frequency);
         }
-        postings[start + count] = (rowCount << Character.SIZE) | Math.min(frequency, SATURATED_FREQUENCY);
-    }
-
-    private void appendEntries(int ordinal, int frequency) {
-        for (int remaining = frequency; remaining >= 0; remaining -= TermVector.CONTINUATION) {
-            if (entryCount == entries.length) {
-                entries = Arrays.copyOf(entries, 2 * entryCount);
-            }
-            entries[entryCount++] = TermVector.createEntry(ordinal, Math.min(remaining, TermVector.CONTINUATION));
-        }
+        entryCount = end;
+        pendingCount = 0;
+        return length;
     }
 
     @Override
@@ -134,8 +118,8 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized long getTotalLength() {
-        return totalLength;
+    long sumLengths(int searchedRowCount) {
+        return lengthSums[searchedRowCount];
     }
 
     @Override
@@ -145,27 +129,32 @@ final class HeadBlock extends Block {
 
     @Override
     synchronized int fromSourceRow(int sourceRow) {
-        return Arrays.binarySearch(sourceRows, 0, rowCount, sourceRow);
+        // Without other collections, the rows are consecutive.
+        int row = sourceRow - sourceRows[0];
+        return row < rowCount && sourceRows[row] == sourceRow
+                ? row
+                : Arrays.binarySearch(sourceRows, 0, rowCount, sourceRow);
     }
 
     @Override
-    synchronized void readTerms(TermBatch batch) {
-        for (int term = 0; term < batch.count; term++) {
-            batch.keys[term].byteCount = dictionary.getByteCount(batch.ordinals[term]);
+    synchronized void readTerms(int[] ordinals, int count, TermBatch batch) {
+        for (int term = 0; term < count; term++) {
+            batch.ordinals[term] = dictionary.getByteCount(ordinals[term]);
         }
-        for (int term = 0; term < batch.count; term++) {
-            TermKey key = batch.keys[term];
-            for (int i = 0, wordCount = key.resize(key.byteCount); i < wordCount; i++) {
-                key.words[i] = dictionary.getWord(batch.ordinals[term], i);
+        batch.clear();
+        for (int term = 0; term < count; term++) {
+            int byteCount = batch.ordinals[term];
+            for (int i = 1; i < TermBatch.countWords(byteCount); i++) {
+                batch.addTailWord(dictionary.getWord(ordinals[term], i));
             }
-            key.updateHash();
+            batch.finishTerm(dictionary.getWord(ordinals[term], 0), byteCount);
         }
     }
 
     @Override
     synchronized void readTermVector(int row, TermVector vector) {
         vector.resize(entryStarts[row + 1] - entryStarts[row]);
-        vector.length = lengths[row];
+        vector.length = getLength(row);
         System.arraycopy(entries, entryStarts[row], vector.entries, 0, vector.entryCount);
     }
 
@@ -175,14 +164,15 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized void findTerms(TermKey[] keys, BlockTerms terms) {
-        // Every term of the rows that `terms` counts is already in the dictionary.
-        dictionary.findTerms(keys, keys.length, terms.ordinals);
-        for (int term = 0; term < keys.length; term++) {
-            int ordinal = terms.ordinals[term];
-            if (ordinal >= 0) {
-                terms.postingCounts[term] = termStates[STATE_INTS * ordinal + POSTING_COUNT];
-                terms.postingOffsets[term] = termStates[STATE_INTS * ordinal + POSTINGS_START];
+    synchronized void findTerms(TermBatch keys, BlockTerms terms) {
+        invertRows();
+        dictionary.findTerms(keys, terms.ordinals);
+        for (int term = 0; term < keys.count; term++) {
+            terms.postingOffsets[term] = terms.ordinals[term] < 0 ? 0 : postings.getStart(terms.ordinals[term]);
+        }
+        for (int term = 0; term < keys.count; term++) {
+            if (terms.ordinals[term] >= 0) {
+                terms.postingCounts[term] = postings.countPostings(terms.ordinals[term], terms.rowCount);
                 terms.maxImpacts[term] = Bm25.MAX_IMPACT;
             }
         }
@@ -191,24 +181,19 @@ final class HeadBlock extends Block {
     @Override
     synchronized int countSearchedRows(long snapshotTs) {
         int publishedCount = rows.getRowCount();
-        int count = rowCount;
-        while (count > 0
-                && (sourceRows[count - 1] >= publishedCount || rows.getCommitTs(sourceRows[count - 1]) > snapshotTs)) {
-            count--;
+        IntPredicate isUncommitted =
+                row -> sourceRows[row] >= publishedCount || rows.getCommitTs(sourceRows[row]) > snapshotTs;
+        // A fresh snapshot is near the end.
+        int start = rowCount - 1;
+        for (int step = 8; start >= 0 && isUncommitted.test(start); step *= 8) {
+            start = Math.max(-1, start - step);
         }
-        return count;
-    }
-
-    @Override
-    int getPostingCount(BlockTerms terms, int term) {
-        return termStates[STATE_INTS * terms.ordinals[term] + POSTING_COUNT];
+        return Columns.findFirst(start + 1, rowCount, isUncommitted);
     }
 
     @Override
     void visitUncommittedRows(BlockTerms terms, IntConsumer visitor) {
-        for (int row = terms.rowCount; row < rowCount; row++) {
-            visitor.accept(row);
-        }
+        // The searched rows are exactly the committed ones.
     }
 
     @Override
@@ -217,30 +202,27 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized int copyPostings(BlockTerms terms, int term, double averageLength, byte[] output, int outputStart) {
-        int start = terms.postingOffsets[term];
+    synchronized int copyPostings(BlockTerms terms, int term, double averageLength, byte[] output, int start) {
         float inverseAverageLength = (float) (1 / averageLength);
-        int end = start + terms.postingCounts[term];
-        while (end > start && postings[end - 1] >>> Character.SIZE >= terms.rowCount) {
-            end--;
-        }
-        for (int i = start; i < end; i++) {
-            int row = postings[i] >>> Character.SIZE;
-            int frequency = postings[i] & SATURATED_FREQUENCY;
-            int impact = frequency == SATURATED_FREQUENCY
+        for (int i = 0; i < terms.postingCounts[term]; i++) {
+            int posting = postings.getPosting(terms.postingOffsets[term] + i);
+            int row = HeadPostings.getRow(posting);
+            int frequency = posting & HeadPostings.SATURATED_FREQUENCY;
+            int impact = frequency == HeadPostings.SATURATED_FREQUENCY
                     ? Bm25.MAX_IMPACT
-                    : Bm25.computeImpact((float) frequency, Bm25.computeLengthNorm(lengths[row], inverseAverageLength));
-            PostingKernels.writePosting(output, outputStart + SegmentBlock.POSTING_BYTES * (i - start), row, impact);
+                    : Bm25.computeImpact(
+                            (float) frequency, Bm25.computeLengthNorm(getLength(row), inverseAverageLength));
+            PostingKernels.writePosting(output, start + SegmentBlock.POSTING_BYTES * i, row, impact);
         }
-        return outputStart + SegmentBlock.POSTING_BYTES * (end - start);
+        return start + SegmentBlock.POSTING_BYTES * terms.postingCounts[term];
     }
 
     @Override
     synchronized void addTermRows(int ordinal, FixedBitSet bits) {
-        int start = termStates[STATE_INTS * ordinal + POSTINGS_START];
-        int end = start + termStates[STATE_INTS * ordinal + POSTING_COUNT];
-        for (int i = start; i < end && postings[i] >>> Character.SIZE < bits.length(); i++) {
-            bits.set(postings[i] >>> Character.SIZE);
+        invertRows();
+        int start = postings.getStart(ordinal);
+        for (int i = postings.countPostings(ordinal, bits.length()) - 1; i >= 0; i--) {
+            bits.set(HeadPostings.getRow(postings.getPosting(start + i)));
         }
     }
 
@@ -249,5 +231,20 @@ final class HeadBlock extends Block {
         int[] keys = new int[dictionary.getTermCount()];
         Arrays.setAll(keys, ordinal -> PrefixExpansion.createKey(dictionary.getWord(ordinal, 0)));
         return keys;
+    }
+
+    private void invertRows() {
+        for (; invertedRowCount < rowCount; invertedRowCount++) {
+            postings.addRow(
+                    invertedRowCount,
+                    entries,
+                    entryStarts[invertedRowCount],
+                    entryStarts[invertedRowCount + 1],
+                    dictionary.getTermCount());
+        }
+    }
+
+    private int getLength(int row) {
+        return (int) (lengthSums[row + 1] - lengthSums[row]);
     }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The keyword index of a head: each collection appends to the last of its own blocks. */
 final class HeadIndex extends KeywordIndex implements IndexComponent.Head<KeywordIndex> {
     /** A term's dictionary slots, bytes, counters and postings array, with the slack of arrays that double. */
-    private static final int HEAP_BYTES_PER_TERM = 96;
+    private static final int HEAP_BYTES_PER_TERM = 112;
 
     private final Map<Long, List<HeadBlock>> blocksByCollection = new ConcurrentHashMap<>();
     private final List<HeadBlock> blocksByRow = new ArrayList<>();

@@ -35,7 +35,8 @@ final class LiveCounts {
             return;
         }
         if (subtractedFrequencies.length < block.getTermCount()) {
-            subtractedFrequencies = Arrays.copyOf(subtractedFrequencies, block.getTermCount());
+            subtractedFrequencies = Arrays.copyOf(
+                    subtractedFrequencies, Math.max(block.getTermCount(), 2 * subtractedFrequencies.length));
         }
         subtractedRows = Buffers.ensureCapacity(subtractedRows, FixedBitSet.bits2words(block.getRowCount()));
         TermVector vector = new TermVector();
@@ -95,12 +96,12 @@ final class LiveCounts {
         Block block = terms.block;
         int endedCount = terms.endedCount;
         subtractEndedRows(block, endedCount);
-        counts.documentCount += block.getRowCount() - subtractedCount;
-        counts.totalLength += block.getTotalLength() - subtractedLength;
+        counts.documentCount += terms.rowCount - subtractedCount;
+        counts.totalLength += block.sumLengths(terms.rowCount) - subtractedLength;
         for (int term = 0; term < terms.ordinals.length; term++) {
             int ordinal = terms.ordinals[term];
             if (ordinal >= 0) {
-                counts.documentFrequencies[term] += block.getPostingCount(terms, term)
+                counts.documentFrequencies[term] += terms.postingCounts[term]
                         - (ordinal < subtractedFrequencies.length ? subtractedFrequencies[ordinal] : 0);
             }
         }
@@ -150,6 +151,13 @@ final class LiveCounts {
             int row = (int) endLog[i];
             if (block.rows.getCommitTs(block.toSourceRow(row)) <= terms.snapshotTs) {
                 corrections.addRow(row, 1);
+            }
+        }
+        for (int word = terms.rowCount >>> 6; word < subtractedRows.length && block instanceof HeadBlock; word++) {
+            // These rows were subtracted, but not counted.
+            long bits = subtractedRows[word] & (word == terms.rowCount >>> 6 ? -1L << terms.rowCount : -1L);
+            for (; bits != 0; bits &= bits - 1) {
+                corrections.addRow(Long.SIZE * word + Long.numberOfTrailingZeros(bits), 1);
             }
         }
         block.visitUncommittedRows(terms, row -> {

@@ -3,6 +3,7 @@ package io.tidemark.index.keyword;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import java.util.List;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.FixedBitSet;
@@ -22,16 +23,17 @@ final class PrefixExpansion {
             .executor(Runnable::run)
             .build();
 
-    private final TermKey prefix;
+    private final TermBatch prefix;
     private final int prefixKey;
     private final int keyMask;
-    private final TermBatch batch = new TermBatch();
+    private final TermBatch batch = new TermBatch(TermBatch.CAPACITY);
     private final int[] batchOrdinals = new int[TermBatch.CAPACITY];
+    private int batchSize;
 
     /** {@code prefix} is not empty, and like any token has no zero byte. */
     PrefixExpansion(ByteString prefix) {
-        this.prefix = TermKey.copyOf(prefix);
-        prefixKey = createKey(this.prefix.words[0]);
+        this.prefix = TermBatch.copyOf(List.of(prefix));
+        prefixKey = createKey(this.prefix.firstWords[0]);
         keyMask = -1 >>> (Byte.SIZE * Math.max(0, Integer.BYTES - prefix.size()));
     }
 
@@ -43,8 +45,8 @@ final class PrefixExpansion {
     void addRows(Block block, FixedBitSet bits) {
         int[] keys = block instanceof SegmentBlock ? KEYS.get(block, Block::listPrefixKeys) : block.listPrefixKeys();
         for (int ordinal = findKey(keys, 0); ordinal < keys.length; ordinal = findKey(keys, ordinal + 1)) {
-            batchOrdinals[batch.count++] = ordinal;
-            if (batch.count == TermBatch.CAPACITY) {
+            batchOrdinals[batchSize++] = ordinal;
+            if (batchSize == TermBatch.CAPACITY) {
                 addBatchRows(block, bits);
             }
         }
@@ -71,13 +73,12 @@ final class PrefixExpansion {
 
     /** Reading the terms together also overlaps the cache misses on their postings. */
     private void addBatchRows(Block block, FixedBitSet bits) {
-        System.arraycopy(batchOrdinals, 0, batch.ordinals, 0, batch.count);
-        block.readTerms(batch);
+        block.readTerms(batchOrdinals, batchSize, batch);
         for (int i = 0; i < batch.count; i++) {
-            if (batch.keys[i].startsWith(prefix)) {
+            if (batch.hasPrefix(i, prefix)) {
                 block.addTermRows(batchOrdinals[i], bits);
             }
         }
-        batch.count = 0;
+        batchSize = 0;
     }
 }

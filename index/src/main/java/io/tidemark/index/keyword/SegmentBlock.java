@@ -96,7 +96,7 @@ final class SegmentBlock extends Block {
     }
 
     @Override
-    long getTotalLength() {
+    long sumLengths(int searchedRowCount) {
         return totalLength;
     }
 
@@ -111,20 +111,22 @@ final class SegmentBlock extends Block {
     }
 
     @Override
-    void readTerms(TermBatch batch) {
+    void readTerms(int[] ordinals, int count, TermBatch batch) {
         int[] records = batch.ordinals;
-        for (int term = 0; term < batch.count; term++) {
-            records[term] = getRecord(records[term]);
+        for (int term = 0; term < count; term++) {
+            records[term] = getRecord(ordinals[term]);
         }
-        for (int term = 0; term < batch.count; term++) {
-            batch.keys[term].byteCount = data.get(INT, records[term]);
+        for (int term = 0; term < count; term++) {
+            batch.byteCounts[term] = data.get(INT, records[term]);
         }
-        for (int term = 0; term < batch.count; term++) {
-            TermKey key = batch.keys[term];
-            for (int i = 0, wordCount = key.resize(key.byteCount); i < wordCount; i++) {
-                key.words[i] = data.get(LONG, records[term] + RECORD_HEADER_BYTES + (long) Long.BYTES * i);
+        batch.clear();
+        for (int term = 0; term < count; term++) {
+            long words = (long) records[term] + RECORD_HEADER_BYTES;
+            int byteCount = batch.byteCounts[term];
+            for (int i = 1; i < TermBatch.countWords(byteCount); i++) {
+                batch.addTailWord(data.get(LONG, words + (long) Long.BYTES * i));
             }
-            key.updateHash();
+            batch.finishTerm(data.get(LONG, words), byteCount);
         }
     }
 
@@ -171,69 +173,69 @@ final class SegmentBlock extends Block {
         return rowCount;
     }
 
-    void prefetchSlots(TermKey[] keys, Prefetcher prefetcher) {
-        for (TermKey key : keys) {
+    void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
+        for (int term = 0; term < keys.count; term++) {
             // Most probe sequences end within three slots.
-            prefetcher.addRange(
-                    data, HEADER_BYTES + (long) Long.BYTES * TermKey.getFirstSlot(key.hash, slotCount), 3 * Long.BYTES);
+            long offset = HEADER_BYTES + (long) Long.BYTES * TermBatch.getFirstSlot(keys.hashes[term], slotCount);
+            prefetcher.addLine(data, offset);
+            prefetcher.addLine(data, offset + 2 * Long.BYTES);
         }
     }
 
-    /** Follows {@link #prefetchSlots}, and queues the first record whose slot has the low bits of each hash. */
-    void prefetchRecords(TermKey[] keys, Prefetcher prefetcher) {
-        for (TermKey key : keys) {
-            int slot = TermKey.getFirstSlot(key.hash, slotCount);
+    /** Follows {@link #prefetchSlots}. It queues each term's likely record, and keeps that slot in {@code terms}. */
+    void prefetchRecords(TermBatch keys, BlockTerms terms, Prefetcher prefetcher) {
+        for (int term = 0; term < keys.count; term++) {
+            int slot = findSlot(keys.hashes[term], TermBatch.getFirstSlot(keys.hashes[term], slotCount));
+            terms.ordinals[term] = slot;
+            long record = readSlot(slot) >>> Integer.SIZE;
+            prefetcher.addLine(data, record);
+            prefetcher.addLine(data, record + RECORD_HEADER_BYTES + 2 * Long.BYTES);
+        }
+    }
+
+    /** Follows {@link #prefetchRecords}. */
+    @Override
+    void findTerms(TermBatch keys, BlockTerms terms) {
+        for (int term = 0; term < keys.count; term++) {
+            int slot = terms.ordinals[term];
             long value = readSlot(slot);
-            while (value != 0 && (byte) value != (byte) key.hash) {
-                slot = TermKey.getNextSlot(slot, slotCount);
+            while (value != 0 && !hasBytes(value >>> Integer.SIZE, keys, term)) {
+                slot = findSlot(keys.hashes[term], TermBatch.getNextSlot(slot, slotCount));
                 value = readSlot(slot);
             }
+            terms.ordinals[term] = value == 0 ? -1 : (int) value >>> Byte.SIZE;
             if (value != 0) {
-                prefetcher.addRange(data, value >>> Integer.SIZE, RECORD_HEADER_BYTES + key.byteCount + Long.BYTES);
-            }
-        }
-    }
-
-    @Override
-    void findTerms(TermKey[] keys, BlockTerms terms) {
-        for (int term = 0; term < keys.length; term++) {
-            findTerm(keys[term], terms, term);
-        }
-    }
-
-    private void findTerm(TermKey key, BlockTerms terms, int term) {
-        terms.ordinals[term] = -1;
-        int slot = TermKey.getFirstSlot(key.hash, slotCount);
-        for (long value = readSlot(slot); value != 0; value = readSlot(slot)) {
-            int record = (int) (value >>> Integer.SIZE);
-            if ((byte) value == (byte) key.hash && hasBytes(record, key)) {
+                int record = (int) (value >>> Integer.SIZE);
                 int counts = data.get(INT, record + (long) Integer.BYTES);
-                terms.ordinals[term] = (int) value >>> Byte.SIZE;
                 terms.postingCounts[term] = counts & 0xFFFF;
                 terms.maxImpacts[term] = counts >>> Character.SIZE;
                 terms.postingOffsets[term] =
-                        record + RECORD_HEADER_BYTES + Long.BYTES * TermKey.countWords(key.byteCount);
-                return;
+                        record + RECORD_HEADER_BYTES + Long.BYTES * TermBatch.countWords(keys.byteCounts[term]);
             }
-            slot = TermKey.getNextSlot(slot, slotCount);
         }
+    }
+
+    /** Returns the first slot from {@code start} that is empty or has the low bits of {@code hash}. */
+    private int findSlot(int hash, int start) {
+        int slot = start;
+        for (long value = readSlot(slot); value != 0 && (byte) value != (byte) hash; value = readSlot(slot)) {
+            slot = TermBatch.getNextSlot(slot, slotCount);
+        }
+        return slot;
     }
 
     private long readSlot(int slot) {
         return data.get(LONG, HEADER_BYTES + (long) Long.BYTES * slot);
     }
 
-    private boolean hasBytes(long record, TermKey key) {
-        boolean isEqual = data.get(INT, record) == key.byteCount;
-        for (int i = 0, wordCount = TermKey.countWords(key.byteCount); isEqual && i < wordCount; i++) {
-            isEqual = data.get(LONG, record + RECORD_HEADER_BYTES + (long) Long.BYTES * i) == key.words[i];
+    private boolean hasBytes(long record, TermBatch keys, int term) {
+        long words = record + RECORD_HEADER_BYTES;
+        boolean isEqual =
+                data.get(INT, record) == keys.byteCounts[term] && data.get(LONG, words) == keys.firstWords[term];
+        for (int i = 1; isEqual && i < TermBatch.countWords(keys.byteCounts[term]); i++) {
+            isEqual = data.get(LONG, words + (long) Long.BYTES * i) == keys.getWord(term, i);
         }
         return isEqual;
-    }
-
-    @Override
-    int getPostingCount(BlockTerms terms, int term) {
-        return terms.postingCounts[term];
     }
 
     @Override
@@ -305,7 +307,7 @@ final class SegmentBlock extends Block {
     void addTermRows(int ordinal, FixedBitSet bits) {
         long record = getRecord(ordinal);
         int postingCount = data.get(INT, record + Integer.BYTES) & 0xFFFF;
-        long offset = record + RECORD_HEADER_BYTES + (long) Long.BYTES * TermKey.countWords(data.get(INT, record));
+        long offset = record + RECORD_HEADER_BYTES + (long) Long.BYTES * TermBatch.countWords(data.get(INT, record));
         long[] words = bits.getBits();
         if (isDense(postingCount, rowCount)) {
             ImpactKernels.addDenseRows(data, offset, words);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter {
     private final List<InputCursor> cursors;
     private final IndexOutput output;
-    private final TermBatch batch = new TermBatch();
+    private final TermBatch batch = new TermBatch(TermBatch.CAPACITY);
 
     SegmentWriter(List<Input<KeywordIndex>> inputs, IndexOutput output) {
         this.cursors = inputs.stream().map(InputCursor::new).toList();

@@ -6,7 +6,6 @@ import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The terms of one query, looked up in the collection's blocks of one source. */
@@ -20,8 +19,7 @@ record SourceTerms(Source<KeywordIndex> source, List<BlockTerms> blocks) {
             long collectionId,
             long snapshotTs,
             List<ByteString> terms) {
-        TermKey[] keys = new TermKey[terms.size()];
-        Arrays.setAll(keys, term -> TermKey.copyOf(terms.get(term)));
+        TermBatch keys = TermBatch.copyOf(terms);
         List<BlockTerms> allBlocks = new ArrayList<>(32);
         List<SourceTerms> sources = new ArrayList<>(16);
         for (PartitionSources<KeywordIndex> partition : partitions) {
@@ -34,7 +32,7 @@ record SourceTerms(Source<KeywordIndex> source, List<BlockTerms> blocks) {
                 source.index().distributeEndedRows(endedCount);
                 List<BlockTerms> blockTerms = new ArrayList<>(blocks.size());
                 for (Block block : blocks) {
-                    BlockTerms created = new BlockTerms(block, snapshotTs, endedCount, keys.length);
+                    BlockTerms created = new BlockTerms(block, snapshotTs, endedCount, keys.count);
                     blockTerms.add(created);
                     allBlocks.add(created);
                 }
@@ -46,9 +44,9 @@ record SourceTerms(Source<KeywordIndex> source, List<BlockTerms> blocks) {
     }
 
     /** Runs each lookup step for many blocks before the next one, so that their cache misses overlap. */
-    static void findTerms(TermKey[] keys, List<BlockTerms> blocks) {
+    static void findTerms(TermBatch keys, List<BlockTerms> blocks) {
         Prefetcher prefetcher = Prefetcher.getForThread();
-        int batchSize = 1 + LOOKUPS_PER_BATCH / Math.max(1, keys.length);
+        int batchSize = 1 + LOOKUPS_PER_BATCH / Math.max(1, keys.count);
         for (int start = 0; start < blocks.size(); start += batchSize) {
             int end = Math.min(blocks.size(), start + batchSize);
             for (int i = start; i < end; i++) {
@@ -59,7 +57,7 @@ record SourceTerms(Source<KeywordIndex> source, List<BlockTerms> blocks) {
             prefetcher.loadLines();
             for (int i = start; i < end; i++) {
                 if (blocks.get(i).block instanceof SegmentBlock block) {
-                    block.prefetchRecords(keys, prefetcher);
+                    block.prefetchRecords(keys, blocks.get(i), prefetcher);
                 }
             }
             prefetcher.loadLines();

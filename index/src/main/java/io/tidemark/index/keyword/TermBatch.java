@@ -1,22 +1,125 @@
 package io.tidemark.index.keyword;
 
+import com.google.protobuf.ByteString;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Collection;
+
 /**
  * Reusable terms that are looked up together. A lookup is a chain of cache misses; running each step for all terms
- * before the next step overlaps them. Not thread-safe.
+ * before the next step overlaps them. A term's bytes are zero-padded little-endian words, which hash and compare without
+ * a loop over bytes. Not thread-safe.
  */
 final class TermBatch {
-    static final int CAPACITY = 64;
+    /** The capacity of a batch that is filled repeatedly. */
+    static final int CAPACITY = 256;
 
-    final TermKey[] keys = new TermKey[CAPACITY];
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    /** The input or the result of a lookup, which also keeps its intermediate values here. */
-    final int[] ordinals = new int[CAPACITY];
+    final long[] firstWords;
+    final int[] byteCounts;
+    /** Part of the segment format. */
+    final int[] hashes;
+    /** The result of a lookup. */
+    final int[] ordinals;
 
     int count;
 
-    TermBatch() {
-        for (int i = 0; i < CAPACITY; i++) {
-            keys[i] = new TermKey();
+    /** The further words of the terms that have more than one. */
+    private long[] tails = {};
+
+    private final int[] tailStarts;
+    private int tailsEnd;
+
+    TermBatch(int capacity) {
+        firstWords = new long[capacity];
+        byteCounts = new int[capacity];
+        hashes = new int[capacity];
+        ordinals = new int[capacity];
+        tailStarts = new int[capacity];
+    }
+
+    static TermBatch copyOf(Collection<ByteString> terms) {
+        TermBatch batch = new TermBatch(terms.size());
+        for (ByteString term : terms) {
+            batch.addTerm(term.toByteArray(), 0, term.size());
         }
+        return batch;
+    }
+
+    static int countWords(int byteCount) {
+        return (byteCount + 7) >>> 3;
+    }
+
+    static int getFirstSlot(int hash, int slotCount) {
+        return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+    }
+
+    static int getNextSlot(int slot, int slotCount) {
+        return slot + 1 == slotCount ? 0 : slot + 1;
+    }
+
+    void clear() {
+        count = 0;
+        tailsEnd = 0;
+    }
+
+    void addTerm(byte[] buffer, int offset, int length) {
+        for (int i = Long.BYTES; i < length; i += Long.BYTES) {
+            addTailWord(readWord(buffer, offset + i, Math.min(Long.BYTES, length - i)));
+        }
+        finishTerm(readWord(buffer, offset, Math.min(Long.BYTES, length)), length);
+    }
+
+    /** Sets the next word after the first of the term that {@link #finishTerm} adds. */
+    void addTailWord(long word) {
+        tails = Buffers.ensureCapacity(tails, tailsEnd + 1);
+        tails[tailsEnd++] = word;
+    }
+
+    void finishTerm(long firstWord, int byteCount) {
+        long state = mixWord(0, firstWord);
+        if (byteCount > Long.BYTES) {
+            tailStarts[count] = tailsEnd - countWords(byteCount) + 1;
+            for (int i = tailStarts[count]; i < tailsEnd; i++) {
+                state = mixWord(state, tails[i]);
+            }
+        }
+        firstWords[count] = firstWord;
+        byteCounts[count] = byteCount;
+        hashes[count++] = (int) ((state * 0xBF58476D1CE4E5B9L) >>> 32);
+    }
+
+    long getWord(int term, int wordIndex) {
+        return wordIndex == 0 ? firstWords[term] : tails[tailStarts[term] + wordIndex - 1];
+    }
+
+    /** Returns true if the term starts with the first term of {@code prefix}. */
+    boolean hasPrefix(int term, TermBatch prefix) {
+        int prefixBytes = prefix.byteCounts[0];
+        boolean isMatch = byteCounts[term] >= prefixBytes;
+        for (int i = 0; isMatch && i < countWords(prefixBytes); i++) {
+            int unusedBytes = Math.max(0, (i + 1) * Long.BYTES - prefixBytes);
+            isMatch = (getWord(term, i) & (-1L >>> (Byte.SIZE * unusedBytes))) == prefix.getWord(0, i);
+        }
+        return isMatch;
+    }
+
+    private static long mixWord(long state, long word) {
+        long product = (state ^ word) * HASH_MULTIPLIER;
+        return product ^ (product >>> 32);
+    }
+
+    private static long readWord(byte[] buffer, int offset, int length) {
+        if (offset + Long.BYTES <= buffer.length && length > 0) {
+            return (long) WORDS.get(buffer, offset) & (-1L >>> (Long.SIZE - length * Byte.SIZE));
+        }
+        long word = 0;
+        for (int i = 0; i < length; i++) {
+            word |= (buffer[offset + i] & 0xFFL) << (i * Byte.SIZE);
+        }
+        return word;
     }
 }

@@ -2,13 +2,21 @@ package io.tidemark.index.keyword;
 
 /** An on-heap dictionary that numbers terms from 0 in insertion order. Not thread-safe. */
 final class TermTable {
-    /** A term's hash in the high half and its pool offset in the low half; 0 is an empty slot. */
-    private long[] slots;
-    /** From index 1, for each term: its ordinal and its byte count in one word, then its words. */
-    private long[] pool;
+    private static final int ORDINAL_SHIFT = Byte.SIZE;
+    private static final long ORDINAL_MASK = 0xFFFFFF00L;
+    private static final int SATURATED_BYTE_COUNT = 0xFF;
 
-    private int[] poolOffsets;
-    private int poolSize = 1;
+    /**
+     * Two longs a slot, so that a term of one word costs one cache miss. The first is 0 in an empty slot, or else the hash,
+     * the ordinal plus 1 and the saturated byte count, in 32, 24 and 8 bits. The second is the term's first word.
+     */
+    private long[] slots;
+
+    /** Two longs a term: its first word, then its index in tails and its byte count. */
+    private long[] terms;
+
+    private long[] tails = {};
+    private int tailsEnd;
     private int termCount;
 
     @FunctionalInterface
@@ -17,115 +25,138 @@ final class TermTable {
     }
 
     TermTable(int expectedTermCount) {
-        slots = new long[2 * expectedTermCount + 2];
-        pool = new long[2 * expectedTermCount + 2];
-        poolOffsets = new int[expectedTermCount];
+        slots = new long[2 * (2 * expectedTermCount + 2)];
+        terms = new long[2 * expectedTermCount];
     }
 
     int getTermCount() {
         return termCount;
     }
 
-    int getSizeInWords() {
-        return poolSize;
+    /** Returns the number of words after each term's first. */
+    int countTailWords() {
+        return tailsEnd;
     }
 
-    /** Sets the ordinal of each of {@code count} keys, or -1. */
-    void findTerms(TermKey[] keys, int count, int[] ordinals) {
-        prefetchTerms(keys, count, ordinals);
-        for (int i = 0; i < count; i++) {
-            long value = slots[findSlot(keys[i])];
-            ordinals[i] = value == 0 ? -1 : getOrdinal(value);
+    /** Sets the ordinal of each term of {@code batch}, or -1. */
+    void findTerms(TermBatch batch, int[] ordinals) {
+        prefetchSlots(batch, ordinals);
+        for (int i = 0; i < batch.count; i++) {
+            ordinals[i] = getOrdinal(slots[findSlot(batch, i)]);
         }
     }
 
-    /** Sets the ordinal of each key of {@code batch}, and adds those that are absent. */
+    /** Sets the ordinals of {@code batch}, and adds the terms that are absent. */
     void internTerms(TermBatch batch) {
+        reserveTerms(termCount + batch.count);
         int[] ordinals = batch.ordinals;
-        prefetchTerms(batch.keys, batch.count, ordinals);
+        prefetchSlots(batch, ordinals);
         for (int i = 0; i < batch.count; i++) {
-            int slot = findSlot(batch.keys[i]);
-            ordinals[i] = slots[slot] != 0 ? getOrdinal(slots[slot]) : addTerm(batch.keys[i], slot);
+            int slot = findSlot(batch, i);
+            ordinals[i] = slots[slot] != 0 ? getOrdinal(slots[slot]) : addTerm(batch, i, slot);
         }
     }
 
     int getByteCount(int ordinal) {
-        return (int) pool[poolOffsets[ordinal]];
+        return (int) terms[2 * ordinal + 1];
     }
 
     long getWord(int ordinal, int wordIndex) {
-        return pool[poolOffsets[ordinal] + 1 + wordIndex];
+        return wordIndex == 0
+                ? terms[2 * ordinal]
+                : tails[(int) (terms[2 * ordinal + 1] >>> Integer.SIZE) + wordIndex - 1];
     }
 
     /** Visits the terms in nearly ascending order of hash, so that another table can be filled sequentially. */
     void visitHashes(HashVisitor visitor) {
-        for (long value : slots) {
-            if (value != 0) {
-                visitor.visitTerm(getHash(value), getOrdinal(value));
+        for (int slot = 0; slot < slots.length; slot += 2) {
+            if (slots[slot] != 0) {
+                visitor.visitTerm(getHash(slots[slot]), getOrdinal(slots[slot]));
             }
         }
     }
 
-    /** Loads each key's first slot and its term into the CPU cache. */
-    private void prefetchTerms(TermKey[] keys, int count, int[] results) {
-        for (int i = 0; i < count; i++) {
-            results[i] = (int) slots[TermKey.getFirstSlot(keys[i].hash, slots.length)];
-        }
-        for (int i = 0; i < count; i++) {
-            results[i] = (int) pool[results[i]];
+    /** Loads each term's first slot into the CPU cache, and overwrites {@code results}. */
+    private void prefetchSlots(TermBatch batch, int[] results) {
+        for (int i = 0; i < batch.count; i++) {
+            results[i] = (int) slots[getFirstSlot(batch.hashes[i])];
         }
     }
 
-    private int addTerm(TermKey key, int slot) {
-        int wordCount = TermKey.countWords(key.byteCount);
-        if (poolSize + 1 + wordCount > pool.length || termCount == poolOffsets.length) {
-            pool = Buffers.ensureCapacity(pool, poolSize + 1 + wordCount);
-            poolOffsets = Buffers.ensureCapacity(poolOffsets, termCount + 1);
-        }
-        slots[slot] = ((long) key.hash << Integer.SIZE) | poolSize;
-        poolOffsets[termCount] = poolSize;
-        pool[poolSize++] = ((long) termCount << Integer.SIZE) | key.byteCount;
-        for (int i = 0; i < wordCount; i++) {
-            pool[poolSize++] = key.words[i];
-        }
-        if (2 * ++termCount > slots.length) {
-            doubleSlots();
-        }
-        return termCount - 1;
-    }
-
-    private int findSlot(TermKey key) {
-        int slot = TermKey.getFirstSlot(key.hash, slots.length);
-        while (slots[slot] != 0 && (getHash(slots[slot]) != key.hash || !hasBytes((int) slots[slot], key))) {
-            slot = TermKey.getNextSlot(slot, slots.length);
+    private int findSlot(TermBatch batch, int term) {
+        long tag = createTag(batch, term);
+        long firstWord = batch.firstWords[term];
+        int slot = getFirstSlot(batch.hashes[term]);
+        for (long value = slots[slot]; value != 0; value = slots[slot]) {
+            if ((value & ~ORDINAL_MASK) == tag
+                    && slots[slot + 1] == firstWord
+                    && (batch.byteCounts[term] <= Long.BYTES || hasTail(getOrdinal(value), batch, term))) {
+                break;
+            }
+            slot = getNextSlot(slot);
         }
         return slot;
     }
 
-    private boolean hasBytes(int poolOffset, TermKey key) {
-        boolean isEqual = (int) pool[poolOffset] == key.byteCount;
-        for (int i = 0, wordCount = TermKey.countWords(key.byteCount); isEqual && i < wordCount; i++) {
-            isEqual = pool[poolOffset + 1 + i] == key.words[i];
+    private boolean hasTail(int ordinal, TermBatch batch, int term) {
+        boolean isEqual = getByteCount(ordinal) == batch.byteCounts[term];
+        for (int i = 1; isEqual && i < TermBatch.countWords(batch.byteCounts[term]); i++) {
+            isEqual = getWord(ordinal, i) == batch.getWord(term, i);
         }
         return isEqual;
     }
 
-    private void doubleSlots() {
+    private int addTerm(TermBatch batch, int term, int slot) {
+        slots[slot] = createTag(batch, term) | ((termCount + 1L) << ORDINAL_SHIFT);
+        slots[slot + 1] = batch.firstWords[term];
+        terms[2 * termCount] = batch.firstWords[term];
+        terms[2 * termCount + 1] = ((long) tailsEnd << Integer.SIZE) | batch.byteCounts[term];
+        for (int i = 1; i < TermBatch.countWords(batch.byteCounts[term]); i++) {
+            if (tailsEnd == tails.length) {
+                tails = Buffers.ensureCapacity(tails, tailsEnd + 1);
+            }
+            tails[tailsEnd++] = batch.getWord(term, i);
+        }
+        return termCount++;
+    }
+
+    /** Keeps the table at most five eighths full. */
+    private void reserveTerms(int capacity) {
+        if (2 * capacity > terms.length) {
+            terms = Buffers.ensureCapacity(terms, 2 * capacity);
+        }
+        if (16L * capacity <= 5L * slots.length) {
+            return;
+        }
         long[] oldSlots = slots;
-        slots = new long[2 * oldSlots.length];
-        for (long value : oldSlots) {
-            if (value != 0) {
-                int slot = TermKey.getFirstSlot(getHash(value), slots.length);
+        slots = new long[Math.max(2 * oldSlots.length, 4 * capacity)];
+        for (int oldSlot = 0; oldSlot < oldSlots.length; oldSlot += 2) {
+            if (oldSlots[oldSlot] != 0) {
+                int slot = getFirstSlot(getHash(oldSlots[oldSlot]));
                 while (slots[slot] != 0) {
-                    slot = TermKey.getNextSlot(slot, slots.length);
+                    slot = getNextSlot(slot);
                 }
-                slots[slot] = value;
+                slots[slot] = oldSlots[oldSlot];
+                slots[slot + 1] = oldSlots[oldSlot + 1];
             }
         }
     }
 
-    private int getOrdinal(long slotValue) {
-        return (int) (pool[(int) slotValue] >>> Integer.SIZE);
+    private int getFirstSlot(int hash) {
+        return 2 * TermBatch.getFirstSlot(hash, slots.length >>> 1);
+    }
+
+    private int getNextSlot(int slot) {
+        return TermBatch.getNextSlot(slot + 1, slots.length);
+    }
+
+    private static long createTag(TermBatch batch, int term) {
+        return ((long) batch.hashes[term] << Integer.SIZE) | Math.min(SATURATED_BYTE_COUNT, batch.byteCounts[term]);
+    }
+
+    /** Returns -1 for an empty slot. */
+    private static int getOrdinal(long slotValue) {
+        return ((int) slotValue >>> ORDINAL_SHIFT) - 1;
     }
 
     private static int getHash(long slotValue) {

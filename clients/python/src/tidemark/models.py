@@ -1,4 +1,4 @@
-"""The JSON bodies of the HTTP API as typed dictionaries. docs/api.md describes each field."""
+"""The JSON bodies of the HTTP API as typed dictionaries. docs/search.md and docs/feeds.md describe the fields."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NotRequired, TypedDict

@@ -6,17 +6,13 @@ import io.tidemark.cli.exporter.SnapshotExporter;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
-import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.zip.GZIPOutputStream;
-import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +27,7 @@ import picocli.CommandLine.Spec;
         description = "Writes one snapshot of a collection to a file that `import` restores.",
         sortOptions = false)
 public final class ExportCommand implements Callable<Integer> {
-    private static final int BUFFER_SIZE = 1 << 18;
+
     /** About half a minute of retries, so that a long export outlasts a node restart. */
     private static final int ATTEMPT_COUNT = 24;
 
@@ -68,8 +64,10 @@ public final class ExportCommand implements Callable<Integer> {
             try (ProgressReporter _ = new ProgressReporter(errors, exporter::getDocumentCount)) {
                 // System.out would hide a write error.
                 exportedTs = file.equals("-")
-                        ? writeSnapshot(exporter, new FileOutputStream(FileDescriptor.out))
-                        : AtomicFile.replaceFile(Path.of(file), output -> writeSnapshot(exporter, output));
+                        ? exporter.writeSnapshot(snapshotTs, new FileOutputStream(FileDescriptor.out), false)
+                        : AtomicFile.replaceFile(
+                                Path.of(file),
+                                output -> exporter.writeSnapshot(snapshotTs, output, file.endsWith(".gz")));
             }
             (file.equals("-") ? errors : spec.commandLine().getOut())
                     .printf(
@@ -81,13 +79,5 @@ public final class ExportCommand implements Callable<Integer> {
                             exportedTs);
         }
         return 0;
-    }
-
-    private long writeSnapshot(SnapshotExporter exporter, OutputStream target) throws IOException {
-        OutputStream shielded = CloseShieldOutputStream.wrap(target);
-        try (OutputStream output = new BufferedOutputStream(
-                file.endsWith(".gz") ? new GZIPOutputStream(shielded, BUFFER_SIZE) : shielded, BUFFER_SIZE)) {
-            return exporter.writeSnapshot(snapshotTs, output);
-        }
     }
 }

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A search, whose fields docs/api.md describes. Null fields take the server's defaults. Start with {@link #of} and refine
+ * A search, whose fields docs/search.md describes. Null fields take the server's defaults. Start with {@link #of} and refine
  * with the with-methods.
  */
 public record SearchRequest(

@@ -2,7 +2,6 @@ package io.tidemark.cli.exporter;
 
 import io.tidemark.api.Limits;
 import io.tidemark.client.CollectionInfo;
-import io.tidemark.client.Json;
 import io.tidemark.client.ScanRequest;
 import io.tidemark.client.ScanResponse;
 import io.tidemark.client.TidemarkClient;
@@ -11,10 +10,8 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.databind.SequenceWriter;
-import tools.jackson.databind.SerializationFeature;
 
 /** Writes one snapshot of a collection as an export file. Any thread may read the document count. */
 public final class SnapshotExporter {
@@ -38,37 +35,32 @@ public final class SnapshotExporter {
     }
 
     /** Returns the exported snapshot, and leaves {@code output} open. A null {@code snapshotTs} selects the newest. */
-    public long writeSnapshot(@Nullable Long snapshotTs, OutputStream output) throws IOException {
+    public long writeSnapshot(@Nullable Long snapshotTs, OutputStream output, boolean isCompressed) throws IOException {
         CollectionInfo info = client.getCollection(collection);
         try (RenewedPin pin = new RenewedPin(client, snapshotTs, PIN_TTL, warnings)) {
-            try (SequenceWriter writer = Json.MAPPER
-                    .writerFor(ExportLine.class)
-                    .withRootValueSeparator("\n")
-                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-                    .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
-                    .writeValues(output)) {
-                writer.write(ExportLine.ofHeader(new ExportLine.Header(
-                        ExportLine.FORMAT_VERSION, collection, pin.getSnapshotTs(), info.toSettings())));
-                writePages(pin.getSnapshotTs(), writer);
-                if (client.getCollection(collection).createdTs() != info.createdTs()) {
-                    throw new IllegalStateException(
-                            "'" + collection + "' was dropped and created again during the export");
-                }
-                writer.write(ExportLine.ofTrailer(new ExportLine.Trailer(documentCount.get(), deleteCount)));
+            LineWriter writer = new LineWriter(output, isCompressed);
+            writer.writeLines(Stream.of(ExportLine.ofHeader(new ExportLine.Header(
+                    ExportLine.FORMAT_VERSION, collection, pin.getSnapshotTs(), info.toSettings()))));
+            writePages(pin.getSnapshotTs(), writer);
+            if (client.getCollection(collection).createdTs() != info.createdTs()) {
+                throw new IllegalStateException("'" + collection + "' was dropped and created again during the export");
             }
-            output.write('\n');
+            writer.writeLines(
+                    Stream.of(ExportLine.ofTrailer(new ExportLine.Trailer(documentCount.get(), deleteCount))));
+            writer.flushLines();
             return pin.getSnapshotTs();
         }
     }
 
-    private void writePages(long snapshotTs, SequenceWriter writer) {
+    private void writePages(long snapshotTs, LineWriter writer) throws IOException {
         ScanRequest request = ScanRequest.DEFAULT
                 .withSnapshotTs(snapshotTs)
                 .withLimit(PAGE_SIZE)
                 .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
         for (ScanResponse page : client.scanPages(collection, request)) {
-            page.documents().forEach(document -> writer.write(ExportLine.ofDocument(document)));
-            page.deletes().forEach(delete -> writer.write(ExportLine.ofDelete(delete)));
+            writer.writeLines(Stream.concat(
+                    page.documents().stream().map(ExportLine::ofDocument),
+                    page.deletes().stream().map(ExportLine::ofDelete)));
             documentCount.addAndGet(page.documents().size());
             deleteCount += page.deletes().size();
         }

@@ -5,17 +5,17 @@ import io.tidemark.api.TidemarkException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Refuses writes beyond those that can commit within a target latency, but only once commits have been slow for several
- * windows in a row. A failover or a pause delays one window of commits, and so causes no refusal. Thread-safe.
+ * Refuses writes beyond those that can commit within a target latency, but only once commits have been slow for
+ * two seconds in a row. A failover or a stall of the disk delays fewer windows of commits, and so causes no refusal. Thread-safe.
  */
 final class WriteLimiter {
     /** A slow disk or network is no queue, so this many writes may always wait. */
-    static final int MIN_LIMIT = 256;
+    private static final int MIN_LIMIT = 512;
 
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long SLOW_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
     private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-    private static final int MIN_SLOW_WINDOW_COUNT = 4;
+    private static final int MIN_SLOW_WINDOW_COUNT = 8;
     private static final int UNLIMITED = Integer.MAX_VALUE;
 
     // Guarded by this.

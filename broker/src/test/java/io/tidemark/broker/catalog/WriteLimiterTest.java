@@ -50,7 +50,7 @@ class WriteLimiterTest {
 
     @Test
     void overloadIsRefusedAtFullThroughputAndEndsWithTheLoad() {
-        offerWrites(3 * CAPACITY_PER_MS, CAPACITY_PER_MS, 5_000);
+        offerWrites(3 * CAPACITY_PER_MS, CAPACITY_PER_MS, 10_000);
 
         Outcome overload = offerWrites(3 * CAPACITY_PER_MS, CAPACITY_PER_MS, 5_000);
         offerWrites(CAPACITY_PER_MS / 2, CAPACITY_PER_MS, 1_000);

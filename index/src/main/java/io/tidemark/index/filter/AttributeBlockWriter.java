@@ -1,14 +1,16 @@
 package io.tidemark.index.filter;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.ByteBlockPool;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.BytesRefHash;
-import org.apache.lucene.util.IntsRefBuilder;
 import org.apache.lucene.util.StringHelper;
 
 /** Inverts the terms of one block's rows into the layout that {@link AttributeBlock} reads. */
@@ -16,29 +18,79 @@ final class AttributeBlockWriter {
     /** A field gets a column if at least one in this many rows has it. */
     private static final int COLUMN_DENSITY_DIVISOR = 16;
 
-    private final BytesRefHash terms = new BytesRefHash();
-    /** Pairs of term id and row, by row. */
-    private final IntsRefBuilder occurrences = new IntsRefBuilder();
+    private final BytesRefHash terms;
+    private final AttributeTerms encoder = new AttributeTerms();
+    private final AttributeTermCache cache;
+    /** A term id above its row, by row. */
+    private long[] occurrences = new long[64];
+
+    private int occurrenceCount;
     /** By term id: its last row plus one, which removes an array's repeated elements. */
-    private int[] lastRows = new int[0];
+    private int[] lastRows = new int[64];
 
     private int rowCount;
 
+    AttributeBlockWriter(int expectedRowCount) {
+        int capacity = 4 * Integer.highestOneBit(expectedRowCount);
+        terms = new BytesRefHash(
+                new ByteBlockPool(new ByteBlockPool.DirectAllocator()),
+                capacity,
+                new BytesRefHash.DirectBytesStartArray(capacity / 2));
+        cache = new AttributeTermCache(expectedRowCount);
+    }
+
+    AttributeBlockWriter() {
+        this(1);
+    }
+
     void appendRow(byte[] rowTerms) {
-        BytesRef term = new BytesRef(rowTerms);
-        for (int start = 0; start < rowTerms.length; start = term.offset + term.length) {
-            term.offset = start + 1;
-            term.length = Byte.toUnsignedInt(rowTerms[start]);
-            int result = terms.add(term);
-            int termId = result < 0 ? -result - 1 : result;
-            lastRows = ArrayUtil.grow(lastRows, termId + 1);
-            if (lastRows[termId] != rowCount + 1) {
-                lastRows[termId] = rowCount + 1;
-                occurrences.append(termId);
-                occurrences.append(rowCount);
+        addTerms(new BytesRef(rowTerms), /* isCacheable= */ false);
+        rowCount++;
+    }
+
+    /** Adds a row with a serialized {@code Attributes} message, whose buffer it may grow. */
+    void appendRow(BytesRefBuilder attributes) {
+        int length = attributes.length();
+        attributes.grow(length + AttributeTermCache.MAX_ATTRIBUTE_BYTES);
+        byte[] bytes = attributes.bytes();
+        for (int start = 0, end; start < length; start = end) {
+            end = AttributeTerms.findAttributeEnd(bytes, start, length);
+            boolean isShort = end - start <= AttributeTermCache.MAX_ATTRIBUTE_BYTES;
+            int termId = isShort ? cache.findTermId(bytes, start, end - start) : -1;
+            if (termId >= 0) {
+                addOccurrence(termId);
+            } else {
+                addTerms(encoder.encodeTerms(bytes, start, end), isShort);
             }
         }
         rowCount++;
+    }
+
+    private void addTerms(BytesRef encoded, boolean isCacheable) {
+        BytesRef term = new BytesRef(encoded.bytes);
+        for (int start = 0; start < encoded.length; start = term.offset + term.length) {
+            term.offset = start + 1;
+            term.length = Byte.toUnsignedInt(encoded.bytes[start]);
+            int result = terms.add(term);
+            int termId = result < 0 ? -result - 1 : result;
+            if (termId == lastRows.length) {
+                lastRows = Arrays.copyOf(lastRows, 2 * termId);
+            }
+            addOccurrence(termId);
+            if (isCacheable && 1 + term.length == encoded.length) {
+                cache.putTermId(termId);
+            }
+        }
+    }
+
+    private void addOccurrence(int termId) {
+        if (lastRows[termId] != rowCount + 1) {
+            lastRows[termId] = rowCount + 1;
+            if (occurrenceCount == occurrences.length) {
+                occurrences = Arrays.copyOf(occurrences, 2 * occurrenceCount);
+            }
+            occurrences[occurrenceCount++] = ((long) termId << Integer.SIZE) | rowCount;
+        }
     }
 
     void writeBlock(IndexOutput output) throws IOException {
@@ -93,16 +145,16 @@ final class AttributeBlockWriter {
     /** Returns the rows by term ordinal, and fills {@code postingStarts} with each ordinal's first index. */
     private short[] invertOccurrences(int[] sortedIds, int[] postingStarts) {
         int[] positions = new int[sortedIds.length];
-        for (int index = 0; index < occurrences.length(); index += 2) {
-            positions[occurrences.intAt(index)]++;
+        for (int index = 0; index < occurrenceCount; index++) {
+            positions[(int) (occurrences[index] >>> Integer.SIZE)]++;
         }
         for (int ordinal = 0; ordinal < sortedIds.length; ordinal++) {
             postingStarts[ordinal + 1] = postingStarts[ordinal] + positions[sortedIds[ordinal]];
             positions[sortedIds[ordinal]] = postingStarts[ordinal];
         }
-        short[] postings = new short[occurrences.length() / 2];
-        for (int index = 0; index < occurrences.length(); index += 2) {
-            postings[positions[occurrences.intAt(index)]++] = (short) occurrences.intAt(index + 1);
+        short[] postings = new short[occurrenceCount];
+        for (int index = 0; index < occurrenceCount; index++) {
+            postings[positions[(int) (occurrences[index] >>> Integer.SIZE)]++] = (short) occurrences[index];
         }
         return postings;
     }
@@ -151,9 +203,9 @@ final class AttributeBlockWriter {
     }
 
     private static void writeShorts(short[] values, IndexOutput output) throws IOException {
-        for (short value : values) {
-            output.writeShort(value);
-        }
+        ByteBuffer bytes = ByteBuffer.allocate(Short.BYTES * values.length).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.asShortBuffer().put(values);
+        output.writeBytes(bytes.array(), bytes.capacity());
     }
 
     @SuppressWarnings("ArrayRecordComponent")

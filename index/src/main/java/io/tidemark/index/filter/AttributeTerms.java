@@ -32,26 +32,45 @@ public final class AttributeTerms {
     private static final byte INTEGER = 1;
     private static final byte BOOLEAN = 2;
 
-    private final byte[] source;
+    private static final byte ENTRY_TAG = (Attributes.ENTRIES_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+    private byte[] source = BytesRef.EMPTY_BYTES;
+    private int sourceStart;
     private int fieldStart;
     private int fieldLength;
-    private byte[] terms;
+    private byte[] terms = BytesRef.EMPTY_BYTES;
     private int length;
 
-    private AttributeTerms(byte[] source) {
-        this.source = source;
-        this.terms = new byte[source.length + MAX_TERM_BYTES + 1];
-    }
+    AttributeTerms() {}
 
     /** Returns the terms of a serialized {@code Attributes} message, each preceded by its length in one byte. */
     public static byte[] encodeTerms(ByteString attributes) {
-        AttributeTerms encoder = new AttributeTerms(attributes.toByteArray());
+        if (attributes.isEmpty()) {
+            return BytesRef.EMPTY_BYTES;
+        }
+        BytesRef terms = new AttributeTerms().encodeTerms(attributes.toByteArray(), 0, attributes.size());
+        return Arrays.copyOf(terms.bytes, terms.length);
+    }
+
+    /** As the static method, for bytes [start, end). The result starts at 0, and is valid until the next call. */
+    BytesRef encodeTerms(byte[] attributes, int start, int end) {
+        source = attributes;
+        sourceStart = start;
+        length = 0;
+        terms = ArrayUtil.growNoCopy(terms, end - start + MAX_TERM_BYTES + 1);
         try {
-            encoder.readAttributes(CodedInputStream.newInstance(encoder.source));
+            readAttributes(CodedInputStream.newInstance(attributes, start, end - start));
         } catch (IOException exception) {
             throw new IllegalArgumentException("attributes is not a serialized Attributes message", exception);
         }
-        return Arrays.copyOf(encoder.terms, encoder.length);
+        return new BytesRef(terms, 0, length);
+    }
+
+    /** Returns the end of the serialized attribute at {@code start} if its length takes one byte, or else {@code limit}. */
+    static int findAttributeEnd(byte[] attributes, int start, int limit) {
+        return start + 1 < limit && attributes[start] == ENTRY_TAG && attributes[start + 1] >= 0
+                ? Math.min(limit, start + 2 + attributes[start + 1])
+                : limit;
     }
 
     static boolean isScalar(Value value) {
@@ -138,7 +157,7 @@ public final class AttributeTerms {
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case Attribute.NAME_FIELD_NUMBER -> {
                     fieldLength = input.readRawVarint32();
-                    fieldStart = input.getTotalBytesRead();
+                    fieldStart = sourceStart + input.getTotalBytesRead();
                     input.skipRawBytes(fieldLength);
                 }
                 case Attribute.VALUE_FIELD_NUMBER -> readValue(input);
@@ -185,7 +204,7 @@ public final class AttributeTerms {
 
     private void readString(CodedInputStream input) throws IOException {
         int stringLength = input.readRawVarint32();
-        int stringStart = input.getTotalBytesRead();
+        int stringStart = sourceStart + input.getTotalBytesRead();
         input.skipRawBytes(stringLength);
         int start = startTerm(STRING);
         appendString(stringStart, stringLength);

@@ -5,7 +5,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** Reads arrays in the little-endian order that Lucene's {@code IndexOutput} writes. */
 public final class Columns {
@@ -28,9 +30,24 @@ public final class Columns {
     }
 
     public static byte[] copyBytes(MemorySegment data, long start, long end) {
+        Objects.checkFromToIndex(start, end, data.byteSize());
         byte[] bytes = new byte[Math.toIntExact(end - start)];
         MemorySegment.copy(data, ValueLayout.JAVA_BYTE, start, bytes, 0, bytes.length);
         return bytes;
+    }
+
+    /** Replaces the content of {@code destination} with bytes [start, end) of {@code data}. */
+    public static void copyBytes(MemorySegment data, long start, long end, BytesRefBuilder destination) {
+        Objects.checkFromToIndex(start, end, data.byteSize());
+        destination.growNoCopy(Math.toIntExact(end - start));
+        destination.setLength((int) (end - start));
+        MemorySegment.copy(data, ValueLayout.JAVA_BYTE, start, destination.bytes(), 0, destination.length());
+    }
+
+    /** Returns the same memory and scope in the class of allocated memory, so that accesses see only one class. */
+    @SuppressWarnings("restricted")
+    public static MemorySegment viewAsNative(MemorySegment mapped) {
+        return mapped.reinterpret(mapped.byteSize());
     }
 
     public static ByteString copyByteString(MemorySegment data, long start, long end) {

@@ -1,4 +1,4 @@
-/** Primitive arrays outside the Java heap. Nothing here synchronizes. */
+/** Compact arrays and byte storage, on and off the Java heap. Nothing here synchronizes. */
 @NullMarked
 package io.tidemark.index.io;
 

@@ -1,6 +1,7 @@
 package io.tidemark.index.partition;
 
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.MergePolicy;
@@ -70,8 +71,29 @@ final class DeltaCompactor {
     }
 
     /** Writes the heads that are frozen now as one run. */
-    synchronized void sealFrozenHeads() throws IOException {
+    private synchronized void sealFrozenHeads() throws IOException {
         writeRun(List.of(), state.listFrozenHeads());
+    }
+
+    /**
+     * Installs a manifest whose {@code flushed_ts} may fall inside a frozen head. Only the head's later rows become a run,
+     * so a row that is flushed before its head is full is never written here.
+     */
+    synchronized void splitHeadAtManifest(PartitionManifest manifest) throws IOException {
+        long flushedTs = manifest.getFlushedTs();
+        List<HeadSource> straddling = state.listFrozenHeads().stream()
+                .filter(head -> head.isStraddling(flushedTs))
+                .toList();
+        installer.installManifest(
+                manifest,
+                straddling,
+                straddling.isEmpty()
+                        ? List.of()
+                        : writer.writeRun(
+                                PartitionState.createSourceName(),
+                                straddling,
+                                flushedTs,
+                                options.retention().get()));
     }
 
     /** Applies the next write request as a run of its own, without holding it on the heap. Requires no active head. */

@@ -130,9 +130,10 @@ public final class PartitionIndex implements AutoCloseable {
             }
             installer.verifyManifest(manifest);
             if (state.freezeHeadAt(manifest.getFlushedTs())) {
-                compactor.sealFrozenHeads();
+                compactor.splitHeadAtManifest(manifest);
+            } else {
+                installer.installManifest(manifest, List.of(), List.of());
             }
-            installer.installManifest(manifest);
             deferredOperationCount = 0;
         }
     }

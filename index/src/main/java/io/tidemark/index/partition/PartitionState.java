@@ -3,14 +3,15 @@ package io.tidemark.index.partition;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.ResolvedMutation;
+import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ final class PartitionState {
     /** 1 MiB with the default head: text of distinct tokens takes up to 32 times its size there. */
     private static final int REQUEST_BYTES_PER_HEAD_OPERATION = 1024;
 
+    private static final int PREFETCH_KEY_COUNT = 32;
+
     private final PartitionOptions options;
     private volatile SourceList sources = new SourceList(0, List.of(), List.of(), List.of());
     private volatile long appliedTs;
@@ -34,6 +37,9 @@ final class PartitionState {
     private @Nullable HeadSource activeHead;
     /** No head that starts below this timestamp may grow past it. */
     private long boundaryTs;
+    /** Keeps the compiler from removing the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
 
     PartitionState(PartitionOptions options) {
         this.options = options;
@@ -86,8 +92,8 @@ final class PartitionState {
                 appliedTs = commitTs - 1;
                 return index;
             }
-            for (int position = index; position < end; position++) {
-                applyMutation(mutations.get(position));
+            for (int position = index; position < end; position += PREFETCH_KEY_COUNT) {
+                applyBatch(mutations.subList(position, Math.min(end, position + PREFETCH_KEY_COUNT)));
             }
         }
         appliedTs = Math.max(appliedTs, throughTs);
@@ -113,8 +119,22 @@ final class PartitionState {
         return sizeBytes > (long) REQUEST_BYTES_PER_HEAD_OPERATION * options.headOperationLimit();
     }
 
-    private void applyMutation(Mutation mutation) {
-        ResolvedMutation resolved = ResolvedMutation.resolveMutation(mutation, sources.newestFirst);
+    /** An insert looks up its key in every source, and each lookup would otherwise wait for memory by itself. */
+    private void applyBatch(List<Mutation> batch) {
+        List<DocumentKey> keys = new ArrayList<>(batch.size());
+        for (Mutation mutation : batch) {
+            keys.add(ResolvedMutation.createKey(mutation));
+        }
+        for (RowSource source : sources.newestFirst) {
+            prefetchedSum += source.prefetchKeys(keys);
+        }
+        for (int index = 0; index < batch.size(); index++) {
+            applyMutation(batch.get(index), keys.get(index));
+        }
+    }
+
+    private void applyMutation(Mutation mutation, DocumentKey key) {
+        ResolvedMutation resolved = ResolvedMutation.resolveMutation(mutation, key, sources.newestFirst);
         if (resolved == null) {
             return;
         }
@@ -167,11 +187,10 @@ final class PartitionState {
      */
     synchronized boolean freezeHeadAt(long flushedTs) {
         boundaryTs = flushedTs;
-        Predicate<HeadSource> isStraddling = head -> head.getAfterTs() < flushedTs && head.getThroughTs() > flushedTs;
-        if (activeHead != null && isStraddling.test(activeHead)) {
+        if (activeHead != null && activeHead.isStraddling(flushedTs)) {
             activeHead = null;
         }
-        return sources.heads.stream().anyMatch(isStraddling);
+        return sources.heads.stream().anyMatch(head -> head.isStraddling(flushedTs));
     }
 
     /**

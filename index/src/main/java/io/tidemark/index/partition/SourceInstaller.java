@@ -3,6 +3,7 @@ package io.tidemark.index.partition;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens segments and runs and swaps them into the source list. Its monitor serializes those changes, so the end
@@ -54,12 +56,13 @@ final class SourceInstaller {
         }
     }
 
-    /** Requires verified files, and no head with operations on both sides of the manifest's {@code flushed_ts}. */
-    synchronized void installManifest(PartitionManifest manifest) throws IOException {
-        try (SourceList current = state.acquireSources()) {
-            replaceSources(
-                    current, manifest.getFlushedTs(), manifest.getSegmentsList(), listInfos(current.runs), Set.of());
-        }
+    /**
+     * Requires verified segment files. As {@link #replaceRuns}, it replaces {@code straddlingHeads}, which are those with
+     * operations on both sides of the manifest's {@code flushed_ts}.
+     */
+    void installManifest(PartitionManifest manifest, List<HeadSource> straddlingHeads, List<SegmentInfo> outputs)
+            throws IOException {
+        replaceInputs(straddlingHeads, outputs, manifest);
     }
 
     /** Moves {@code runs} here from {@code directory} under new names, and opens them as the only sources. */
@@ -86,6 +89,13 @@ final class SourceInstaller {
 
     /** Replaces the heads or runs {@code inputs} with the runs written from them, and takes over their files. */
     void replaceRuns(List<? extends RowSource> inputs, List<SegmentInfo> outputs) throws IOException {
+        replaceInputs(inputs, outputs, null);
+    }
+
+    /** @param manifest null to keep the installed one */
+    private void replaceInputs(
+            List<? extends RowSource> inputs, List<SegmentInfo> outputs, @Nullable PartitionManifest manifest)
+            throws IOException {
         Set<String> inputNames = inputs.stream().map(RowSource::getName).collect(Collectors.toSet());
         try {
             for (SegmentInfo output : outputs) {
@@ -96,7 +106,11 @@ final class SourceInstaller {
                     List<SegmentInfo> runs = new ArrayList<>(listInfos(current.runs));
                     runs.removeIf(run -> inputNames.contains(run.getName()));
                     runs.addAll(outputs);
-                    replaceSources(current, current.flushedTs, listInfos(current.segments), runs, inputNames);
+                    if (manifest == null) {
+                        replaceSources(current, current.flushedTs, listInfos(current.segments), runs, inputNames);
+                    } else {
+                        replaceSources(current, manifest.getFlushedTs(), manifest.getSegmentsList(), runs, inputNames);
+                    }
                 }
             }
         } finally {

@@ -15,16 +15,20 @@ public final class DocumentKey implements Comparable<DocumentKey> {
     final long hash;
 
     /** The id's first 8 bytes, big-endian, which decide most comparisons. */
-    private final long idPrefix;
+    final long idPrefix;
 
     public DocumentKey(long collectionId, ByteString id) {
         this(collectionId, id.toByteArray());
     }
 
     DocumentKey(long collectionId, byte[] id) {
+        this(collectionId, id, Hashing.farmHashFingerprint64().hashBytes(id).asLong() + collectionId * GOLDEN_RATIO);
+    }
+
+    DocumentKey(long collectionId, byte[] id, long hash) {
         this.collectionId = collectionId;
         this.id = id;
-        this.hash = Hashing.farmHashFingerprint64().hashBytes(id).asLong() + collectionId * GOLDEN_RATIO;
+        this.hash = hash;
         this.idPrefix = Long.reverseBytes(RowHeaders.readIdWord(id, 0));
     }
 

@@ -4,12 +4,13 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.Condition;
+import io.tidemark.index.io.BytePool;
 import io.tidemark.index.io.Columns;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Iterator;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class HeadRows implements RowTable {
     private static final int INITIAL_CAPACITY = 8;
 
-    private final Map<DocumentKey, Version> latestVersions = new ConcurrentHashMap<>();
-    private volatile Storage storage = new Storage(
-            new long[INITIAL_CAPACITY],
-            new long[INITIAL_CAPACITY],
-            new long[INITIAL_CAPACITY],
-            new int[INITIAL_CAPACITY],
-            new Content[INITIAL_CAPACITY]);
+    /** Ids and attributes. */
+    private final BytePool values = new BytePool();
+
+    private volatile HeadKeys keys = new HeadKeys(values, INITIAL_CAPACITY);
+    private volatile Storage storage = Storage.EMPTY.grow(INITIAL_CAPACITY);
     private volatile boolean hasSeveralCollections;
     private volatile boolean hasVersions;
     private volatile int rowCount;
@@ -35,36 +34,41 @@ final class HeadRows implements RowTable {
     /** Returns true if the head had the key. */
     boolean appendUpsert(DocumentKey key, long commitTs, long clientVersion, ByteString attributes, byte[] terms) {
         int row = rowCount;
-        if (row == storage.contents().length) {
+        if (row == storage.terms().length) {
             storage = storage.grow(2 * row);
         }
         Storage current = storage;
         current.collectionIds()[row] = key.collectionId;
         current.commitTimestamps()[row] = commitTs;
         current.endTimestamps()[row] = NOT_ENDED;
-        current.contents()[row] = new Content(key.getId(), attributes, terms);
-        if (key.collectionId != current.collectionIds()[0]) {
+        current.idHandles()[row] = values.appendValue(key.getId());
+        current.attributeHandles()[row] = values.appendValue(attributes);
+        current.terms()[row] = terms;
+        if (key.collectionId != current.collectionIds()[0] && !hasSeveralCollections) {
             hasSeveralCollections = true;
         }
         rowCount = row + 1;
-        return appendVersion(key, commitTs, clientVersion, row);
+        return appendOperation(key, current.idHandles()[row], commitTs, clientVersion, row);
     }
 
     /** Returns true if the head had the key. */
     boolean appendDelete(DocumentKey key, long commitTs, long clientVersion) {
-        return appendVersion(key, commitTs, clientVersion, -1);
+        return appendOperation(key, values.appendValue(key.getId()), commitTs, clientVersion, HeadKeys.NONE);
     }
 
-    private boolean appendVersion(DocumentKey key, long commitTs, long clientVersion, int row) {
-        if (clientVersion != RowSource.NO_VERSION) {
+    private boolean appendOperation(DocumentKey key, long idHandle, long commitTs, long clientVersion, int row) {
+        if (clientVersion != RowSource.NO_VERSION && !hasVersions) {
             hasVersions = true;
         }
-        Version previous = latestVersions.get(key);
-        latestVersions.put(key, new Version(commitTs, clientVersion, row, previous));
-        if (previous != null && previous.row >= 0) {
-            endRow(previous.row, commitTs);
+        if (keys.isFull()) {
+            keys = keys.grow();
         }
-        return previous != null;
+        HeadKeys current = keys;
+        int previous = current.appendOperation(key, idHandle, commitTs, clientVersion, row);
+        if (previous != HeadKeys.NONE && current.getRow(previous) != HeadKeys.NONE) {
+            endRow(current.getRow(previous), commitTs);
+        }
+        return previous != HeadKeys.NONE;
     }
 
     @Override
@@ -93,20 +97,12 @@ final class HeadRows implements RowTable {
 
     @Override
     public ByteString getId(int row) {
-        return storage.contents()[row].id();
+        return values.getValue(storage.idHandles()[row]);
     }
 
     @Override
     public int compareId(int row, ByteString id) {
-        ByteString rowId = getId(row);
-        int commonLength = Math.min(rowId.size(), id.size());
-        for (int index = 0; index < commonLength; index++) {
-            int order = Byte.compareUnsigned(rowId.byteAt(index), id.byteAt(index));
-            if (order != 0) {
-                return order;
-            }
-        }
-        return rowId.size() - id.size();
+        return values.compareValue(storage.idHandles()[row], id);
     }
 
     @Override
@@ -121,12 +117,17 @@ final class HeadRows implements RowTable {
 
     @Override
     public ByteString getAttributes(int row) {
-        return storage.contents()[row].attributes();
+        return values.getValue(storage.attributeHandles()[row]);
+    }
+
+    @Override
+    public void copyAttributes(int row, BytesRefBuilder destination) {
+        values.copyValue(storage.attributeHandles()[row], destination);
     }
 
     @Override
     public byte[] getAttributeTerms(int row) {
-        return storage.contents()[row].terms();
+        return storage.terms()[row];
     }
 
     @Override
@@ -178,7 +179,7 @@ final class HeadRows implements RowTable {
         return new RowFilter() {
             @Override
             public boolean test(int row) {
-                return condition.matchesTerms(storage.contents()[row].terms());
+                return condition.matchesTerms(storage.terms()[row]);
             }
 
             @Override
@@ -195,17 +196,30 @@ final class HeadRows implements RowTable {
 
     @Override
     public int findRow(DocumentKey key, long timestamp) {
-        Version version = latestVersions.get(key);
-        while (version != null && (version.commitTs > timestamp || version.row < 0)) {
-            version = version.previous;
+        HeadKeys current = keys;
+        int operation = current.findLatestOperation(key);
+        while (operation != HeadKeys.NONE
+                && (current.getCommitTs(operation) > timestamp || current.getRow(operation) == HeadKeys.NONE)) {
+            operation = current.getPrevious(operation);
         }
-        return version == null ? -1 : version.row;
+        return operation == HeadKeys.NONE ? -1 : current.getRow(operation);
+    }
+
+    @Override
+    public long prefetchKeys(List<DocumentKey> batch) {
+        HeadKeys current = keys;
+        long sum = 0;
+        for (DocumentKey key : batch) {
+            sum += current.prefetchKey(key);
+        }
+        return sum;
     }
 
     @Override
     public boolean hasOperationAfter(DocumentKey key, long timestamp) {
-        Version latest = latestVersions.get(key);
-        return latest != null && latest.commitTs > timestamp;
+        HeadKeys current = keys;
+        int operation = current.findLatestOperation(key);
+        return operation != HeadKeys.NONE && current.getCommitTs(operation) > timestamp;
     }
 
     @Override
@@ -215,126 +229,51 @@ final class HeadRows implements RowTable {
 
     @Override
     public long findVersion(DocumentKey key, long timestamp) {
-        Version version = latestVersions.get(key);
-        while (version != null && (version.commitTs > timestamp || version.clientVersion == RowSource.NO_VERSION)) {
-            version = version.previous;
+        HeadKeys current = keys;
+        int operation = current.findLatestOperation(key);
+        while (operation != HeadKeys.NONE
+                && (current.getCommitTs(operation) > timestamp
+                        || current.getClientVersion(operation) == RowSource.NO_VERSION)) {
+            operation = current.getPrevious(operation);
         }
-        return version == null ? RowSource.NO_VERSION : version.clientVersion;
+        return operation == HeadKeys.NONE ? RowSource.NO_VERSION : current.getClientVersion(operation);
     }
 
     @Override
     public Iterator<DocumentKey> iterateKeysAfter(DocumentKey after) {
-        return latestVersions.keySet().stream()
+        HeadKeys current = keys;
+        return IntStream.of(current.sortLatestOperations())
+                .mapToObj(current::getKey)
                 .filter(key -> key.collectionId == after.collectionId && key.compareTo(after) > 0)
-                .sorted()
                 .iterator();
     }
 
     @Override
     public Iterator<KeyEntry> iterateKeys() {
-        return latestVersions.entrySet().stream()
-                .map(entry -> HeadKeyEntry.fromVersions(entry.getKey(), entry.getValue()))
-                .sorted(Comparator.comparing(KeyEntry::getKey))
-                .iterator();
+        return keys.iterateKeys();
     }
-
-    /** One operation on a key; the row of a delete is -1. */
-    private static final class Version {
-        final long commitTs;
-        final long clientVersion;
-        final int row;
-        final @Nullable Version previous;
-
-        Version(long commitTs, long clientVersion, int row, @Nullable Version previous) {
-            this.clientVersion = clientVersion;
-            this.commitTs = commitTs;
-            this.row = row;
-            this.previous = previous;
-        }
-    }
-
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Content(ByteString id, ByteString attributes, byte[] terms) {}
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Storage(
-            long[] collectionIds, long[] commitTimestamps, long[] endTimestamps, int[] endLog, Content[] contents) {
+            long[] collectionIds,
+            long[] commitTimestamps,
+            long[] endTimestamps,
+            int[] endLog,
+            long[] idHandles,
+            long[] attributeHandles,
+            byte[][] terms) {
+        static final Storage EMPTY =
+                new Storage(new long[0], new long[0], new long[0], new int[0], new long[0], new long[0], new byte[0][]);
+
         Storage grow(int capacity) {
             return new Storage(
                     Arrays.copyOf(collectionIds, capacity),
                     Arrays.copyOf(commitTimestamps, capacity),
                     Arrays.copyOf(endTimestamps, capacity),
                     Arrays.copyOf(endLog, capacity),
-                    Arrays.copyOf(contents, capacity));
-        }
-    }
-
-    /** @param clientVersions pairs of commit timestamp and client version */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record HeadKeyEntry(DocumentKey key, int[] rows, long[] timestamps, long[] clientVersions)
-            implements KeyEntry {
-        static KeyEntry fromVersions(DocumentKey key, Version latest) {
-            int rowIndex = 0;
-            int operationIndex = 0;
-            int versionIndex = 0;
-            for (Version version = latest; version != null; version = version.previous) {
-                rowIndex += version.row >= 0 ? 1 : 0;
-                operationIndex++;
-                versionIndex += version.clientVersion == RowSource.NO_VERSION ? 0 : 2;
-            }
-            HeadKeyEntry entry =
-                    new HeadKeyEntry(key, new int[rowIndex], new long[operationIndex], new long[versionIndex]);
-            for (Version version = latest; version != null; version = version.previous) {
-                entry.timestamps[--operationIndex] = version.commitTs;
-                if (version.clientVersion != RowSource.NO_VERSION) {
-                    entry.clientVersions[--versionIndex] = version.clientVersion;
-                    entry.clientVersions[--versionIndex] = version.commitTs;
-                }
-                if (version.row >= 0) {
-                    entry.rows[--rowIndex] = version.row;
-                }
-            }
-            return entry;
-        }
-
-        @Override
-        public DocumentKey getKey() {
-            return key;
-        }
-
-        @Override
-        public int getRowCount() {
-            return rows.length;
-        }
-
-        @Override
-        public int getRow(int index) {
-            return rows[index];
-        }
-
-        @Override
-        public int getOperationCount() {
-            return timestamps.length;
-        }
-
-        @Override
-        public long getOperationTs(int index) {
-            return timestamps[index];
-        }
-
-        @Override
-        public int getVersionCount() {
-            return clientVersions.length / 2;
-        }
-
-        @Override
-        public long getVersionTs(int index) {
-            return clientVersions[2 * index];
-        }
-
-        @Override
-        public long getVersion(int index) {
-            return clientVersions[2 * index + 1];
+                    Arrays.copyOf(idHandles, capacity),
+                    Arrays.copyOf(attributeHandles, capacity),
+                    Arrays.copyOf(terms, capacity));
         }
     }
 }

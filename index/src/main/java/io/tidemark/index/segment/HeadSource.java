@@ -71,6 +71,11 @@ public final class HeadSource extends RowSource {
                 resolved.key(), commitTs, resolved.getClientVersion(), operation.getAttributes(), terms);
     }
 
+    /** Returns true if the head's range has {@code timestamp} and a later one. */
+    public boolean isStraddling(long timestamp) {
+        return afterTs < timestamp && timestamp < throughTs;
+    }
+
     public boolean isFull(int operationLimit) {
         return operationCount >= operationLimit || sizeBytes >= MAX_SIZE_BYTES || estimateHeapBytes() >= MAX_HEAP_BYTES;
     }

@@ -67,6 +67,10 @@ final class KeySlots {
         return (int) (((hash >>> Integer.SIZE) * slotCount) >>> Integer.SIZE);
     }
 
+    long readHomeSlot(long hash) {
+        return slots.getLong(getHomeSlot(hash, slots.size()));
+    }
+
     /** Returns the index of the key with {@code hash} that {@code isKey} accepts, or -1. */
     int findKey(long hash, IntPredicate isKey) {
         long fingerprint = layout.getFingerprint(hash);

@@ -8,6 +8,7 @@ import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The sorted keys of a segment, with the rows, operations and client versions of each. */
@@ -55,6 +56,14 @@ final class KeyTable {
     int findKey(DocumentKey key) {
         return slots.findKey(
                 key.hash, index -> compareId(index, key.id) == 0 && getKeyCollectionId(index) == key.collectionId);
+    }
+
+    long prefetchKeys(List<DocumentKey> batch) {
+        long sum = 0;
+        for (DocumentKey key : batch) {
+            sum += slots.readHomeSlot(key.hash);
+        }
+        return sum;
     }
 
     int getCollectionCount() {

@@ -23,6 +23,10 @@ public record ResolvedMutation(
         DocumentKey key, Mutation mutation, @Nullable SourceRow patchedRow) {
     public record SourceRow(RowSource source, int row) {}
 
+    public static DocumentKey createKey(Mutation mutation) {
+        return new DocumentKey(mutation.collectionId(), mutation.operation().getId());
+    }
+
     /** Returns true if the effect of {@code operation} depends on earlier operations. */
     public static boolean isConditional(Operation operation) {
         return operation.getIsPatch() || operation.hasVersion();
@@ -34,8 +38,13 @@ public record ResolvedMutation(
      * @param newestFirst every earlier operation of the partition, without history segments; read only for a conditional mutation
      */
     public static @Nullable ResolvedMutation resolveMutation(Mutation mutation, List<? extends RowSource> newestFirst) {
+        return resolveMutation(mutation, createKey(mutation), newestFirst);
+    }
+
+    /** As the overload without a key, for the result of {@link #createKey}. */
+    public static @Nullable ResolvedMutation resolveMutation(
+            Mutation mutation, DocumentKey key, List<? extends RowSource> newestFirst) {
         Operation operation = mutation.operation();
-        DocumentKey key = new DocumentKey(mutation.collectionId(), operation.getId());
         if (operation.getIsPatch()) {
             SourceRow liveRow = findLiveRow(key, newestFirst);
             return liveRow == null ? null : new ResolvedMutation(key, mutation, liveRow);
@@ -70,9 +79,7 @@ public record ResolvedMutation(
         Operation operation = mutation.operation();
         long sizeBytes =
                 (long) operation.getText().size() + operation.getAttributes().size();
-        SourceRow liveRow = operation.getIsPatch()
-                ? findLiveRow(new DocumentKey(mutation.collectionId(), operation.getId()), newestFirst)
-                : null;
+        SourceRow liveRow = operation.getIsPatch() ? findLiveRow(createKey(mutation), newestFirst) : null;
         if (liveRow == null) {
             return sizeBytes;
         }

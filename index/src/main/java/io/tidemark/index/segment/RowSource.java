@@ -58,6 +58,11 @@ public abstract sealed class RowSource permits HeadSource, Segment {
         return (StoredText) indexes.get(StoredTextComponent.INSTANCE);
     }
 
+    /** Prepares the CPU cache for lookups of {@code keys}. The caller must store the arbitrary result. */
+    public final long prefetchKeys(List<DocumentKey> keys) {
+        return getRowTable().prefetchKeys(keys);
+    }
+
     /** Returns false only if no key has a client version here. */
     public final boolean hasVersions() {
         return getRowTable().hasVersions();

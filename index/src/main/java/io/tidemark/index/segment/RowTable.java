@@ -2,6 +2,8 @@ package io.tidemark.index.segment;
 
 import io.tidemark.index.spi.Rows;
 import java.util.Iterator;
+import java.util.List;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** What writers and merges need from rows, beyond what components see. */
 sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
@@ -12,6 +14,12 @@ sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
 
     /** Returns the key's newest row that committed at or below {@code timestamp}, or -1. */
     int findRow(DocumentKey key, long timestamp);
+
+    /** Loads the keys' hash slots into the CPU cache, so that their misses overlap. Returns an arbitrary value. */
+    long prefetchKeys(List<DocumentKey> batch);
+
+    /** As {@link #getAttributes}, without allocating. */
+    void copyAttributes(int row, BytesRefBuilder destination);
 
     /** Returns true if the key has a recorded operation above {@code timestamp}. */
     boolean hasOperationAfter(DocumentKey key, long timestamp);

@@ -1,7 +1,6 @@
 package io.tidemark.index.segment;
 
-import com.google.protobuf.ByteString;
-import io.tidemark.index.filter.AttributeIndex;
+import io.tidemark.index.filter.AttributeIndexWriter;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.io.PackedColumn;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IORunnable;
 
 /**
@@ -193,26 +193,27 @@ final class RowsFileWriter {
     private void writeAttributeSections() throws IOException {
         NativeLongList offsets = new NativeLongList(arena);
         offsets.add(0);
+        BytesRefBuilder attributes = new BytesRefBuilder();
         writeSection(RowsSection.ATTRIBUTE_BYTES, () -> {
             for (int row = 0; row < getRowCount(); row++) {
-                byte[] attributes = getAttributes(row).toByteArray();
-                output.writeBytes(attributes, attributes.length);
-                offsets.add(offsets.get(row) + attributes.length);
+                copyAttributes(row, attributes);
+                output.writeBytes(attributes.bytes(), attributes.length());
+                offsets.add(offsets.get(row) + attributes.length());
             }
         });
         writeColumn(RowsSection.ATTRIBUTE_OFFSETS, offsets, /* isAscending= */ true);
         writeSection(
                 RowsSection.ATTRIBUTE_INDEX,
-                () -> AttributeIndex.writeIndex(getRowCount(), this::getAttributes, output));
+                () -> AttributeIndexWriter.writeIndex(getRowCount(), this::copyAttributes, output));
     }
 
     private int getFirstRow(int collection) {
         return (int) keyFirstRows.get((int) collectionFirstKeys.get(collection));
     }
 
-    private ByteString getAttributes(int row) {
+    private void copyAttributes(int row, BytesRefBuilder destination) {
         long origin = rowOrigins.get(row);
-        return inputs.get((int) (origin >>> Integer.SIZE)).getAttributes((int) origin);
+        inputs.get((int) (origin >>> Integer.SIZE)).getRowTable().copyAttributes((int) origin, destination);
     }
 
     private void writeColumn(RowsSection section, NativeLongList values, boolean isAscending) throws IOException {

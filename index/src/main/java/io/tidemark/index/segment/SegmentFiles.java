@@ -3,6 +3,7 @@ package io.tidemark.index.segment;
 import io.tidemark.api.HugePageOutputStream;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -150,7 +151,8 @@ public final class SegmentFiles {
                 .findFirst()
                 .orElseThrow(() ->
                         new IOException("Segment " + segment.getName() + " has no file with extension " + extension));
-        MemorySegment content = mapFile(directory.resolve(getFileName(segment, file)), file, arena);
+        MemorySegment content =
+                Columns.viewAsNative(mapFile(directory.resolve(getFileName(segment, file)), file, arena));
         byte[] header = content.asSlice(0, HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE);
         int formatVersion = CodecUtil.checkHeader(
                 new ByteArrayDataInput(header), getCodecName(extension), minFormatVersion, maxFormatVersion);

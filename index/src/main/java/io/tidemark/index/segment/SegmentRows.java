@@ -11,7 +11,9 @@ import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** The rows of a segment, by collection, id and commit timestamp, read from the body of its rows file. */
 final class SegmentRows implements RowTable {
@@ -193,6 +195,17 @@ final class SegmentRows implements RowTable {
             endRow = Columns.findFirst(firstRow, endRow, row -> getCommitTs(row) > timestamp);
         }
         return endRow > firstRow ? endRow - 1 : -1;
+    }
+
+    @Override
+    public long prefetchKeys(List<DocumentKey> batch) {
+        return keys.prefetchKeys(batch);
+    }
+
+    @Override
+    public void copyAttributes(int row, BytesRefBuilder destination) {
+        Columns.copyBytes(
+                attributeBytes, attributeOffsets.getLong(row), attributeOffsets.getLong(row + 1), destination);
     }
 
     @Override

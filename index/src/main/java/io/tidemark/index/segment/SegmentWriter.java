@@ -103,8 +103,8 @@ public final class SegmentWriter {
     }
 
     /**
-     * Writes a reader's run from adjacent heads and runs, or from history runs, whose rows through {@code flushedTs}
-     * are hidden. A run keeps every operation timestamp, because a later {@code flushed_ts} can fall inside its range.
+     * Writes a reader's run from adjacent heads and runs, or from history runs, without their rows through {@code
+     * flushedTs}. A run keeps every operation timestamp, because a later {@code flushed_ts} can fall inside its range.
      */
     public List<SegmentInfo> writeRun(
             String name, List<? extends RowSource> inputs, long flushedTs, Retention retention) throws IOException {
@@ -142,7 +142,7 @@ public final class SegmentWriter {
         VersionMerger.VersionConsumer distributor = (input, row, commitTs, endTs) ->
                 (endTs == RowTable.NOT_ENDED ? liveRows : endedRows).appendRow(input, row, commitTs, endTs);
         for (VersionMerger merger = job.createMerger(); merger.advanceKey(); ) {
-            merger.visitVersions(distributor);
+            merger.visitVersions(job.afterTs(), distributor);
             merger.visitOperations(job.afterTs(), job.operationsPerKey(), liveRows::appendOperation);
             merger.visitClientVersions(job.afterTs(), liveRows::appendClientVersion);
             liveRows.finishKey(merger.getKey());
@@ -156,8 +156,7 @@ public final class SegmentWriter {
         long endedCount = 0;
         for (RowSource input : job.inputs()) {
             Rows rows = input.getRows();
-            int discardedCount =
-                    rows.countEndedRows(Math.max(job.retention().gcHorizonTs(), input.getHiddenThroughTs()));
+            int discardedCount = rows.countEndedRows(Math.max(job.retention().gcHorizonTs(), job.afterTs()));
             rowCount += rows.getRowCount() - discardedCount;
             endedCount += Math.max(0, rows.countEndedRows(job.throughTs()) - discardedCount);
         }

@@ -73,8 +73,8 @@ final class VersionMerger {
         return group.getFirst().entry.getKey();
     }
 
-    /** Passes on the current key's versions that a snapshot at or above the GC horizon can see. */
-    void visitVersions(VersionConsumer consumer) {
+    /** Passes on the current key's versions above {@code afterTs} that a snapshot at or above the GC horizon can see. */
+    void visitVersions(long afterTs, VersionConsumer consumer) {
         for (int member = findOldestMember(); member >= 0; member = findOldestMember()) {
             Cursor cursor = group.get(member);
             int row = cursor.entry.getRow(cursor.rowIndex++);
@@ -83,7 +83,7 @@ final class VersionMerger {
             if (endTs > throughTs) {
                 endTs = RowTable.NOT_ENDED;
             }
-            if (endTs > Math.max(commitTs, retention.gcHorizonTs())) {
+            if (commitTs > afterTs && endTs > Math.max(commitTs, retention.gcHorizonTs())) {
                 consumer.acceptVersion(cursor.input, row, commitTs, endTs);
             }
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** Reads a text file. A record is the text's length and bytes and, if that length has its sign bit set, the vector's. */
 final class SegmentText implements StoredText {
@@ -23,6 +24,12 @@ final class SegmentText implements StoredText {
     @Override
     public ByteString getText(int row) {
         return readField(offsets.getLong(row));
+    }
+
+    @Override
+    public void copyText(int row, BytesRefBuilder destination) {
+        long offset = offsets.getLong(row);
+        Columns.copyBytes(body, offset + Integer.BYTES, skipField(offset), destination);
     }
 
     @Override

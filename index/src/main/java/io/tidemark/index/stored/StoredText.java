@@ -1,6 +1,7 @@
 package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** The text and the client's vector of each row of a head or a segment. Results stay valid after it is closed. */
 public interface StoredText {
@@ -9,6 +10,9 @@ public interface StoredText {
 
     /** Returns little-endian float32 components, or no bytes if the document has no vector. */
     ByteString getVector(int row);
+
+    /** As {@link #getText}, without allocating. */
+    void copyText(int row, BytesRefBuilder destination);
 
     /** Returns the size of the text and the vector, without reading them. */
     int getSizeBytes(int row);

@@ -1,7 +1,6 @@
 package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.proto.Operation;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.spi.IndexComponent;
@@ -9,9 +8,9 @@ import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** Stores one {@link SegmentText} record for each row, in input order, then the rows' offsets, then where those start. */
 public final class StoredTextComponent implements IndexComponent<StoredText> {
@@ -42,7 +41,7 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
     @Override
     public void writeSegment(Rows rows, List<Input<StoredText>> inputs, IndexOutput output) throws IOException {
         long bodyStart = output.getFilePointer();
-        byte[] buffer = new byte[0];
+        BytesRefBuilder text = new BytesRefBuilder();
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment offsets = arena.allocate(Columns.LONG, rows.getRowCount());
             for (Input<StoredText> input : inputs) {
@@ -51,15 +50,14 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
                     if (rowMap[row] < 0) {
                         continue;
                     }
-                    ByteString text = input.index().getText(row);
+                    input.index().copyText(row, text);
                     ByteString vector = input.index().getVector(row);
-                    if (buffer.length < Math.max(text.size(), vector.size())) {
-                        buffer = new byte[2 * Math.max(text.size(), vector.size())];
-                    }
                     offsets.setAtIndex(Columns.LONG, rowMap[row], output.getFilePointer() - bodyStart);
-                    writeField(text, vector.isEmpty() ? 0 : SegmentText.HAS_VECTOR, buffer, output);
+                    output.writeInt(text.length() | (vector.isEmpty() ? 0 : SegmentText.HAS_VECTOR));
+                    output.writeBytes(text.bytes(), text.length());
                     if (!vector.isEmpty()) {
-                        writeField(vector, 0, buffer, output);
+                        output.writeInt(vector.size());
+                        output.writeBytes(vector.toByteArray(), vector.size());
                     }
                 }
             }
@@ -70,12 +68,6 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
         }
     }
 
-    private static void writeField(ByteString field, int flags, byte[] buffer, IndexOutput output) throws IOException {
-        field.copyTo(buffer, 0);
-        output.writeInt(field.size() | flags);
-        output.writeBytes(buffer, field.size());
-    }
-
     @Override
     public StoredText openSegment(Rows rows, MemorySegment body) {
         return openSegment(rows, body, getFormatVersion());
@@ -84,40 +76,5 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
     @Override
     public StoredText openSegment(Rows rows, MemorySegment body, int formatVersion) {
         return new SegmentText(body, rows.getRowCount(), formatVersion);
-    }
-
-    private static final class HeadText implements Head<StoredText>, StoredText {
-        private volatile Operation[] upserts = new Operation[8];
-        private int rowCount;
-
-        @Override
-        public void appendRow(long collectionId, Operation upsert) {
-            Operation[] current = upserts;
-            if (rowCount == current.length) {
-                current = Arrays.copyOf(current, 2 * rowCount);
-                upserts = current;
-            }
-            current[rowCount++] = upsert;
-        }
-
-        @Override
-        public StoredText getIndex() {
-            return this;
-        }
-
-        @Override
-        public ByteString getText(int row) {
-            return upserts[row].getText();
-        }
-
-        @Override
-        public ByteString getVector(int row) {
-            return upserts[row].getVector();
-        }
-
-        @Override
-        public int getSizeBytes(int row) {
-            return getText(row).size() + getVector(row).size();
-        }
     }
 }

@@ -83,6 +83,21 @@ class SearchOptionsTest extends BrokerFixture {
     }
 
     @Test
+    void concurrentFetchRoundsKeepTheOrderAroundALargeDocument() {
+        List<String> ids =
+                IntStream.range(0, 900).mapToObj(index -> "t-" + index).toList();
+        long commitTs = writeDocuments(ids.stream()
+                .map(id -> Map.of("id", id, "text", "x".repeat(id.equals("t-300") ? 500_000 : 1)))
+                .toList());
+
+        JsonNode response = sendRequest(
+                        "POST", TICKETS + "/get", Map.of("ids", ids, "min_ts", commitTs, "timeout_ms", 30_000))
+                .requireSuccess();
+
+        assertThat(response.findValuesAsString("id")).isEqualTo(ids);
+    }
+
+    @Test
     void addsUpEachReadersCountsOnce() throws IOException {
         startReadersWithSortValues();
 

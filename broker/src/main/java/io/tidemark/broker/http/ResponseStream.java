@@ -1,6 +1,7 @@
 package io.tidemark.broker.http;
 
 import io.helidon.webserver.http.ServerResponse;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -27,7 +28,8 @@ final class ResponseStream extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
         if (chunkedOutput == null && size + length > MAX_BUFFER_BYTES) {
-            chunkedOutput = response.outputStream();
+            // Each write is a system call and a TCP segment, and the JSON generator's writes are small.
+            chunkedOutput = new BufferedOutputStream(response.outputStream(), MAX_BUFFER_BYTES);
             chunkedOutput.write(buffer, 0, size);
         }
         if (chunkedOutput != null) {

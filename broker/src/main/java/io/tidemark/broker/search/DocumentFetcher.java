@@ -1,5 +1,6 @@
 package io.tidemark.broker.search;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Reads stored documents in rounds of bounded size. Sizes are unknown before a fetch, so a reader stops at a byte limit,
@@ -29,50 +31,81 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
     private static final int MAX_RESULT_BYTES = 64 << 20;
     private static final int MIN_ROUND_BYTES = 128 << 10;
     private static final int MAX_ROUND_BYTES = 2 << 20;
-    /** Bounds how long one call delays the other look-ups on a reader. */
-    private static final int MAX_ROUND_ID_COUNT = 256;
+    /** A reader answers a fetch of up to this many ids at once, and queues a larger one behind its paced searches. */
+    private static final int MAX_ROUND_ID_COUNT = 128;
+    /** Applies after a round that read all of its ids; large documents are read one round at a time. */
+    private static final int MAX_CONCURRENT_ROUND_COUNT = 4;
 
     /** The live documents among the first {@code readIdCount} ids of a round. */
     private record Batch(List<StoredDocument> documents, int readIdCount) {}
 
+    /** {@code partitions} is parallel to {@code ids}. */
+    private record PendingBatch(Round round, List<ByteString> ids, ImmutableIntArray partitions) {}
+
     /** Returns the live documents among the distinct {@code ids}, in that order. */
     List<StoredDocument> fetchDocuments(List<ByteString> ids, Reservation memory) {
         List<StoredDocument> documents = new ArrayList<>(ids.size());
-        long totalBytes = 0;
-        for (int start = 0; start < ids.size(); ) {
-            Batch batch = fetchBatch(ids, start, Math.clamp(totalBytes, MIN_ROUND_BYTES, MAX_ROUND_BYTES));
-            start += batch.readIdCount();
+        fetchBatches(ids, batch -> {
             long batchBytes = 0;
-            for (StoredDocument stored : batch.documents()) {
+            for (StoredDocument stored : batch) {
                 StoredDocument document = fields.trimDocument(stored);
                 documents.add(document);
                 batchBytes += document.getText().size()
                         + document.getAttributes().size()
                         + document.getVector().size();
             }
-            totalBytes += batchBytes;
-            if (totalBytes > MAX_RESULT_BYTES) {
-                throw new TidemarkException(
-                        ErrorCode.INVALID_REQUEST,
-                        "The documents of this response exceed the limit of " + MAX_RESULT_BYTES
-                                + " bytes; lower 'limit', send fewer 'ids' or select fewer 'fields'");
-            }
             memory.reserveBytes(batchBytes);
-        }
+            return batchBytes;
+        });
         return documents;
     }
 
-    /** Passes the live documents among the distinct {@code ids} to {@code visitor}, and holds one round at a time. */
+    /** Passes the live documents among the distinct {@code ids} to {@code visitor}, and retains none. */
     void visitDocuments(List<ByteString> ids, Consumer<StoredDocument> visitor) {
+        fetchBatches(ids, batch -> {
+            batch.forEach(visitor);
+            return 0;
+        });
+    }
+
+    /** {@code consumer} receives the documents in order, and returns the bytes that it retains. */
+    private void fetchBatches(List<ByteString> ids, ToLongFunction<List<StoredDocument>> consumer) {
+        long totalBytes = 0;
+        int roundCount = 1;
         for (int start = 0; start < ids.size(); ) {
-            Batch batch = fetchBatch(ids, start, MIN_ROUND_BYTES);
-            batch.documents().forEach(visitor);
-            start += batch.readIdCount();
+            int maxBytes = Math.clamp(totalBytes / roundCount, MIN_ROUND_BYTES, MAX_ROUND_BYTES);
+            List<PendingBatch> pendingBatches = new ArrayList<>(roundCount);
+            for (int next = start;
+                    next < ids.size() && pendingBatches.size() < roundCount;
+                    next += MAX_ROUND_ID_COUNT) {
+                pendingBatches.add(
+                        startBatch(ids.subList(next, Math.min(ids.size(), next + MAX_ROUND_ID_COUNT)), maxBytes));
+            }
+            fanOut.awaitAllRounds();
+            roundCount = MAX_CONCURRENT_ROUND_COUNT;
+            for (PendingBatch pending : pendingBatches) {
+                Batch batch = mergeResults(pending.round().getResults(), pending.ids(), pending.partitions());
+                start += batch.readIdCount();
+                totalBytes += consumer.applyAsLong(batch.documents());
+                checkResultSize(totalBytes);
+                if (batch.readIdCount() < pending.ids().size()) {
+                    roundCount = 1;
+                    break;
+                }
+            }
         }
     }
 
-    private Batch fetchBatch(List<ByteString> allIds, int start, int maxBytes) {
-        List<ByteString> ids = allIds.subList(start, Math.min(allIds.size(), start + MAX_ROUND_ID_COUNT));
+    private static void checkResultSize(long totalBytes) {
+        if (totalBytes > MAX_RESULT_BYTES) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The documents of this response exceed the limit of " + MAX_RESULT_BYTES
+                            + " bytes; lower 'limit', send fewer 'ids' or select fewer 'fields'");
+        }
+    }
+
+    private PendingBatch startBatch(List<ByteString> ids, int maxBytes) {
         int[] idPartitions = new int[ids.size()];
         BitSet needed = new BitSet();
         for (int i = 0; i < idPartitions.length; i++) {
@@ -91,12 +124,12 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
             }
             return ReaderRequest.newBuilder().setFetch(request);
         });
-        fanOut.awaitRound(round);
-        return mergeResults(round.getResults(), ids, idPartitions);
+        return new PendingBatch(round, ids, ImmutableIntArray.copyOf(idPartitions));
     }
 
     /** Keeps the documents before the first id that some reader did not read. */
-    private static Batch mergeResults(List<Round.Result> results, List<ByteString> ids, int[] idPartitions) {
+    private static Batch mergeResults(
+            List<Round.Result> results, List<ByteString> ids, ImmutableIntArray idPartitions) {
         if (results.size() == 1) {
             StoredDocuments stored = results.getFirst().response().getDocuments();
             return new Batch(stored.getDocumentsList(), ids.size() - stored.getUnreadIdCount());
@@ -108,7 +141,7 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
             stored.getDocumentsList().forEach(document -> documentsById.put(document.getId(), document));
             int index = ids.size();
             for (int unreadCount = stored.getUnreadIdCount(); unreadCount > 0; ) {
-                if (result.partitions().get(idPartitions[--index])) {
+                if (result.partitions().get(idPartitions.get(--index))) {
                     unreadCount--;
                 }
             }

@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import java.util.Arrays;
 import static io.tidemark.index.io.Columns.SHORT;
 
 import com.google.protobuf.ByteString;
@@ -128,6 +129,50 @@ final class AttributeBlock {
                 }
             }
         }
+    }
+
+    /** Counts the rows whose bit {@code row + bitOffset} is set, for each term in [minimum, maximum]. */
+    void countRows(byte[] minimum, byte[] maximum, FixedBitSet bits, int bitOffset, CountVisitor visitor) {
+        FixedBitSet rows = new FixedBitSet(rowCount);
+        int startBit = Math.max(0, bitOffset);
+        FixedBitSet.orRange(bits, startBit, rows, startBit - bitOffset, Math.min(bits.length(), rowCount + bitOffset) - startBit);
+        if (rows.scanIsEmpty()) {
+            return;
+        }
+        int term = findRangeStart(minimum);
+        for (int endTerm = findRangeEnd(term, maximum); term < endTerm; ) {
+            int column = findColumn(term);
+            int[] counts = column >= 0 ? countColumn(column, rows) : new int[] {countPostings(term, rows.getBits())};
+            for (int index = 0; index < counts.length; index++, term++) {
+                if (counts[index] > 0) {
+                    visitor.visitCount(this, term, counts[index], getPosting(getInt(POSTING_STARTS, term)) + bitOffset);
+                }
+            }
+        }
+    }
+
+    /** Returns the counts of the column's terms. */
+    private int[] countColumn(int column, FixedBitSet rows) {
+        // Element 0 counts the rows without a value.
+        int[] counts = new int[1 + getInt(columnTerms, 2 * column + 1) - getInt(columnTerms, 2 * column)];
+        long ordinals = columns + (long) Short.BYTES * column * rowCount;
+        long[] words = rows.getBits();
+        for (int index = 0; index < words.length; index++) {
+            for (long word = words[index]; word != 0; word &= word - 1) {
+                int row = Long.SIZE * index + Long.numberOfTrailingZeros(word);
+                counts[1 + data.get(SHORT, ordinals + (long) Short.BYTES * row)]++;
+            }
+        }
+        return Arrays.copyOfRange(counts, 1, counts.length);
+    }
+
+    private int countPostings(int term, long[] words) {
+        int count = 0;
+        for (int index = getInt(POSTING_STARTS, term), end = getInt(POSTING_STARTS, term + 1); index < end; index++) {
+            int row = getPosting(index);
+            count += (int) (words[row >>> 6] >>> row) & 1;
+        }
+        return count;
     }
 
     int getRowCount() {

@@ -34,7 +34,7 @@ public final class AttributeIndex {
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     /** Reading and encoding one row's attributes takes about as long as testing this many postings. */
-    private static final int POSTINGS_PER_ROW_READ = 128;
+    private static final int POSTINGS_PER_ROW_READ = 512;
 
     private static final int MAX_INTEGER_FIELD_COUNT = 32;
 
@@ -114,6 +114,13 @@ public final class AttributeIndex {
                     bits,
                     block * MAX_ROW_COUNT - startRow,
                     visitors.apply(blocks[block]));
+        }
+    }
+
+    /** Calls {@link AttributeBlock#countRows} on each block that overlaps {@code bits}. Bit 0 is {@code startRow}. */
+    void countRows(byte[] minimum, byte[] maximum, int startRow, FixedBitSet bits, CountVisitor visitor) {
+        for (int block = startRow / MAX_ROW_COUNT; block * MAX_ROW_COUNT < startRow + bits.length(); block++) {
+            blocks[block].countRows(minimum, maximum, bits, block * MAX_ROW_COUNT - startRow, visitor);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.api.Limits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.ErrorCode;
@@ -31,13 +32,8 @@ public final class FacetCounter {
     public void countRows(RowSet rowSet) {
         AttributeIndex index = rowSet.selectIndex();
         if (index != null) {
-            index.visitPostings(
-                    fieldPrefix,
-                    maximumTerm,
-                    true,
-                    rowSet.getSourceRow(0),
-                    rowSet.bits(),
-                    block -> new PostingCounter(rowSet, block));
+index.countRows(fieldPrefix, maximumTerm, rowSet.getSourceRow(0), rowSet.bits(), (block, term, rowCount, sampleRow) ->
+findCount(block.getTerm(term), rowSet.rows(), rowSet.getSourceRow(sampleRow)).rowCount += rowCount);
         } else {
             RowSet.visitBits(rowSet.bits(), bit -> {
                 countRow(rowSet.rows(), rowSet.getSourceRow(bit));
@@ -71,11 +67,11 @@ public final class FacetCounter {
 
     private ValueCount findCount(ByteString term, Rows rows, int row) {
         ValueCount count = countsByTerm.computeIfAbsent(term, _ -> new ValueCount(rows, row));
-        if (countsByTerm.size() > 100_000) {
+        if (countsByTerm.size() > Limits.MAX_FACET_VALUE_COUNT) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST,
                     "The facet field \"%s\" has more than %s distinct values among the matches; narrow the query or the filter"
-                            .formatted(field, 100_000));
+                            .formatted(field, Limits.MAX_FACET_VALUE_COUNT));
         }
         return count;
     }
@@ -118,26 +114,4 @@ public final class FacetCounter {
         }
     }
 
-    private final class PostingCounter implements PostingVisitor {
-        private final RowSet rowSet;
-        private final AttributeBlock block;
-        private int currentTerm = -1;
-        private ValueCount count;
-
-        PostingCounter(RowSet rowSet, AttributeBlock block) {
-            this.rowSet = rowSet;
-            this.block = block;
-            count = new ValueCount(rowSet.rows(), -1);
-        }
-
-        @Override
-        public boolean visitPosting(int term, int row) {
-            if (term != currentTerm) {
-                currentTerm = term;
-                count = findCount(block.getTerm(term), rowSet.rows(), rowSet.getSourceRow(row));
-            }
-            count.rowCount++;
-            return true;
-        }
-    }
 }

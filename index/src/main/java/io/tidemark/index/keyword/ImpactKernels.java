@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword;
 
+import jdk.incubator.vector.VectorMask;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.foreign.MemorySegment;
@@ -62,12 +63,10 @@ final class ImpactKernels {
     /** Adds {@code addend} to the sum of each row that is set in {@code words}. */
     static void addConstant(long[] words, int addend, short[] sums) {
         for (int index = 0; index < words.length; index++) {
-            for (long word = words[index]; word != 0; word &= word - 1) {
-                int row = GROUP_ROWS * index + Long.numberOfTrailingZeros(word);
-                sums[row] = (short) (sums[row] + addend);
-            }
-        }
-    }
+for (int lane = 0; lane < GROUP_ROWS; lane += LANES) {
+    int row = GROUP_ROWS * index + lane;
+    ShortVector.fromArray(SHORTS, sums, row).add((short) addend, VectorMask.fromLong(SHORTS, words[index] >>> lane)).intoArray(sums, row);
+}}}
 
     /** Sets the bits of a dense term's rows, one word for each group. */
     static void addDenseRows(MemorySegment data, long offset, long[] words) {

@@ -15,14 +15,28 @@ import org.apache.lucene.util.FixedBitSet;
 final class PrefixExpansion {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
+    private static final int ENTRY_OVERHEAD_BYTES = 192;
+/** The rows of a prefix with fewer terms in a block are found again each time. */
+ private static final int MIN_CACHED_TERM_COUNT = 512;
+
     /** The keys of segment blocks, shared by the process. An entry is dropped with its block. */
     private static final Cache<Block, int[]> KEYS = Caffeine.newBuilder()
             .weakKeys()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
-            .weigher((Block _, int[] keys) -> Integer.BYTES * keys.length + 128)
+            .weigher((Block _, int[] keys) -> Integer.BYTES * keys.length + ENTRY_OVERHEAD_BYTES)
             .executor(Runnable::run)
             .build();
 
+    /** The rows of short prefixes, shared by the process. Entries of closed segments reference no file, and age out. */
+    private static final Cache<RowsKey, FixedBitSet> ROWS = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+            .weigher((RowsKey key, FixedBitSet rows) -> rows.length() / Byte.SIZE + key.prefix().size() + ENTRY_OVERHEAD_BYTES)
+            .executor(Runnable::run)
+            .build();
+
+    private record RowsKey(long blockId, ByteString prefix) {}
+
+    private final ByteString prefixBytes;
     private final TermBatch prefix;
     private final int prefixKey;
     private final int keyMask;
@@ -32,6 +46,7 @@ final class PrefixExpansion {
 
     /** {@code prefix} is not empty, and like any token has no zero byte. */
     PrefixExpansion(ByteString prefix) {
+prefixBytes = prefix;
         this.prefix = TermBatch.copyOf(List.of(prefix));
         prefixKey = createKey(this.prefix.firstWords[0]);
         keyMask = -1 >>> (Byte.SIZE * Math.max(0, Integer.BYTES - prefix.size()));
@@ -43,14 +58,33 @@ final class PrefixExpansion {
     }
 
     void addRows(Block block, FixedBitSet bits) {
-        int[] keys = block instanceof SegmentBlock ? KEYS.get(block, Block::listPrefixKeys) : block.listPrefixKeys();
+        if (!(block instanceof SegmentBlock segmentBlock)) {
+            expandPrefix(block, block.listPrefixKeys(), bits);
+            return;
+        }
+        RowsKey key = new RowsKey(segmentBlock.blockId, prefixBytes);
+        FixedBitSet rows = ROWS.getIfPresent(key);
+        if (rows == null) {
+            rows = new FixedBitSet(bits.length());
+            if (expandPrefix(block, KEYS.get(block, Block::listPrefixKeys), rows) >= MIN_CACHED_TERM_COUNT) {
+                ROWS.put(key, rows);
+            }
+        }
+        bits.or(rows);
+    }
+
+    /** Returns the number of terms that it examined. */
+    private int expandPrefix(Block block, int[] keys, FixedBitSet bits) {
+        int termCount = 0;
         for (int ordinal = findKey(keys, 0); ordinal < keys.length; ordinal = findKey(keys, ordinal + 1)) {
+            termCount++;
             batchOrdinals[batchSize++] = ordinal;
             if (batchSize == TermBatch.CAPACITY) {
                 addBatchRows(block, bits);
             }
         }
         addBatchRows(block, bits);
+        return termCount;
     }
 
     /** Returns the first ordinal from {@code start} whose key matches, or the number of keys. */
@@ -71,11 +105,16 @@ final class PrefixExpansion {
         return ordinal;
     }
 
-    /** Reading the terms together also overlaps the cache misses on their postings. */
     private void addBatchRows(Block block, FixedBitSet bits) {
-        block.readTerms(batchOrdinals, batchSize, batch);
-        for (int i = 0; i < batch.count; i++) {
-            if (batch.hasPrefix(i, prefix)) {
+        if (block instanceof SegmentBlock segmentBlock) {
+            segmentBlock.prefetchTerms(batchOrdinals, batchSize);
+        }
+        boolean isKeyExact = prefixBytes.size() <= Integer.BYTES;
+        if (!isKeyExact) {
+            block.readTerms(batchOrdinals, batchSize, batch);
+        }
+        for (int i = 0; i < batchSize; i++) {
+            if (isKeyExact || batch.hasPrefix(i, prefix)) {
                 block.addTermRows(batchOrdinals[i], bits);
             }
         }

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.index.memory.Prefetcher;
@@ -37,6 +38,11 @@ final class SegmentBlock extends Block {
     private static final int MAX_PREFETCHED_ENTRY_COUNT = 96;
     /** Reading one term vector costs about as much as reading this many postings. */
     private static final int POSTINGS_PER_TERM_VECTOR = 128;
+
+    private static final AtomicLong NEXT_BLOCK_ID = new AtomicLong();
+
+ /** Unique in the process. */
+ final long blockId = NEXT_BLOCK_ID.getAndIncrement();
 
     final MemorySegment data;
     private final int startRow;
@@ -301,6 +307,19 @@ final class SegmentBlock extends Block {
         int byteCount = POSTING_BYTES * terms.postingCounts[term];
         MemorySegment.copy(data, ValueLayout.JAVA_BYTE, terms.postingOffsets[term], postings, start, byteCount);
         return start + byteCount;
+    }
+
+    /** Loads the start of the records of {@code count} ordinals into the CPU cache. */
+    void prefetchTerms(int[] ordinals, int count) {
+        Prefetcher prefetcher = Prefetcher.getForThread();
+        for (int i = 0; i < count; i++) {
+            prefetcher.addLine(data, recordOffsetsStart + (long) Integer.BYTES * ordinals[i]);
+        }
+        prefetcher.loadLines();
+        for (int i = 0; i < count; i++) {
+            prefetcher.addRange(data, getRecord(ordinals[i]), Prefetcher.LINE_BYTES / 2);
+        }
+        prefetcher.loadLines();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword;
 
+import io.tidemark.api.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,7 +69,7 @@ class ConditionalSearchTest {
     @Test
     void coversSeveralBlocksAndLimitsFacetValues() throws IOException {
         Random random = new Random(1);
-        int rowCount = 100_000 + 1;
+        int rowCount = Limits.MAX_FACET_VALUE_COUNT + 1;
         try (PartitionIndex index = openPartition(rowCount)) {
             List<Mutation> mutations = new ArrayList<>();
             for (int row = 0; row < rowCount; row++) {

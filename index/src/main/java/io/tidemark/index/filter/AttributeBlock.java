@@ -1,6 +1,5 @@
 package io.tidemark.index.filter;
 
-import java.util.Arrays;
 import static io.tidemark.index.io.Columns.SHORT;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import io.tidemark.index.io.Columns;
 import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -135,7 +135,8 @@ final class AttributeBlock {
     void countRows(byte[] minimum, byte[] maximum, FixedBitSet bits, int bitOffset, CountVisitor visitor) {
         FixedBitSet rows = new FixedBitSet(rowCount);
         int startBit = Math.max(0, bitOffset);
-        FixedBitSet.orRange(bits, startBit, rows, startBit - bitOffset, Math.min(bits.length(), rowCount + bitOffset) - startBit);
+        FixedBitSet.orRange(
+                bits, startBit, rows, startBit - bitOffset, Math.min(bits.length(), rowCount + bitOffset) - startBit);
         if (rows.scanIsEmpty()) {
             return;
         }

@@ -39,15 +39,6 @@ final class AttributeBlockWriter {
         cache = new AttributeTermCache(expectedRowCount);
     }
 
-    AttributeBlockWriter() {
-        this(1);
-    }
-
-    void appendRow(byte[] rowTerms) {
-        addTerms(new BytesRef(rowTerms), /* isCacheable= */ false);
-        rowCount++;
-    }
-
     /** Adds a row with a serialized {@code Attributes} message, whose buffer it may grow. */
     void appendRow(BytesRefBuilder attributes) {
         int length = attributes.length();

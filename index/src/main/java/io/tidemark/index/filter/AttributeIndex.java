@@ -10,14 +10,11 @@ import io.tidemark.index.io.Columns;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows.RowFilter;
 import io.tidemark.index.spi.Rows.RowRange;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -59,25 +56,6 @@ public final class AttributeIndex {
             blocks[block] = new AttributeBlock(
                     data.asSlice(Columns.getLong(offsets, block)),
                     Math.min(MAX_ROW_COUNT, rowCount - block * MAX_ROW_COUNT));
-        }
-    }
-
-    /** Writes the blocks, then their offsets. {@code attributes} returns a row's serialized attributes. */
-    public static void writeIndex(int rowCount, IntFunction<ByteString> attributes, IndexOutput output)
-            throws IOException {
-        long start = output.getFilePointer();
-        long[] offsets = new long[Math.ceilDiv(rowCount, MAX_ROW_COUNT)];
-        for (int block = 0; block < offsets.length; block++) {
-            AttributeBlockWriter writer = new AttributeBlockWriter();
-            int endRow = (int) Math.min(rowCount, (block + 1L) * MAX_ROW_COUNT);
-            for (int row = block * MAX_ROW_COUNT; row < endRow; row++) {
-                writer.appendRow(AttributeTerms.encodeTerms(attributes.apply(row)));
-            }
-            offsets[block] = output.alignFilePointer(Long.BYTES) - start;
-            writer.writeBlock(output);
-        }
-        for (long offset : offsets) {
-            output.writeLong(offset);
         }
     }
 

@@ -1,9 +1,9 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.api.Limits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Facet;
@@ -32,8 +32,14 @@ public final class FacetCounter {
     public void countRows(RowSet rowSet) {
         AttributeIndex index = rowSet.selectIndex();
         if (index != null) {
-index.countRows(fieldPrefix, maximumTerm, rowSet.getSourceRow(0), rowSet.bits(), (block, term, rowCount, sampleRow) ->
-findCount(block.getTerm(term), rowSet.rows(), rowSet.getSourceRow(sampleRow)).rowCount += rowCount);
+            index.countRows(
+                    fieldPrefix,
+                    maximumTerm,
+                    rowSet.getSourceRow(0),
+                    rowSet.bits(),
+                    (block, term, rowCount, sampleRow) ->
+                            findCount(block.getTerm(term), rowSet.rows(), rowSet.getSourceRow(sampleRow)).rowCount +=
+                                    rowCount);
         } else {
             RowSet.visitBits(rowSet.bits(), bit -> {
                 countRow(rowSet.rows(), rowSet.getSourceRow(bit));
@@ -113,5 +119,4 @@ findCount(block.getTerm(term), rowSet.rows(), rowSet.getSourceRow(sampleRow)).ro
             this.row = row;
         }
     }
-
 }

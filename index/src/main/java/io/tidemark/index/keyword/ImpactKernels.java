@@ -1,11 +1,11 @@
 package io.tidemark.index.keyword;
 
-import jdk.incubator.vector.VectorMask;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -63,10 +63,14 @@ final class ImpactKernels {
     /** Adds {@code addend} to the sum of each row that is set in {@code words}. */
     static void addConstant(long[] words, int addend, short[] sums) {
         for (int index = 0; index < words.length; index++) {
-for (int lane = 0; lane < GROUP_ROWS; lane += LANES) {
-    int row = GROUP_ROWS * index + lane;
-    ShortVector.fromArray(SHORTS, sums, row).add((short) addend, VectorMask.fromLong(SHORTS, words[index] >>> lane)).intoArray(sums, row);
-}}}
+            for (int lane = 0; lane < GROUP_ROWS; lane += LANES) {
+                int row = GROUP_ROWS * index + lane;
+                ShortVector.fromArray(SHORTS, sums, row)
+                        .add((short) addend, VectorMask.fromLong(SHORTS, words[index] >>> lane))
+                        .intoArray(sums, row);
+            }
+        }
+    }
 
     /** Sets the bits of a dense term's rows, one word for each group. */
     static void addDenseRows(MemorySegment data, long offset, long[] words) {

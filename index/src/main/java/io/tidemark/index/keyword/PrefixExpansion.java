@@ -16,8 +16,8 @@ final class PrefixExpansion {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
     private static final int ENTRY_OVERHEAD_BYTES = 192;
-/** The rows of a prefix with fewer terms in a block are found again each time. */
- private static final int MIN_CACHED_TERM_COUNT = 512;
+    /** The rows of a prefix with fewer terms in a block are found again each time. */
+    private static final int MIN_CACHED_TERM_COUNT = 512;
 
     /** The keys of segment blocks, shared by the process. An entry is dropped with its block. */
     private static final Cache<Block, int[]> KEYS = Caffeine.newBuilder()
@@ -30,7 +30,8 @@ final class PrefixExpansion {
     /** The rows of short prefixes, shared by the process. Entries of closed segments reference no file, and age out. */
     private static final Cache<RowsKey, FixedBitSet> ROWS = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-            .weigher((RowsKey key, FixedBitSet rows) -> rows.length() / Byte.SIZE + key.prefix().size() + ENTRY_OVERHEAD_BYTES)
+            .weigher((RowsKey key, FixedBitSet rows) ->
+                    rows.length() / Byte.SIZE + key.prefix().size() + ENTRY_OVERHEAD_BYTES)
             .executor(Runnable::run)
             .build();
 
@@ -46,7 +47,7 @@ final class PrefixExpansion {
 
     /** {@code prefix} is not empty, and like any token has no zero byte. */
     PrefixExpansion(ByteString prefix) {
-prefixBytes = prefix;
+        prefixBytes = prefix;
         this.prefix = TermBatch.copyOf(List.of(prefix));
         prefixKey = createKey(this.prefix.firstWords[0]);
         keyMask = -1 >>> (Byte.SIZE * Math.max(0, Integer.BYTES - prefix.size()));

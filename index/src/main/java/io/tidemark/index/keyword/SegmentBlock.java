@@ -1,12 +1,12 @@
 package io.tidemark.index.keyword;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
@@ -41,8 +41,8 @@ final class SegmentBlock extends Block {
 
     private static final AtomicLong NEXT_BLOCK_ID = new AtomicLong();
 
- /** Unique in the process. */
- final long blockId = NEXT_BLOCK_ID.getAndIncrement();
+    /** Unique in the process. */
+    final long blockId = NEXT_BLOCK_ID.getAndIncrement();
 
     final MemorySegment data;
     private final int startRow;

@@ -1,10 +1,10 @@
 package io.tidemark.index.keyword;
 
-import io.tidemark.api.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.AnalyzerKind;

@@ -25,6 +25,8 @@ final class EmbeddingScorer implements QueryScorer {
     static final float ALWAYS_ELIGIBLE_SCORE = 0.25f;
 
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
+    /** About 2% of the queries of the generated workload then need a second scan. */
+    private static final double CANDIDATE_FACTOR = 2.1;
     /** Higher scores require no higher level, so that near duplicates of the query are always found. */
     private static final float SCORE_CAP = 0.7f;
     /** The expected estimate for a score of 1. The standard deviation of an estimate is about 0.044. */
@@ -113,6 +115,11 @@ final class EmbeddingScorer implements QueryScorer {
     @Override
     public int getExactWindowBlockCount() {
         return 8;
+    }
+
+    @Override
+    public double getCandidateFactor() {
+        return CANDIDATE_FACTOR;
     }
 
     @Override

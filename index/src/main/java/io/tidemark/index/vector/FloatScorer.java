@@ -1,5 +1,8 @@
 package io.tidemark.index.vector;
 
+import static io.tidemark.index.vector.NativeMemory.ADDRESS_MASK;
+import static io.tidemark.index.vector.NativeMemory.ALL;
+
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.DoubleVector;
@@ -21,7 +24,7 @@ final class FloatScorer implements QueryScorer {
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
 
     // In standard errors of an estimate.
-    private static final double NARROW_MARGIN = 1.2;
+    private static final double NARROW_MARGIN = 1.0;
     private static final double WIDE_MARGIN = 2.2;
     private static final double DEEP_MARGIN = 3;
 
@@ -32,12 +35,14 @@ final class FloatScorer implements QueryScorer {
 
     private final float[] vector;
     private final double[] components;
+    private final int vectorizedCount;
     private final double squaredNorm;
     private SignQuantizer.@Nullable QueryCode code;
 
     FloatScorer(float[] vector) {
         this.vector = vector;
         squaredNorm = FloatTable.computeSquaredNorm(vector);
+        vectorizedCount = vector.length - vector.length % (2 * LANE_COUNT);
         components = new double[vector.length];
         for (int i = 0; i < vector.length; i++) {
             components[i] = vector[i];
@@ -52,6 +57,12 @@ final class FloatScorer implements QueryScorer {
     @Override
     public int getExactWindowBlockCount() {
         return 1;
+    }
+
+    /** How many are required depends on the data, and a candidate that is never scored costs little. */
+    @Override
+    public double getCandidateFactor() {
+        return 16;
     }
 
     @Override
@@ -104,28 +115,30 @@ final class FloatScorer implements QueryScorer {
             return Float.NaN;
         }
         long offset = table.getComponentOffset(slot);
-        double score = computeVectorizedDot(table.vectors(), offset) / norms;
+        long address = NativeMemory.getAddress(table.vectors(), offset, (long) vector.length * Float.BYTES);
+        double score =
+                (computeVectorizedDot(address) + computeOrderedDot(table.vectors(), offset, vectorizedCount)) / norms;
         float lowerBound = (float) (score - MAX_SCORE_ERROR);
         return lowerBound == (float) (score + MAX_SCORE_ERROR)
                 ? lowerBound
                 : (float) (computeOrderedDot(table.vectors(), offset, 0) / norms);
     }
 
-    private double computeVectorizedDot(MemorySegment vectors, long offset) {
+    /** Sums the first {@code vectorizedCount} products. */
+    private double computeVectorizedDot(long address) {
         DoubleVector evenSums = DoubleVector.zero(DOUBLES);
         DoubleVector oddSums = evenSums;
-        int i = 0;
-        for (; i + 2 * LANE_COUNT <= components.length; i += 2 * LANE_COUNT) {
-            long evenOffset = offset + (long) i * Float.BYTES;
+        for (int i = 0; i < vectorizedCount; i += 2 * LANE_COUNT) {
+            long offset = (address + (long) i * Float.BYTES) & ADDRESS_MASK;
             evenSums = evenSums.add(DoubleVector.fromArray(DOUBLES, components, i)
-                    .mul(FloatVector.fromMemorySegment(FLOATS, vectors, evenOffset, ByteOrder.LITTLE_ENDIAN)
+                    .mul(FloatVector.fromMemorySegment(FLOATS, ALL, offset, ByteOrder.LITTLE_ENDIAN)
                             .convertShape(VectorOperators.F2D, DOUBLES, 0)));
             oddSums = oddSums.add(DoubleVector.fromArray(DOUBLES, components, i + LANE_COUNT)
                     .mul(FloatVector.fromMemorySegment(
-                                    FLOATS, vectors, evenOffset + FLOATS.vectorByteSize(), ByteOrder.LITTLE_ENDIAN)
+                                    FLOATS, ALL, offset + FLOATS.vectorByteSize(), ByteOrder.LITTLE_ENDIAN)
                             .convertShape(VectorOperators.F2D, DOUBLES, 0)));
         }
-        return evenSums.add(oddSums).reduceLanes(VectorOperators.ADD) + computeOrderedDot(vectors, offset, i);
+        return evenSums.add(oddSums).reduceLanes(VectorOperators.ADD);
     }
 
     private double computeOrderedDot(MemorySegment vectors, long offset, int firstComponent) {

@@ -21,6 +21,9 @@ sealed interface QueryScorer permits EmbeddingScorer, FloatScorer {
     /** Returns the number of blocks whose vectors together fit the level 2 cache. */
     int getExactWindowBlockCount();
 
+    /** Scales the number of candidates that a first scan collects. It affects only the cost. */
+    double getCandidateFactor();
+
     /** Returns the level that a row with {@code score} reaches unless its estimate errs by more than {@code margin}. */
     int computeMinimumLevel(float score, Margin margin);
 

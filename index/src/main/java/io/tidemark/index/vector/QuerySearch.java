@@ -14,13 +14,9 @@ final class QuerySearch {
     /** With fewer than one match in this many documents, scoring every match costs less than scanning lists. */
     private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 400;
 
-    /**
-     * A first scan collects {@code hitCount * FACTOR * (matchCount / hitCount) ^ EXPONENT} candidates, which nearly always
-     * covers the required levels. It affects only the cost.
-     */
-    private static final double CANDIDATE_FACTOR = 2.1;
-
+    /** The candidates that one hit requires grow with this power of the matches a hit. It affects only the cost. */
     private static final double CANDIDATE_EXPONENT = 0.27;
+
     private static final double MIN_CANDIDATES_PER_MISSING_ROW = 1.1;
 
     private final VectorQuery query;
@@ -75,7 +71,7 @@ final class QuerySearch {
         }
         double liveCount = Math.max(
                 MIN_CANDIDATES_PER_MISSING_ROW * leadingScores.countMissingRows(),
-                hitCount * CANDIDATE_FACTOR * Math.pow(matchCount / hitCount, CANDIDATE_EXPONENT));
+                hitCount * scorer.getCandidateFactor() * Math.pow(matchCount / hitCount, CANDIDATE_EXPONENT));
         approximateSearches.add(new ApproximateSearch(
                 sources.stream()
                         .map(source -> scorer.createLayout(source, usesLists))

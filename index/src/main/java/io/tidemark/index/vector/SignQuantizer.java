@@ -1,6 +1,10 @@
 package io.tidemark.index.vector;
 
 import java.util.Random;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Encodes a float vector as one sign bit a component, after a fixed rotation that makes the components of any input close to
@@ -29,6 +33,11 @@ final class SignQuantizer {
     private static final double ROW_VARIANCE = Math.PI / 2 - 1;
 
     private static final double QUERY_VARIANCE = 0.018;
+    private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
+    private static final VectorShuffle<Float> FIRST_HALF = VectorShuffle.fromOp(FLOATS, lane -> lane / 2);
+    private static final VectorShuffle<Float> SECOND_HALF =
+            VectorShuffle.fromOp(FLOATS, lane -> (FLOATS.length() + lane) / 2);
+    private static final VectorMask<Float> ODD_LANES = VectorMask.fromLong(FLOATS, 0xAAAA_AAAA_AAAA_AAAAL);
     /** Indexed [round][component]. */
     private static final float[][] SIGNS = generateSigns();
 
@@ -108,7 +117,7 @@ final class SignQuantizer {
         return values;
     }
 
-    /** Flips signs and applies an orthonormal Hadamard transform, in which every stage has the same simple loop. */
+    /** Flips signs and applies an orthonormal Hadamard transform, each stage of which interleaves sums and differences. */
     private static void transformPart(float[] values, int offset, float[] signs, float[] part, float[] scratch) {
         float scale = (float) (1 / Math.sqrt(part.length));
         for (int i = 0; i < part.length; i++) {
@@ -118,9 +127,17 @@ final class SignQuantizer {
         float[] output = scratch;
         int half = part.length / 2;
         for (int stride = 1; stride < part.length; stride *= 2) {
-            for (int i = 0; i < half; i++) {
-                output[2 * i] = input[i] + input[half + i];
-                output[2 * i + 1] = input[i] - input[half + i];
+            for (int i = 0; i < half; i += FLOATS.length()) {
+                FloatVector low = FloatVector.fromArray(FLOATS, input, i);
+                FloatVector high = FloatVector.fromArray(FLOATS, input, half + i);
+                FloatVector sums = low.add(high);
+                FloatVector differences = low.sub(high);
+                sums.rearrange(FIRST_HALF)
+                        .blend(differences.rearrange(FIRST_HALF), ODD_LANES)
+                        .intoArray(output, 2 * i);
+                sums.rearrange(SECOND_HALF)
+                        .blend(differences.rearrange(SECOND_HALF), ODD_LANES)
+                        .intoArray(output, 2 * i + FLOATS.length());
             }
             float[] previous = input;
             input = output;

@@ -7,6 +7,7 @@ import static io.tidemark.index.vector.Searches.search;
 import static io.tidemark.index.vector.Searches.searchExactly;
 import static io.tidemark.index.vector.Searches.searchInBatches;
 import static io.tidemark.index.vector.Searches.streamHits;
+import static io.tidemark.index.vector.Searches.toBytes;
 import static io.tidemark.index.vector.Searches.withPartitions;
 import static io.tidemark.index.vector.Searches.withRequest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,8 +28,6 @@ import io.tidemark.index.spi.IndexComponent.Head;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.vector.Searches.Hit;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -205,12 +204,6 @@ class FloatVectorTest {
                 .setVectorDimensionCount(document.dimensionCount())
                 .setVector(isAbsent ? ByteString.EMPTY : toBytes(document.vector()))
                 .build();
-    }
-
-    private static ByteString toBytes(float[] vector) {
-        ByteBuffer bytes = ByteBuffer.allocate(Float.BYTES * vector.length).order(ByteOrder.LITTLE_ENDIAN);
-        bytes.asFloatBuffer().put(vector);
-        return ByteString.copyFrom(bytes);
     }
 
     private static List<PartitionSources<VectorIndex>> buildLayout(

@@ -5,6 +5,8 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.spi.PartitionSources;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -71,6 +73,12 @@ final class Searches {
             expectedCount += expectedIds.size();
         }
         return (double) foundCount / expectedCount;
+    }
+
+    static ByteString toBytes(float[] vector) {
+        ByteBuffer bytes = ByteBuffer.allocate(Float.BYTES * vector.length).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.asFloatBuffer().put(vector);
+        return ByteString.copyFrom(bytes);
     }
 
     static VectorQuery withRequest(VectorQuery query, VectorRequest.Builder request) {

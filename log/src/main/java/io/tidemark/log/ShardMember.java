@@ -32,6 +32,9 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     /** With more readers and indexers than this, a leader alone would spend too long on their pages. */
     static final int MAX_LEADER_SUBSCRIBER_COUNT = 16;
 
+    /** Subscribers that a lagging member sends to the leader never return, so one pause must not count as lag. */
+    private static final int MAX_LAGGING_CHECK_COUNT = 10;
+
     private static final int PAGE_BYTES = 512 << 10;
     private static final int MAX_PAGE_READ_BYTES = 4 << 20;
     private static final int MAX_PAGE_ENTRY_COUNT = 4096;
@@ -44,7 +47,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     private final Map<BatchId, CompletableFuture<AppendReply>> proposals = new ConcurrentHashMap<>();
     private final ExecutorService proposer;
     private volatile Runnable applyListener = () -> {};
-    private volatile boolean isLagging;
+    private volatile int laggingCheckCount;
     /** Entries through this index are published even if this node has not seen their cut. */
     private volatile long overdueIndex = -1;
     // Confined to the caller of checkProgress.
@@ -151,7 +154,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
 
     /** A few subscribers follow the leader, which applies entries first. Many stay spread over all members. */
     private String findPreferredMember() {
-        return hasManySubscribers() && !isLagging
+        return hasManySubscribers() && laggingCheckCount < MAX_LAGGING_CHECK_COUNT
                 ? ""
                 : Objects.requireNonNullElse(getRaftMember().findLeader(), "");
     }
@@ -183,7 +186,9 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
 
     /** Called periodically, to detect a member that falls behind the cuts or does not receive them. */
     void checkProgress() {
-        isLagging = getAppliedIndex() < checkedSequencedIndex;
+        laggingCheckCount = getAppliedIndex() < checkedSequencedIndex
+                ? Math.min(MAX_LAGGING_CHECK_COUNT, laggingCheckCount + 1)
+                : 0;
         overdueIndex = checkedAppliedIndex;
         checkedSequencedIndex = getSequencedIndex();
         checkedAppliedIndex = getAppliedIndex();

@@ -1,0 +1,82 @@
+package io.tidemark.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.log.proto.AppendRequest;
+import io.tidemark.log.proto.BatchId;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardMemberTest {
+    private final FakeController controller = new FakeController(1, List.of("a", "b", "c"));
+    private final FakeRaft raft = new FakeRaft();
+    private ShardMember member;
+    private int batchCount;
+
+    @BeforeEach
+    void startLeader() throws IOException {
+        raft.setLeader("a", null);
+        member = ShardMember.start(controller.getLogShards().getFirst(), raft.getHost("a"), controller);
+    }
+
+    @AfterEach
+    void stopLeader() throws IOException {
+        member.close();
+    }
+
+    /** Returns the entry's index. */
+    private long appendBatch() {
+        BatchId id = BatchId.newBuilder().setNumber(++batchCount).build();
+        member.appendBatch(AppendRequest.newBuilder()
+                        .setBatch(LogFormat.buildBatch(id, 1, List.of(TestRecords.buildRecord(1, "id", 0, 0))))
+                        .build())
+                .join();
+        return member.getAppliedIndex();
+    }
+
+    private String getPreferredMember() throws IOException {
+        return member.readPage(-1, new RecordFilter.ByCollection(1)).getPreferredMember();
+    }
+
+    @Test
+    void fewSubscribersGetOnePageAheadOfTheCut() {
+        long sequencedIndex = appendBatch();
+        controller.commitCut(1, true);
+
+        long nextIndex = appendBatch();
+        appendBatch();
+
+        assertThat(member.getDueIndex()).isGreaterThan(sequencedIndex).isLessThanOrEqualTo(nextIndex);
+    }
+
+    @Test
+    void manySubscribersWaitForTheCutUnlessItIsOverdue() {
+        controller.setSubscriberCount(400);
+        long sequencedIndex = appendBatch();
+        controller.commitCut(1, true);
+        long unsequencedIndex = appendBatch();
+
+        member.checkProgress();
+        assertThat(member.getDueIndex()).isEqualTo(sequencedIndex);
+        member.checkProgress();
+        assertThat(member.getDueIndex()).isEqualTo(unsequencedIndex);
+    }
+
+    @Test
+    void manySubscribersAreSentToTheLeaderOnlyAfterLastingLag() throws IOException {
+        assertThat(getPreferredMember()).isEqualTo("a");
+        controller.setSubscriberCount(400);
+        controller.reportShard(ShardReport.newBuilder().setLastIndex(5).build());
+        controller.commitCut(1, true);
+
+        IntStream.range(0, 3).forEach(_ -> member.checkProgress());
+        assertThat(getPreferredMember()).isEmpty();
+        IntStream.range(0, 10).forEach(_ -> member.checkProgress());
+        assertThat(getPreferredMember()).isEqualTo("a");
+    }
+}

@@ -63,4 +63,5 @@ a member after 300 ms of silence. That timeout doubles after each round over the
 would never arrive. The pull design was not built or measured.
 
 Known cost: every subscriber gets a small progress message for each entry, even one outside its partitions, because a range's
-partition set does not say which of its entries match. With hundreds of readers these messages should be coalesced.
+partition set does not say which of its entries match. [log-fan-out.md](log-fan-out.md) replaces that, and
+[write-path-cost.md](write-path-cost.md) changes the batch interval and the proof of void.

@@ -13,7 +13,7 @@
  * </ul>
  *
  * <p>Threading: the writer's state is confined to one executor thread, each subscription has its own thread, and each
- * outgoing entry stream has a virtual thread. gRPC callbacks only hand data over.
+ * shard has a thread for its outgoing entry streams. gRPC callbacks only hand data over.
  */
 @NullMarked
 package io.tidemark.log;

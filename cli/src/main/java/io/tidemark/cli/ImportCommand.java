@@ -139,7 +139,10 @@ public final class ImportCommand implements Callable<Integer> {
                 ignoredColumns,
                 new FeedColumns(versionColumn, vectorColumn, deletedColumn));
         CollectionImport.Options options = new CollectionImport.Options(
-                collection, new CollectionSettings(partitionCount, analyzer, dimensionCount), checkpointFile);
+                collection,
+                new CollectionSettings(partitionCount, analyzer, dimensionCount),
+                vectorColumn != null,
+                checkpointFile);
         PrintWriter errors = spec.commandLine().getErr();
         try (TidemarkClient client = brokers.createInteractiveClient()) {
 

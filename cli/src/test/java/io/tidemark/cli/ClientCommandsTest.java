@@ -193,6 +193,30 @@ class ClientCommandsTest {
     }
 
     @Test
+    void importTakesTheDimensionsFromTheFirstVector() throws IOException {
+        Path file = Files.writeString(directory.resolve("vectors.csv"), "id,text,embedding\na,,\n");
+        String[] arguments = {"--collection=vectors", "--vector-column=embedding", file.toString()};
+        assertThat(runCommand("import", arguments).errors()).contains("pass --vector-dimensions");
+
+        Files.writeString(file, "id,text,embedding\na,,3 4\nb,,1 2 3\n");
+        assertThat(runCommand("import", arguments).errors()).contains("vectors.csv:3: the vector has 3 components");
+        Files.writeString(file, "id,text,embedding\nb,,\n");
+        runCommand("import", arguments).requireSuccess();
+        assertThat(runCommand("search", "--collection=vectors", "--mode=vector", "--vector=[1, 0]")
+                        .requireSuccess())
+                .contains("0.6000");
+    }
+
+    @Test
+    void drainReportsPartitionsThatNoOtherReaderCanTake() {
+        Result drain = runCommand("drain", "keyword-reader-0", "--wait", "--timeout-seconds=0");
+
+        assertThat(runCommand("drain", "keyword-reader-0", "--undo").requireSuccess())
+                .contains("can take");
+        assertThat(drain.errors()).contains("still has 1 partitions");
+    }
+
+    @Test
     void statusListsTheNodes() {
         assertThat(runCommand("status").requireSuccess()).contains("watermark_ts", "ROLES", "keyword-reader-0");
         assertThat(Json.MAPPER

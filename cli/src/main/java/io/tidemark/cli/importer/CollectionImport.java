@@ -25,6 +25,7 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
     public record Options(
             String collection,
             CollectionSettings settings,
+            boolean hasVectorColumn,
             @Nullable Path checkpointFile) {}
 
     private final TidemarkClient client;
@@ -125,6 +126,11 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
             if (!failure.getCode().equals("collection_not_found")) {
                 throw failure;
             }
+        }
+        if (options.hasVectorColumn() && settings.vectorDimensions() == null) {
+            throw new ImportException(
+                    options.collection(),
+                    "the first row has no vector; pass --vector-dimensions to create the collection");
         }
         client.createCollection(options.collection(), settings);
         return client.getCollection(options.collection());

@@ -26,8 +26,8 @@ final class Timestamps {
                     "uuuu/M/d",
                     "d/MMM/uuuu",
                     "d-MMM-uuuu",
-                    "d/MMM/uu",
-                    "d-MMM-uu",
+                    "d/MMM/",
+                    "d-MMM-",
                     "[EEE, ]d MMM uuuu",
                     "d MMMM uuuu",
                     "MMM d[,] uuuu",
@@ -47,17 +47,21 @@ final class Timestamps {
                 ZoneOffset offset = Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC);
                 return OptionalLong.of(
                         LocalDate.from(parsed).atTime(time).toInstant(offset).toEpochMilli());
-            } catch (DateTimeParseException otherSpelling) {
+            } catch (DateTimeParseException | ArithmeticException otherSpelling) {
                 // The next format may match.
             }
         }
         return OptionalLong.empty();
     }
 
+    /** A pattern without a year is followed by one of two digits, from 1970 to 2069. */
     private static DateTimeFormatter createFormat(String datePattern) {
-        return new DateTimeFormatterBuilder()
-                .parseCaseInsensitive()
-                .appendPattern(datePattern + "[,]['T'][ ][h:mm[:ss][ ]a][H:mm[:ss]")
+        DateTimeFormatterBuilder builder =
+                new DateTimeFormatterBuilder().parseCaseInsensitive().appendPattern(datePattern);
+        if (!datePattern.contains("uuuu")) {
+            builder.appendValueReduced(ChronoField.YEAR, 2, 2, 1970);
+        }
+        return builder.appendPattern("[,]['T'][ ][h:mm[:ss][ ]a][H:mm[:ss]")
                 .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
                 .appendPattern("[ ]['UTC']['GMT'][XXX][X]")
                 .toFormatter(Locale.ENGLISH)

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,7 @@ class DocumentReaderTest {
     void readsEveryUnambiguousDateSpelling(String date) {
         assertThat(Timestamps.parseEpochMs(date))
                 .hasValue(Instant.parse("2026-03-04T17:20:00Z").toEpochMilli());
+        assertThat(Timestamps.parseEpochMs("1-Jan-70")).hasValue(0);
     }
 
     @Test
@@ -136,6 +139,40 @@ class DocumentReaderTest {
                     .as(row)
                     .hasMessageStartingWith("file:2: '");
         }
+    }
+
+    @Test
+    void damagedFilesFailOnlyWithALocation() {
+        ColumnMapping feed = new ColumnMapping(
+                "id",
+                List.of("text"),
+                List.of(AttributeColumn.parseOption("at:timestamp")),
+                List.of(),
+                new FeedColumns("v", "e", "d"));
+        Map<String, ColumnMapping> samples = new TreeMap<>(Map.of(
+                "id,text,v,e,d,at\na,b,1,\"[1, 2]\",no,04/Mar/98 5:20 PM\n", feed,
+                "{\"id\":1,\"text\":\"b\",\"v\":1,\"e\":[1,2],\"d\":0,\"at\":\"2026-03-04\"}", feed,
+                "{\"tidemark_export\":{\"format\":1,\"settings\":{}}}\n{\"id\":\"a\",\"text\":\"\",\"vector\":[1]}\n1\n",
+                        ColumnMapping.DEFAULT));
+        List<String> insertions =
+                List.of("", "null", "{}", "[]", "\"", ",", "\n", "-", "e999999999", "+999999999", "\\ud800", "true");
+        Random random = new Random(1);
+        samples.forEach((sample, mapping) -> {
+            int failureCount = 0;
+            for (int trial = 0; trial < 5000; trial++) {
+                int start = random.nextInt(sample.length());
+                String content = new StringBuilder(sample)
+                        .replace(start, start + random.nextInt(5), insertions.get(random.nextInt(insertions.size())))
+                        .toString();
+                try {
+                    readDocuments(mapping, content.getBytes(UTF_8));
+                } catch (ImportException failure) {
+                    assertThat(failure).as(content).hasMessageStartingWith("file");
+                    failureCount++;
+                }
+            }
+            assertThat(failureCount).isPositive();
+        });
     }
 
     static Stream<Arguments> listBadFiles() {

@@ -8,16 +8,30 @@ import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.broker.fanout.FanOut;
 import io.tidemark.broker.fanout.Round;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
-/** Pages through a snapshot partition by partition. A cursor's offset is the partition, and its last hit the last id. */
+/**
+ * Pages through a snapshot. It merges a group of partitions by id, so that a page that is written to another collection
+ * spreads over that many partitions too. A cursor's offset counts the finished partitions, and its last hit is the last id.
+ */
 record CollectionScanner(ReadOpener opener, CursorCodec codec) {
     private static final List<Lane> LANES = List.of(Lane.KEYWORD);
-    /** A page ends with the document that passes this size. */
+    /** Bounds a page's calls, each of which may exceed its byte limit by one document. */
+    private static final int GROUP_PARTITION_COUNT = 8;
+    /** A page ends soon after this size. */
     private static final int MAX_PAGE_BYTES = 4 << 20;
+
+    private static final Comparator<StoredDocument> ID_ORDER =
+            Comparator.comparing(StoredDocument::getId, ByteString.unsignedLexicographicalComparator());
+
+    /** Entries by id, without a gap. */
+    private record Batch(List<StoredDocument> entries, boolean endsGroup) {}
 
     ScanPage scanCollection(String name, ScanRequest request, Deadline deadline, Reservation memory) {
         memory.reserveBytes(2L * MAX_PAGE_BYTES);
@@ -34,49 +48,76 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
     }
 
     private ScanPage readPage(SnapshotRead read, ScanRequest request, Cursor position, Deadline deadline) {
+        List<Integer> partitions = read.getPartitions().stream().boxed().toList();
         List<StoredDocument> entries = new ArrayList<>();
-        int partition = read.getPartitions().nextSetBit(Math.toIntExact(position.offset()));
+        int groupStart = Math.toIntExact(position.offset());
         ByteString afterId = position.lastHit().getId();
         int remainingBytes = MAX_PAGE_BYTES;
         do {
-            List<StoredDocument> batch =
-                    scanPartition(read, partition, afterId, request.limit() - entries.size(), remainingBytes);
-            for (StoredDocument entry : batch) {
-                entries.add(entry);
-                remainingBytes -= entry.getSerializedSize();
-            }
-            afterId = batch.isEmpty() ? ByteString.EMPTY : batch.getLast().getId();
-            if (batch.isEmpty()) {
-                partition = read.getPartitions().nextSetBit(partition + 1);
-            }
-            if (partition < 0) {
+            int groupEnd = Math.min(partitions.size(), groupStart + GROUP_PARTITION_COUNT);
+            Batch batch = scanGroup(
+                    read.getFanOut(),
+                    partitions.subList(groupStart, groupEnd),
+                    afterId,
+                    request.limit() - entries.size(),
+                    remainingBytes);
+            entries.addAll(batch.entries());
+            remainingBytes -= sumBytes(batch.entries());
+            groupStart = batch.endsGroup() ? groupEnd : groupStart;
+            afterId = batch.endsGroup() ? ByteString.EMPTY : entries.getLast().getId();
+            if (groupStart == partitions.size()) {
                 return new ScanPage(position.snapshotTs(), entries, null);
             }
             // A short page keeps its progress, which a timeout would discard.
         } while (entries.size() < request.limit()
-                && remainingBytes > 0
+                && remainingBytes > MAX_PAGE_BYTES / 2
                 && deadline.getRemainingNanos() > deadline.getTimeoutNanos() / 2);
         Cursor next = position.advancePosition(
-                Math.toIntExact(partition - position.offset()),
+                Math.toIntExact(groupStart - position.offset()),
                 0,
                 Statistics.getDefaultInstance(),
                 SearchAfter.newBuilder().setId(afterId).build());
         return new ScanPage(position.snapshotTs(), entries, codec.encodeCursor(next));
     }
 
-    private static List<StoredDocument> scanPartition(
-            SnapshotRead read, int partition, ByteString afterId, int maxDocumentCount, int maxBytes) {
-        BitSet partitions = new BitSet();
-        partitions.set(partition);
-        Round round = read.getFanOut().startRound(Lane.KEYWORD, partitions, _ -> {
-            ReaderRequest.Builder request = ReaderRequest.newBuilder();
-            request.getScanBuilder()
-                    .setAfterId(afterId)
-                    .setMaxDocumentCount(maxDocumentCount)
-                    .setMaxBytes(maxBytes);
-            return request;
-        });
-        read.getFanOut().awaitRound(round);
-        return round.getResults().getFirst().response().getDocuments().getDocumentsList();
+    private static Batch scanGroup(FanOut fanOut, List<Integer> group, ByteString afterId, int maxCount, int maxBytes) {
+        int depth = LaneRanking.computeDepth(maxCount, 1.0 / group.size());
+        int partitionBytes = maxBytes / group.size();
+        List<Round> rounds = new ArrayList<>();
+        for (int partition : group) {
+            BitSet partitions = new BitSet();
+            partitions.set(partition);
+            rounds.add(fanOut.startRound(Lane.KEYWORD, partitions, _ -> {
+                ReaderRequest.Builder request = ReaderRequest.newBuilder();
+                request.getScanBuilder()
+                        .setAfterId(afterId)
+                        .setMaxDocumentCount(depth)
+                        .setMaxBytes(partitionBytes);
+                return request;
+            }));
+        }
+        fanOut.awaitAllRounds();
+        List<StoredDocument> merged = new ArrayList<>();
+        List<StoredDocument> truncationPoints = new ArrayList<>();
+        for (Round round : rounds) {
+            List<StoredDocument> entries =
+                    round.getResults().getFirst().response().getDocuments().getDocumentsList();
+            merged.addAll(entries);
+            if (entries.size() >= depth || sumBytes(entries) >= partitionBytes) {
+                truncationPoints.add(entries.getLast());
+            }
+        }
+        merged.sort(ID_ORDER);
+        // A partition that was cut short may have more ids directly after its last one.
+        int certainCount = truncationPoints.isEmpty()
+                ? merged.size()
+                : Collections.binarySearch(merged, Collections.min(truncationPoints, ID_ORDER), ID_ORDER) + 1;
+        return new Batch(
+                merged.subList(0, Math.min(maxCount, certainCount)),
+                truncationPoints.isEmpty() && merged.size() <= maxCount);
+    }
+
+    private static int sumBytes(List<StoredDocument> entries) {
+        return entries.stream().mapToInt(StoredDocument::getSerializedSize).sum();
     }
 }

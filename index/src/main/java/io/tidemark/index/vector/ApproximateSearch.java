@@ -122,6 +122,7 @@ final class ApproximateSearch {
         if (isInLeadingLevels) {
             return leadingLevel;
         }
+        hits.updateMinimumScore();
         return hits.getMinimumScore() >= lastLeadingScore
                 ? END_LEVEL
                 : scorer.computeMinimumLevel(hits.getMinimumScore(), Margin.DEEP);

@@ -15,16 +15,12 @@ final class LeadingScores {
     private static final int MIN_NARROW_RANK = 6;
     private static final int MIN_WIDE_RANK = 3;
     private static final int MIN_SCORED_COUNT = 64;
-    private static final int BUCKETS_PER_UNIT = 512;
 
     private final int narrowRank;
     private final int wideRank;
     private final int requiredCount;
     private final int capacity;
-    /** Bucket 0 also holds the negative scores. */
-    private final int[] bucketCounts = new int[BUCKETS_PER_UNIT + 1];
-
-    private int highestBucket;
+    private final ScoreHistogram histogram = new ScoreHistogram();
     private long scoredCount;
 
     LeadingScores(int partitionCount) {
@@ -51,36 +47,17 @@ final class LeadingScores {
 
     /** Returns a lower bound of the score of the last leading hit. */
     float computeLastScore() {
-        return computeScore(capacity);
+        return histogram.findScore(capacity);
     }
 
     /** Counts the buffer's scores, except NaN. */
     void addScores(RowBuffer buffer) {
-        int highest = highestBucket;
-        int count = 0;
         for (int i = 0; i < buffer.count; i++) {
-            float score = buffer.scores[i];
-            if (!Float.isNaN(score)) {
-                int bucket = Math.max(0, (int) (score * BUCKETS_PER_UNIT));
-                bucketCounts[bucket]++;
-                highest = Math.max(highest, bucket);
-                count++;
+            if (!Float.isNaN(buffer.scores[i])) {
+                histogram.addScore(buffer.scores[i]);
+                scoredCount++;
             }
         }
-        highestBucket = highest;
-        scoredCount += count;
-    }
-
-    /** Returns the lower bound of the bucket that holds the score at {@code rank}. */
-    private float computeScore(int rank) {
-        long count = 0;
-        for (int bucket = highestBucket; bucket > 0; bucket--) {
-            count += bucketCounts[bucket];
-            if (count >= rank) {
-                return (float) bucket / BUCKETS_PER_UNIT;
-            }
-        }
-        return Float.NEGATIVE_INFINITY;
     }
 
     /** Returns the lowest level that must be scored, given the scores so far. Further scores never lower it. */
@@ -88,7 +65,7 @@ final class LeadingScores {
         return countMissingRows() > 0
                 ? QueryScorer.MIN_LEVEL
                 : Math.min(
-                        scorer.computeMinimumLevel(computeScore(narrowRank), Margin.NARROW),
-                        scorer.computeMinimumLevel(computeScore(wideRank), Margin.WIDE));
+                        scorer.computeMinimumLevel(histogram.findScore(narrowRank), Margin.NARROW),
+                        scorer.computeMinimumLevel(histogram.findScore(wideRank), Margin.WIDE));
     }
 }

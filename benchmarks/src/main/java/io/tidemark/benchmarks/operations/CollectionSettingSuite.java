@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks.operations;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.Limits;
 import io.tidemark.benchmarks.replay.BoundedExecutor;
 import io.tidemark.benchmarks.replay.Loader;
 import io.tidemark.benchmarks.workload.NdjsonReader;
@@ -60,6 +61,12 @@ public final class CollectionSettingSuite {
     public void timeOperations() {
         String vectors = ", " + dimensionCount + " dimensions";
         copy.timeSearch("keyword, english analyzer", request -> request.withMode(SearchMode.KEYWORD));
+        // The readers' warm-up has no client vectors, so these requests include JIT compilation.
+        copy.timer()
+                .timeSlowOperation(
+                        "vector, first searches" + vectors,
+                        _ -> copy.prepareSearch(
+                                SearchRequest.ofVector(generateVector()).withTimeoutMs(Limits.MAX_TIMEOUT_MS)));
         copy.timeSearch("vector" + vectors, _ -> SearchRequest.ofVector(generateVector()));
         copy.timeSearch("hybrid" + vectors, request -> request.withVector(generateVector()));
         copy.timer().timeOperation("write acknowledgment, version" + vectors, index -> {

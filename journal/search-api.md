@@ -45,6 +45,9 @@ decoding in the response as it is.
 - A 16 MiB `query` ran a 64 MiB heap out of memory before its length was checked, because Jackson decodes a string into
   characters first. The broker reserves four times the body, so that broke its budget. It now measures a string in the raw
   body when the body is over 1 MiB. An attribute value has no limit of its own, and is still decoded in full.
+- A facet on an attribute of long distinct strings stayed below 100,000 values and moved 200 MB from the reader to the broker.
+  A facet now also has a limit of 4 MiB.
+- Highlighting 60 documents of 1 MiB in which every token matches took 10 s. It checks `timeout_ms` after each document.
 - The OpenAPI test learns the routes from the broker's metrics and the request fields from its "unknown field" messages, so
   neither needs a second list. Its 3,000 schema-generated requests found no failure.
 - On the Hadoop bug reports, 150 generated queries with phrases, exclusions, prefixes, counts, facets and sorts equalled a

@@ -121,6 +121,26 @@ class SearchOptionsTest extends BrokerFixture {
     }
 
     @Test
+    void limitsTheBytesOfAFacetsValuesAcrossReaders() throws IOException {
+        replaceReaders(ALL_PARTITIONS.stream().map(List::of).toList());
+        keywordReaders.forEach(reader -> reader.interceptor = (request, response) -> {
+            ReaderResponse.Builder changed = response.toBuilder();
+            if (request.hasKeyword()) {
+                String value = Integer.toString(request.getPartitions(0)).repeat(1 << 20);
+                changed.getHitsBuilder()
+                        .addFacetsBuilder()
+                        .addCounts(1)
+                        .addValuesBuilder()
+                        .setStringValue(value);
+            }
+            return changed.build();
+        });
+
+        assertThat(sendSearch(Map.of("facets", List.of("f"))).requireError(400, "invalid_request"))
+                .contains("'facets' field 'f'", "4194304 bytes");
+    }
+
+    @Test
     void pagesThroughASortAcrossReaders() throws IOException {
         startReadersWithSortValues();
         Map<String, Object> request = new HashMap<>(Map.of("sort", Map.of("field", "n"), "limit", 23));

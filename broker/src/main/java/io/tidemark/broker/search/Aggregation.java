@@ -2,9 +2,7 @@ package io.tidemark.broker.search;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
-import io.tidemark.api.ErrorCode;
-import io.tidemark.api.Limits;
-import io.tidemark.api.TidemarkException;
+import io.tidemark.api.FacetLimits;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.Value;
@@ -49,17 +47,17 @@ public record Aggregation(boolean countsMatches, List<String> facetFields, int f
 
     private List<FacetCount> mergeFacet(List<Hits> responses, int index) {
         Map<Value, Long> counts = new HashMap<>();
+        long stringBytes = 0;
         for (Hits response : responses) {
             Facet facet = index < response.getFacetsCount() ? response.getFacets(index) : Facet.getDefaultInstance();
             for (int i = 0; i < facet.getValuesCount(); i++) {
-                counts.merge(facet.getValues(i), facet.getCounts(i), Long::sum);
+                Value value = facet.getValues(i);
+                stringBytes += counts.containsKey(value)
+                        ? 0
+                        : value.getStringValueBytes().size();
+                counts.merge(value, facet.getCounts(i), Long::sum);
             }
-            if (counts.size() > Limits.MAX_FACET_VALUE_COUNT) {
-                throw new TidemarkException(
-                        ErrorCode.INVALID_REQUEST,
-                        "'facets' field '" + facetFields.get(index) + "' has more than the limit of "
-                                + Limits.MAX_FACET_VALUE_COUNT + " distinct values among the matches; add a filter");
-            }
+            FacetLimits.checkFacet(facetFields.get(index), counts.size(), stringBytes);
         }
         return counts.entrySet().stream()
                 .map(entry -> new FacetCount(entry.getKey(), entry.getValue()))

@@ -23,6 +23,7 @@ final class HitAnnotator {
     /** Highlighting holds several ints for each character of the one text that it works on. */
     private static final int WORKING_BYTES_PER_TEXT_BYTE = 24;
 
+    private static final int LARGE_TEXT_BYTES = 16 << 10;
     private static final int BYTES_PER_TERM_SCORE = 56;
 
     private final @Nullable Highlighter highlighter;
@@ -40,6 +41,7 @@ final class HitAnnotator {
     }
 
     /** Returns one annotation for each hit, or none if {@code request} has neither highlight nor explain. */
+    @SuppressWarnings("ThreadPriorityCheck") // The yield is for fairness, not for correctness.
     static List<HitAnnotation> annotateHits(
             SearchRequest request,
             Statistics statistics,
@@ -66,6 +68,10 @@ final class HitAnnotator {
             }
             annotations.add(annotator.annotateHit(hits.get(index), documents.get(index)));
             memory.reserveBytes(estimateBytes(annotations.getLast()));
+            if (documents.get(index).getText().size() > LARGE_TEXT_BYTES) {
+                // Virtual threads are not preempted, so other requests would wait for this whole page.
+                Thread.yield();
+            }
         }
         return annotations;
     }

@@ -61,11 +61,8 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Returns the average length that this block's impacts assume, for a query with {@code averageLength}. */
     abstract double getReferenceLength(double averageLength);
 
-    /**
-     * Copies the postings of a query term that is present and not dense, in a segment's layout, to {@code start}, and returns
-     * their end. Reading a copy is faster than reading a file in place (journal/keyword-lane.md).
-     */
-    abstract int copyPostings(BlockTerms terms, int term, double averageLength, byte[] postings, int start);
+    /** Decodes the postings of a query term that is present and not dense to {@code start}, and returns their end. */
+    abstract int decodePostings(BlockTerms terms, int term, int weight, double averageLength, int[] output, int start);
 
     /** Sets the bits of the rows below {@code bits.length()} that have the term with {@code ordinal}. */
     abstract void addTermRows(int ordinal, FixedBitSet bits);

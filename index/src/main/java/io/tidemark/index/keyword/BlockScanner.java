@@ -29,6 +29,9 @@ final class BlockScanner {
     /** A mask with a lower share of the rows is applied to postings before they are added. */
     private static final double SELECTIVE_SHARE = 0.125;
 
+    /** Searching a list for one row costs about as much as reading this many of its postings. */
+    private static final int POSTINGS_PER_SEARCH = 48;
+
     private static final int SAMPLE_ROWS = 2048;
     /** The sums of this many rows stay in the L1 cache while dense terms are added. */
     private static final int CHUNK_ROWS = 8192;
@@ -124,20 +127,34 @@ final class BlockScanner {
 
     /** Loads the sparse postings of the next blocks together. */
     private void prefetchPostings() {
-        for (int byteCount = 0; byteCount < PREFETCH_BATCH_BYTES && prefetchedBlockCount < blocks.size(); ) {
+        int byteCount = 0;
+        while (byteCount < PREFETCH_BATCH_BYTES && prefetchedBlockCount < Math.min(blocks.size(), 4 * blockIndex + 1)) {
             BlockTerms terms = blocks.get(prefetchedBlockCount++).terms();
             if (terms.block instanceof SegmentBlock block) {
-                for (int term = 0; term < weights.length; term++) {
-                    if (terms.ordinals[term] >= 0 && !terms.isDense(term)) {
-                        int listBytes = Math.min(
-                                MAX_PREFETCHED_LIST_BYTES, SegmentBlock.POSTING_BYTES * terms.postingCounts[term]);
-                        prefetcher.addRange(block.data, terms.postingOffsets[term], listBytes);
-                        byteCount += listBytes + Prefetcher.LINE_BYTES;
-                    }
-                }
+                byteCount += prefetchPostings(block, terms);
             }
         }
         prefetcher.loadLines();
+    }
+
+    /** Skips the long lists that are probably not essential. Returns the number of bytes. */
+    private int prefetchPostings(SegmentBlock block, BlockTerms terms) {
+        int byteCount = 0;
+        int remainingSum = 0;
+        for (int rank = termsByIdf.length - 1; rank >= 0; rank--) {
+            int term = termsByIdf[rank];
+            remainingSum += ImpactKernels.weighImpact(terms.maxImpacts[term], weights[term]);
+            int listBytes = SegmentBlock.POSTING_BYTES * terms.postingCounts[term];
+            boolean isEssential = remainingSum >= collector.getThreshold() * sumPerScore;
+            if (listBytes > 0
+                    && !terms.isDense(term)
+                    && (isEssential || (rank > 0 && listBytes <= MAX_PREFETCHED_LIST_BYTES))) {
+                prefetcher.addRange(
+                        block.data, terms.postingOffsets[term], Math.min(MAX_PREFETCHED_LIST_BYTES, listBytes));
+                byteCount += listBytes + Prefetcher.LINE_BYTES;
+            }
+        }
+        return byteCount;
     }
 
     private void scanBlock(QueryBlock block) {
@@ -159,8 +176,7 @@ final class BlockScanner {
             collectFromPostings(block, mask);
         } else {
             for (int index = 0; index < sparseCount; index++) {
-                PostingKernels.addImpacts(
-                        buffers.postings, 0, copyPostings(block, mask, index, 0), presentWeights[index], buffers.sums);
+                PostingKernels.addToSums(buffers.candidates, 0, decodePostings(block, mask, index, 0), buffers.sums);
             }
             if (prefixRows != null) {
                 ImpactKernels.addConstant(prefixRows.getBits(), prefixSum, buffers.sums);
@@ -222,14 +238,19 @@ final class BlockScanner {
                 : terms.rowCount;
     }
 
-    /** Copies a sparse term's postings to {@code start} in the buffer, and returns their end. */
-    private int copyPostings(QueryBlock block, RowMask mask, int index, int start) {
+    /** Decodes a sparse term's postings to {@code start} in the buffer, and returns their end. */
+    private int decodePostings(QueryBlock block, RowMask mask, int index, int start) {
         int end = block.terms()
                 .block
-                .copyPostings(block.terms(), presentTerms[index], averageLength, buffers.postings, start);
-        long[] words = mask.words();
-        return words != null && block.selection().getMatchingShare() < SELECTIVE_SHARE
-                ? PostingKernels.retainRows(buffers.postings, start, end, words, mask.firstBit())
+                .decodePostings(
+                        block.terms(),
+                        presentTerms[index],
+                        presentWeights[index],
+                        averageLength,
+                        buffers.candidates,
+                        start);
+        return block.selection().getMatchingShare() < SELECTIVE_SHARE
+                ? mask.retainFewCandidates(buffers.candidates, start, end)
                 : end;
     }
 
@@ -237,14 +258,13 @@ final class BlockScanner {
     private void collectFromSoleTerm(QueryBlock block, RowMask mask) {
         BlockTerms terms = block.terms();
         terms.soleTerm = presentTerms[0];
-        boundPerSum *= presentWeights[0] / 256.0;
-        scorePerSum *= presentWeights[0] / 256.0;
+        boundPerSum *= (double) presentWeights[0] / ImpactKernels.UNIT_WEIGHT;
+        scorePerSum *= (double) presentWeights[0] / ImpactKernels.UNIT_WEIGHT;
+        presentWeights[0] = ImpactKernels.UNIT_WEIGHT;
         updateMinimumSum();
         if (sparseCount == 1) {
-            int end = PostingKernels.retainImpacts(
-                    buffers.postings, copyPostings(block, mask, 0, 0), Math.min(Bm25.MAX_IMPACT, minimumSum));
-            int count = PostingKernels.listCandidates(buffers.postings, end, buffers.candidates);
-            collectCandidates(block, presentCount, mask.retainCandidates(buffers.candidates, count), terms.rowCount);
+            int count = PostingKernels.retainSums(buffers.candidates, decodePostings(block, mask, 0, 0), minimumSum);
+            collectCandidates(block, presentCount, mask.retainCandidates(buffers.candidates, 0, count), terms.rowCount);
             return;
         }
         for (int startRow = 0, endRow; startRow < terms.rowCount && minimumSum <= Bm25.MAX_IMPACT; startRow = endRow) {
@@ -256,33 +276,49 @@ final class BlockScanner {
     }
 
     private void collectFromPostings(QueryBlock block, RowMask mask) {
-        byte[] postings = buffers.postings;
-        int essentialEnd = 0;
-        int index = 0;
-        for (; computeCutoff(index) == 0; index++) {
-            int start = essentialEnd;
-            essentialEnd = copyPostings(block, mask, index, start);
-            int minimumImpact = ImpactKernels.findMinimumImpact(presentWeights[index], computeCutoff(index + 1));
-            if (index == 0 && 3 * minimumImpact > 2 * block.terms().maxImpacts[presentTerms[0]]) {
-                essentialEnd =
-                        PostingKernels.retainImpacts(postings, essentialEnd, Math.min(Bm25.MAX_IMPACT, minimumImpact));
+        int[] candidates = buffers.candidates;
+        int count = decodePostings(block, mask, 0, 0);
+        int index = 1;
+        if (computeCutoff(1) == 0) {
+            for (; computeCutoff(index) == 0; index++) {
+                count = decodePostings(block, mask, index, count);
             }
-            PostingKernels.addImpacts(postings, start, essentialEnd, presentWeights[index], buffers.sums);
+            index = addShortLists(block, mask, index, index, count);
+            count = PostingKernels.drainSums(candidates, count, computeCutoff(index), buffers.sums);
+        } else {
+            count = PostingKernels.retainSums(candidates, count, computeCutoff(1));
         }
-        if (essentialEnd == 0) {
-            return;
+        count = mask.retainCandidates(candidates, 0, count);
+        while (index < sparseCount && count > 0) {
+            int postingCount = block.terms().postingCounts[presentTerms[index]];
+            if (count * POSTINGS_PER_SEARCH < postingCount
+                    && block.terms().block instanceof SegmentBlock segmentBlock) {
+                PostingKernels.probePostings(
+                        segmentBlock, presentOffsets[index], postingCount, presentWeights[index], candidates, count);
+                count = PostingKernels.retainSums(candidates, count, computeCutoff(++index));
+            } else {
+                index = addShortLists(block, mask, index, index + 1, count);
+                count = PostingKernels.drainSums(candidates, count, computeCutoff(index), buffers.sums);
+            }
         }
-        for (; index < sparseCount; index++) {
+        collectCandidates(block, sparseCount, count, block.terms().rowCount);
+    }
+
+    /**
+     * Moves {@code count} postings to the sums, and adds to their rows the sparse terms from {@code firstIndex} that are
+     * too short to be worth pruning the rows for, but at least those below {@code minimumEnd}. Returns the next term's index.
+     */
+    private int addShortLists(QueryBlock block, RowMask mask, int firstIndex, int minimumEnd, int count) {
+        PostingKernels.addToSums(buffers.candidates, 0, count, buffers.sums);
+        int index = firstIndex;
+        for (;
+                index < minimumEnd
+                        || (index < sparseCount && block.terms().postingCounts[presentTerms[index]] < 2 * count);
+                index++) {
             PostingKernels.addToPositiveSums(
-                    postings,
-                    essentialEnd,
-                    copyPostings(block, mask, index, essentialEnd),
-                    presentWeights[index],
-                    buffers.sums);
+                    buffers.candidates, count, decodePostings(block, mask, index, count), buffers.sums);
         }
-        int count = PostingKernels.drainCandidates(
-                postings, essentialEnd, computeCutoff(sparseCount), buffers.sums, buffers.candidates);
-        collectCandidates(block, sparseCount, mask.retainCandidates(buffers.candidates, count), block.terms().rowCount);
+        return index;
     }
 
     /** A sample at the start of the range decides how many dense terms are added to every row. */
@@ -321,13 +357,9 @@ final class BlockScanner {
     private void collectCandidates(QueryBlock block, int firstIndex, int candidateCount, int endRow) {
         int count = candidateCount;
         for (int index = firstIndex; index < presentCount && count > 0; index++) {
-            count = ImpactKernels.probeDenseImpacts(
-                    getData(block),
-                    presentOffsets[index],
-                    presentWeights[index],
-                    computeCutoff(index + 1),
-                    buffers.candidates,
-                    count);
+            ImpactKernels.probeDenseImpacts(
+                    getData(block), presentOffsets[index], presentWeights[index], buffers.candidates, count);
+            count = PostingKernels.retainSums(buffers.candidates, count, computeCutoff(index + 1));
         }
         if (count > 0) {
             count = block.selection().retainEligible(block.terms(), buffers.candidates, count);

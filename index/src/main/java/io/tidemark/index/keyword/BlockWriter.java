@@ -160,7 +160,9 @@ final class BlockWriter {
                 if (offset < 0) {
                     data[~offset + denseIndex] = (byte) impact;
                 } else {
-                    PostingKernels.writePosting(data, offset, row, impact);
+                    data[offset] = (byte) row;
+                    data[offset + 1] = (byte) (row >>> Byte.SIZE);
+                    data[offset + 2] = (byte) impact;
                     cursors[cursor] = offset + SegmentBlock.POSTING_BYTES;
                 }
             }

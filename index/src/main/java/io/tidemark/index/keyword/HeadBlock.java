@@ -202,7 +202,8 @@ final class HeadBlock extends Block {
     }
 
     @Override
-    synchronized int copyPostings(BlockTerms terms, int term, double averageLength, byte[] output, int start) {
+    synchronized int decodePostings(
+            BlockTerms terms, int term, int weight, double averageLength, int[] output, int start) {
         float inverseAverageLength = (float) (1 / averageLength);
         for (int i = 0; i < terms.postingCounts[term]; i++) {
             int posting = postings.getPosting(terms.postingOffsets[term] + i);
@@ -212,9 +213,9 @@ final class HeadBlock extends Block {
                     ? Bm25.MAX_IMPACT
                     : Bm25.computeImpact(
                             (float) frequency, Bm25.computeLengthNorm(getLength(row), inverseAverageLength));
-            PostingKernels.writePosting(output, start + SegmentBlock.POSTING_BYTES * i, row, impact);
+            output[start + i] = (row << ImpactKernels.SUM_BITS) | ImpactKernels.weighImpact(impact, weight);
         }
-        return start + SegmentBlock.POSTING_BYTES * terms.postingCounts[term];
+        return start + terms.postingCounts[term];
     }
 
     @Override

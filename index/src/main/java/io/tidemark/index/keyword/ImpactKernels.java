@@ -21,6 +21,9 @@ final class ImpactKernels {
     static final int SUM_BITS = 15;
     static final int MAX_SUM = (1 << SUM_BITS) - 1;
 
+    /** The weight that multiplies by 1. */
+    static final int UNIT_WEIGHT = 1 << Byte.SIZE;
+
     static final int HALF_GROUP_ROWS = GROUP_ROWS / 2;
     static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED.length() > HALF_GROUP_ROWS
             ? ShortVector.SPECIES_512
@@ -39,12 +42,7 @@ final class ImpactKernels {
 
     /** Returns a weight that multiplies by at least {@code factor}. */
     static int createWeight(double factor) {
-        return (int) Math.ceil(factor * (1 << Byte.SIZE));
-    }
-
-    /** Returns the least impact whose weighted value reaches {@code cutoff}: at least 1, and possibly above 255. */
-    static int findMinimumImpact(int weight, int cutoff) {
-        return cutoff <= 1 ? 1 : ((cutoff - 1) << Byte.SIZE) / weight + 1;
+        return (int) Math.ceil(factor * UNIT_WEIGHT);
     }
 
     static int weighImpact(int impact, int weight) {
@@ -92,17 +90,9 @@ final class ImpactKernels {
         }
     }
 
-    /** Adds a dense term to each candidate, retains those that reach {@code cutoff}, and returns their number. */
-    static int probeDenseImpacts(MemorySegment data, long offset, int weight, int cutoff, int[] candidates, int count) {
+    static void probeDenseImpacts(MemorySegment data, long offset, int weight, int[] candidates, int count) {
         for (int i = 0; i < count; i++) {
             candidates[i] += weighImpact(readDenseImpact(data, offset, candidates[i] >>> SUM_BITS), weight);
         }
-        int retainedCount = 0;
-        for (int i = 0; i < count; i++) {
-            int candidate = candidates[i];
-            candidates[retainedCount] = candidate;
-            retainedCount += (cutoff - 1 - (candidate & MAX_SUM)) >>> 31;
-        }
-        return retainedCount;
     }
 }

@@ -9,18 +9,36 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record RowMask(long @Nullable [] words, int firstBit, int rowCount) {
-    /** Retains those of {@code count} candidates whose row is set, and returns their number. */
-    int retainCandidates(int[] candidates, int count) {
-        if (words == null) {
-            return count;
+    /** Retains the candidates in [start, end) whose row is set, and returns their new end. */
+    int retainCandidates(int[] candidates, int start, int end) {
+        long[] bits = words;
+        if (bits == null) {
+            return end;
         }
-        int retainedCount = 0;
-        for (int i = 0; i < count; i++) {
+        int newEnd = start;
+        for (int i = start; i < end; i++) {
+            int candidate = candidates[i];
+            int bit = firstBit + (candidate >>> ImpactKernels.SUM_BITS);
+            candidates[newEnd] = candidate;
+            newEnd += (int) (bits[bit >>> 6] >>> bit) & 1;
+        }
+        return newEnd;
+    }
+
+    /** The same as {@link #retainCandidates}, but faster if few rows are set. */
+    int retainFewCandidates(int[] candidates, int start, int end) {
+        long[] bits = words;
+        if (bits == null) {
+            return end;
+        }
+        int newEnd = start;
+        for (int i = start; i < end; i++) {
             int bit = firstBit + (candidates[i] >>> ImpactKernels.SUM_BITS);
-            candidates[retainedCount] = candidates[i];
-            retainedCount += (int) (words[bit >>> 6] >>> bit) & 1;
+            if (((bits[bit >>> 6] >>> bit) & 1) != 0) {
+                candidates[newEnd++] = candidates[i];
+            }
         }
-        return retainedCount;
+        return newEnd;
     }
 
     /** Returns the bits of 64 rows from {@code startRow}, a multiple of 64. Those beyond the block are 0. */

@@ -8,9 +8,8 @@ final class ScanBuffers {
     /** All 0 between blocks. */
     final short[] sums = new short[CAPACITY];
 
-    final int[] candidates = new int[CAPACITY];
-    /** Holds the postings that a scan retains, any one list after them, and room for a SIMD load at the end. */
-    final byte[] postings = new byte[SegmentBlock.POSTING_BYTES * (CAPACITY + CAPACITY / 4)];
+    /** Holds a block's candidates or essential postings, and any one postings list after them. */
+    final int[] candidates = new int[CAPACITY + CAPACITY / 4 + PostingKernels.PADDING];
 
     static ScanBuffers getForThread() {
         return BUFFERS.get();

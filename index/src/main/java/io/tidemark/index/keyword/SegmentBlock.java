@@ -303,10 +303,9 @@ final class SegmentBlock extends Block {
     }
 
     @Override
-    int copyPostings(BlockTerms terms, int term, double averageLength, byte[] postings, int start) {
-        int byteCount = POSTING_BYTES * terms.postingCounts[term];
-        MemorySegment.copy(data, ValueLayout.JAVA_BYTE, terms.postingOffsets[term], postings, start, byteCount);
-        return start + byteCount;
+    int decodePostings(BlockTerms terms, int term, int weight, double averageLength, int[] output, int start) {
+        return PostingKernels.decodePostings(
+                data, terms.postingOffsets[term], terms.postingCounts[term], weight, output, start);
     }
 
     /** Loads the start of the records of {@code count} ordinals into the CPU cache. */

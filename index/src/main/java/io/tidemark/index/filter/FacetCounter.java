@@ -2,9 +2,7 @@ package io.tidemark.index.filter;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tidemark.api.ErrorCode;
-import io.tidemark.api.Limits;
-import io.tidemark.api.TidemarkException;
+import io.tidemark.api.FacetLimits;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Value;
@@ -48,10 +46,16 @@ public final class FacetCounter {
         }
     }
 
+    /** Throws {@code invalid_request} if the values are too large together. */
     public Facet toFacet() {
         Facet.Builder facet = Facet.newBuilder();
-        countsByTerm.forEach((term, count) ->
-                facet.addValues(decodeValue(term.toByteArray(), count)).addCounts(count.rowCount));
+        long stringBytes = 0;
+        for (Map.Entry<ByteString, ValueCount> entry : countsByTerm.entrySet()) {
+            Value value = decodeValue(entry.getKey().toByteArray(), entry.getValue());
+            facet.addValues(value).addCounts(entry.getValue().rowCount);
+            stringBytes += value.getStringValueBytes().size();
+            FacetLimits.checkFacet(field, facet.getValuesCount(), stringBytes);
+        }
         return facet.build();
     }
 
@@ -73,12 +77,7 @@ public final class FacetCounter {
 
     private ValueCount findCount(ByteString term, Rows rows, int row) {
         ValueCount count = countsByTerm.computeIfAbsent(term, _ -> new ValueCount(rows, row));
-        if (countsByTerm.size() > Limits.MAX_FACET_VALUE_COUNT) {
-            throw new TidemarkException(
-                    ErrorCode.INVALID_REQUEST,
-                    "The facet field \"%s\" has more than %s distinct values among the matches; narrow the query or the filter"
-                            .formatted(field, Limits.MAX_FACET_VALUE_COUNT));
-        }
+        FacetLimits.checkFacet(field, countsByTerm.size(), 0);
         return count;
     }
 

@@ -51,7 +51,7 @@ class ReaderRecoveryTest extends ReaderFixture {
     @ParameterizedTest
     @ValueSource(strings = {"none", "checkpoint", ".rows"})
     void restartRestoresIntactRuns(String corruptSuffix) throws Exception {
-        long snapshotTs = cluster.writeRecords(2500);
+        long snapshotTs = cluster.writeRecords(14_000);
         startReader(Role.KEYWORD_READER);
         Path runs = directory.resolve("keyword-reader/keyword-reader/runs");
         waitUntil(() -> FakeCluster.listFileNames(runs).stream()
@@ -66,7 +66,7 @@ class ReaderRecoveryTest extends ReaderFixture {
         }
 
         verifyKeywordLane(startReader(Role.KEYWORD_READER), snapshotTs);
-        assertThat(countDeltaRows()).isEqualTo(5000);
+        assertThat(countDeltaRows()).isEqualTo(28_000);
         waitUntil(() -> Files.notExists(runs.resolveSibling("previous-runs")));
     }
 

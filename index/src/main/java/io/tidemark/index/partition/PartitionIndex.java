@@ -163,15 +163,20 @@ public final class PartitionIndex implements AutoCloseable {
         }
     }
 
-    /** Makes writes cheaper and queries dearer: heads grow to {@code headOperationLimit}, and runs are merged lazily. */
-    public void startBulkLoad(int headOperationLimit) {
-        state.setBulkHeadOperationLimit(Math.max(1, headOperationLimit));
+    /** Lets a head exceed the options' limit, up to {@code operationLimit}, where that saves CPU time. */
+    public void allowLargeHeads(int operationLimit) {
+        state.setLargeHeadOperationLimit(operationLimit);
+    }
+
+    /** Makes writes cheaper and queries slower: heads grow larger, and runs are merged lazily. */
+    public void startBulkLoad() {
+        state.setBulkLoading(true);
     }
 
     /** Starts the seals and merges that a bulk load has postponed, if there was one. */
     public void endBulkLoad() {
         if (state.isBulkLoading()) {
-            state.setBulkHeadOperationLimit(0);
+            state.setBulkLoading(false);
             state.freezeFullHead();
             compactor.scheduleCompaction();
         }

@@ -28,11 +28,16 @@ final class PartitionState {
 
     private static final int PREFETCH_KEY_COUNT = 32;
 
+    // Multiples of the options' head size; see journal/write-cost.md.
+    private static final int SINGLE_COLLECTION_HEAD_FACTOR = 4;
+    private static final int BULK_HEAD_FACTOR = 8;
+
     private final PartitionOptions options;
     private volatile SourceList sources = new SourceList(0, List.of(), List.of(), List.of());
     private volatile long appliedTs;
     private volatile boolean isClosed;
-    private volatile int bulkHeadOperationLimit;
+    private volatile int largeHeadOperationLimit;
+    private volatile boolean isBulkLoading;
     /** The last head, unless that one is frozen. */
     private @Nullable HeadSource activeHead;
     /** No head that starts below this timestamp may grow past it. */
@@ -138,27 +143,33 @@ final class PartitionState {
         if (resolved == null) {
             return;
         }
-        if (activeHead == null) {
-            addHead(mutation.commitTs() - 1);
+        HeadSource head = activeHead == null ? addHead(mutation.commitTs() - 1) : activeHead;
+        boolean isEnded = head.appendMutation(resolved);
+        List<RowSource> newestFirst = sources.newestFirst;
+        for (int index = 1; !isEnded && index < newestFirst.size(); index++) {
+            isEnded = newestFirst.get(index).endLiveRow(key, mutation.commitTs());
         }
-        HeadSource.applyMutation(resolved, sources.newestFirst);
     }
 
-    private void addHead(long afterTs) {
+    private HeadSource addHead(long afterTs) {
         HeadSource head = new HeadSource(createSourceName(), afterTs, options.components());
         List<HeadSource> heads = new ArrayList<>(sources.heads);
         heads.add(head);
         swapSources(new SourceList(sources.flushedTs, sources.segments, sources.runs, heads));
         activeHead = head;
+        return head;
     }
 
     boolean isBulkLoading() {
-        return bulkHeadOperationLimit > 0;
+        return isBulkLoading;
     }
 
-    /** @param limit zero ends the bulk load */
-    void setBulkHeadOperationLimit(int limit) {
-        bulkHeadOperationLimit = limit;
+    void setBulkLoading(boolean isBulkLoading) {
+        this.isBulkLoading = isBulkLoading;
+    }
+
+    void setLargeHeadOperationLimit(int limit) {
+        largeHeadOperationLimit = limit;
     }
 
     synchronized void freezeFullHead() {
@@ -168,7 +179,11 @@ final class PartitionState {
     }
 
     private boolean isFull(HeadSource head) {
-        return head.isFull(Math.max(options.headOperationLimit(), bulkHeadOperationLimit));
+        int limit = options.headOperationLimit();
+        // A query of a head with several collections reads all of its rows.
+        int factor =
+                isBulkLoading ? BULK_HEAD_FACTOR : head.hasSeveralCollections() ? 1 : SINGLE_COLLECTION_HEAD_FACTOR;
+        return head.isFull((int) Math.max(limit, Math.min(largeHeadOperationLimit, (long) factor * limit)));
     }
 
     /** Call it only between write requests. */

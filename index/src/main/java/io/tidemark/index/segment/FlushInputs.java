@@ -55,7 +55,7 @@ final class FlushInputs implements AutoCloseable {
             heads.add(new HeadSource(name, mutation.commitTs() - 1, components));
             newestFirst.addFirst(heads.getLast());
         }
-        HeadSource.applyMutation(resolved, newestFirst.subList(0, heads.size() + openRuns.size()));
+        heads.getLast().appendMutation(resolved);
     }
 
     /** Returns the sources, oldest first. */

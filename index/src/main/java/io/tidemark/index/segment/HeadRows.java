@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.Condition;
+import io.tidemark.index.filter.HeadAttributeIndex;
 import io.tidemark.index.io.BytePool;
 import io.tidemark.index.io.Columns;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ final class HeadRows implements RowTable {
     /** Ids and attributes. */
     private final BytePool values = new BytePool();
 
+    private final HeadAttributeIndex attributeIndex = new HeadAttributeIndex(this::getAttributeTerms);
     private volatile HeadKeys keys = new HeadKeys(values, INITIAL_CAPACITY);
     private volatile Storage storage = Storage.EMPTY.grow(INITIAL_CAPACITY);
     private volatile boolean hasSeveralCollections;
@@ -176,22 +178,33 @@ final class HeadRows implements RowTable {
     @Override
     public RowFilter compileFilter(long collectionId, Filter filter) {
         Condition condition = CompiledFilter.compileFilter(filter).condition();
+        int filteredRowCount = rowCount;
+        // With several collections, a query tests only the few rows of its own.
+        FixedBitSet bits = filteredRowCount > 0 && !hasSeveralCollections && getCollectionId(0) == collectionId
+                ? attributeIndex.findMatches(condition, filteredRowCount)
+                : null;
         return new RowFilter() {
             @Override
             public boolean test(int row) {
-                return condition.matchesTerms(storage.terms()[row]);
+                return (bits != null && row < bits.length())
+                        ? bits.get(row)
+                        : condition.matchesTerms(getAttributeTerms(row));
             }
 
             @Override
             public int estimateRowCount() {
-                return rowCount;
+                return bits == null ? rowCount : bits.cardinality();
             }
 
             @Override
             public @Nullable FixedBitSet getBits() {
-                return null;
+                return bits;
             }
         };
+    }
+
+    boolean hasSeveralCollections() {
+        return hasSeveralCollections;
     }
 
     @Override

@@ -38,16 +38,6 @@ public final class HeadSource extends RowSource {
         indexes.put(component, head.getIndex());
     }
 
-    /** Appends to the first of {@code newestFirst}, which is a head, and ends the key's live row in any of them. */
-    public static void applyMutation(ResolvedMutation resolved, List<RowSource> newestFirst) {
-        boolean isEnded = ((HeadSource) newestFirst.getFirst()).appendMutation(resolved);
-        for (int index = 1; !isEnded && index < newestFirst.size(); index++) {
-            isEnded = newestFirst
-                    .get(index)
-                    .endLiveRow(resolved.key(), resolved.mutation().commitTs());
-        }
-    }
-
     /** Returns true if this head had the mutation's key, so that no older row is live. */
     @SuppressWarnings("NonAtomicVolatileUpdate")
     public boolean appendMutation(ResolvedMutation resolved) {
@@ -74,6 +64,10 @@ public final class HeadSource extends RowSource {
     /** Returns true if the head's range has {@code timestamp} and a later one. */
     public boolean isStraddling(long timestamp) {
         return afterTs < timestamp && timestamp < throughTs;
+    }
+
+    public boolean hasSeveralCollections() {
+        return rows.hasSeveralCollections();
     }
 
     public boolean isFull(int operationLimit) {

@@ -105,7 +105,7 @@ public abstract sealed class RowSource permits HeadSource, Segment {
     }
 
     /** Ends the key's live row and returns true, if this source has it. Only the partition's writer calls this. */
-    final boolean endLiveRow(DocumentKey key, long endTs) {
+    public final boolean endLiveRow(DocumentKey key, long endTs) {
         int row = getRowTable().findLiveRow(key);
         if (row >= 0) {
             getRowTable().endRow(row, endTs);

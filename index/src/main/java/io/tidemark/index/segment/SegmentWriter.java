@@ -3,7 +3,6 @@ package io.tidemark.index.segment;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.spi.IndexComponent;
-import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,8 @@ public final class SegmentWriter {
     private static final int DEFAULT_MIN_HISTORY_ROW_COUNT = 1024;
     /** Ended rows move to a history segment if they are at least one in this many of the retained rows. */
     private static final int HISTORY_FRACTION_DIVISOR = 8;
+
+    private static final int HISTORY_SAMPLE_COUNT = 256;
 
     /** A spill writes its rows twice, so a flush may take a good part of the heap first. */
     private static final int FLUSH_HEAP_DIVISOR = 12;
@@ -95,7 +96,6 @@ public final class SegmentWriter {
             for (SegmentInfo info : merge.inputs()) {
                 inputs.add(Segment.openSegment(directory, info, components));
             }
-            inputs.forEach(input -> input.resolveEnds(inputs));
             return writeSegments(Job.coverInputs(name, inputs, 0, merge.includesOldest() ? 0 : 1, retention));
         } finally {
             inputs.forEach(Segment::close);
@@ -150,17 +150,29 @@ public final class SegmentWriter {
         }
     }
 
-    /** Requires inputs whose rows have their ends from the newer inputs. */
+    /** Decides from evenly spaced rows, because an exact count would be another pass over all keys. */
     private boolean hasSignificantHistory(Job job) {
-        long rowCount = 0;
-        long endedCount = 0;
-        for (RowSource input : job.inputs()) {
-            Rows rows = input.getRows();
-            int discardedCount = rows.countEndedRows(Math.max(job.retention().gcHorizonTs(), job.afterTs()));
-            rowCount += rows.getRowCount() - discardedCount;
-            endedCount += Math.max(0, rows.countEndedRows(job.throughTs()) - discardedCount);
+        long rowCount = job.inputs().stream()
+                .mapToLong(input -> input.getRows().getRowCount())
+                .sum();
+        if (rowCount <= minHistoryRowCount) {
+            return false;
         }
-        return endedCount >= Math.max(minHistoryRowCount, rowCount / HISTORY_FRACTION_DIVISOR);
+        int step = (int) Math.ceilDiv(rowCount, HISTORY_SAMPLE_COUNT);
+        long retainedCount = 0;
+        long endedCount = 0;
+        for (int input = 0; input < job.inputs().size(); input++) {
+            RowTable rows = job.inputs().get(input).getRowTable();
+            for (int row = step / 2; row < rows.getRowCount(); row += step) {
+                long endTs = job.findEndTs(input, row);
+                if (rows.getCommitTs(row) > job.afterTs()
+                        && endTs > job.retention().gcHorizonTs()) {
+                    retainedCount += step;
+                    endedCount += endTs == RowTable.NOT_ENDED ? 0 : step;
+                }
+            }
+        }
+        return endedCount >= Math.max(minHistoryRowCount, retainedCount / HISTORY_FRACTION_DIVISOR);
     }
 
     /** @param operationsPerKey how many of each key's operation timestamps above {@code afterTs} are recorded */
@@ -182,6 +194,21 @@ public final class SegmentWriter {
             long throughTs =
                     inputs.stream().mapToLong(RowSource::getThroughTs).max().orElseThrow();
             return new Job(name, inputs, Math.max(afterTs, flushedTs), throughTs, operationsPerKey, retention);
+        }
+
+        /** Returns the row's end timestamp within the job's range, or a later one of the input that has it. */
+        long findEndTs(int input, int row) {
+            RowTable rows = inputs.get(input).getRowTable();
+            if (rows.getEndTs(row) <= throughTs) {
+                return rows.getEndTs(row);
+            }
+            DocumentKey key = new DocumentKey(rows.getCollectionId(row), rows.getId(row));
+            return inputs.stream()
+                    .skip(input + 1L)
+                    .filter(newer -> newer.getRowTable().hasOperationAfter(key, 0))
+                    .mapToLong(RowSource::getThroughTs)
+                    .findFirst()
+                    .orElse(RowTable.NOT_ENDED);
         }
 
         VersionMerger createMerger() {

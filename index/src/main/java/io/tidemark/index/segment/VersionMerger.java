@@ -28,10 +28,7 @@ final class VersionMerger {
         void acceptClientVersion(long commitTs, long version);
     }
 
-    /**
-     * {@code inputs} are adjacent and oldest first, or all history segments. The newest reaches {@code throughTs}, and
-     * every row has its end through that timestamp.
-     */
+    /** {@code inputs} are adjacent and oldest first, or all history segments. The newest reaches {@code throughTs}. */
     VersionMerger(List<? extends RowSource> inputs, long throughTs, Retention retention) {
         this.retention = retention;
         this.throughTs = throughTs;
@@ -81,7 +78,7 @@ final class VersionMerger {
             long commitTs = cursor.rows.getCommitTs(row);
             long endTs = cursor.rows.getEndTs(row);
             if (endTs > throughTs) {
-                endTs = RowTable.NOT_ENDED;
+                endTs = member + 1 < group.size() ? group.get(member + 1).entry.getOperationTs(0) : RowTable.NOT_ENDED;
             }
             if (commitTs > afterTs && endTs > Math.max(commitTs, retention.gcHorizonTs())) {
                 consumer.acceptVersion(cursor.input, row, commitTs, endTs);

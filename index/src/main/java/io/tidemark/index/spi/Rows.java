@@ -85,7 +85,10 @@ public interface Rows {
         /** Returns an upper estimate of the number of matching rows. */
         int estimateRowCount();
 
-        /** Returns the read-only matches, with bit 0 for the range's start row; null in a head. Computed on first use. */
+        /**
+         * Returns the read-only matches, with bit 0 for the range's start row. In a head, they can include later rows, and
+         * are null unless all rows are in the collection.
+         */
         @Nullable
         FixedBitSet getBits();
     }

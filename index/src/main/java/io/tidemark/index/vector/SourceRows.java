@@ -26,13 +26,17 @@ final class SourceRows {
         index = source.index();
         collectionId = query.collectionId();
         snapshotTs = query.snapshotTs();
-        range = rows.getRange(collectionId);
-        // Read after the range, so that a growing head's storage covers it.
-        storage = index.getStorage();
-        filter = query.request().hasFilter() && range.getRowCount() > 0
+        RowRange earlierRange = rows.getRange(collectionId);
+        filter = query.request().hasFilter() && earlierRange.getRowCount() > 0
                 ? rows.compileFilter(collectionId, query.request().getFilter())
                 : null;
         filterBits = filter == null ? null : filter.getBits();
+        // A head can have grown since earlierRange was read.
+        range = filterBits == null
+                ? earlierRange
+                : new RowRange(earlierRange.startRow(), earlierRange.startRow() + filterBits.length());
+        // Read after the range, so that a growing head's storage covers it.
+        storage = index.getStorage();
         estimatedMatchCount = filter == null || filterBits == null ? range.getRowCount() : filter.estimateRowCount();
     }
 
@@ -78,7 +82,7 @@ final class SourceRows {
         return rows.countVisibleRows(collectionId, snapshotTs);
     }
 
-    /** Returns the filter's matches, with bit 0 for the range's start row; null without a filter and in a head. */
+    /** Returns the filter's matches, with bit 0 for the range's start row; null without a filter and in some heads. */
     @Nullable
     FixedBitSet getFilterBits() {
         return filterBits;
@@ -120,6 +124,7 @@ final class SourceRows {
     boolean isMatch(int row) {
         return rows.isVisible(row, snapshotTs)
                 && (index.isSortedByCollection()
-                        || (rows.getCollectionId(row) == collectionId && (filter == null || filter.test(row))));
+                        || (rows.getCollectionId(row) == collectionId
+                                && (filter == null || filterBits != null || filter.test(row))));
     }
 }

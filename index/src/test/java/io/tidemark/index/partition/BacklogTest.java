@@ -36,7 +36,8 @@ class BacklogTest {
                     });
         }
         try (PartitionIndex index = fixture.openIndex(Runnable::run, Runnable::run, 4)) {
-            index.startBulkLoad(32);
+            index.allowLargeHeads(32);
+            index.startBulkLoad();
             index.applyMutations(fixture.log, OPERATION_COUNT);
             index.endBulkLoad();
             try (PartitionSnapshot snapshot = index.acquireSnapshot(OPERATION_COUNT)) {

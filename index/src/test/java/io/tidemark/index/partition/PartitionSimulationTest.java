@@ -149,7 +149,8 @@ class PartitionSimulationTest {
             case 1 -> fixture.droppedCollections.add((long) COLLECTION_COUNT - random.nextInt(2));
             case 2, 3, 4, 5, 6 -> fixture.gcHorizonTs = random.nextLong(fixture.gcHorizonTs, latestTs + 1);
             case 7, 8, 9 -> restartFromRuns();
-            case 10 -> index.startBulkLoad(random.nextInt(1, 32));
+            case 10 -> index.startBulkLoad();
+            case 13 -> index.allowLargeHeads(random.nextInt(64));
             case 11, 12 -> index.endBulkLoad();
             default -> {}
         }

@@ -124,9 +124,9 @@ final class Replica {
     }
 
     /** Starts or ends the index's bulk load. Only the supervisor calls this. */
-    void updateBulkLoad(int headOperationLimit) {
+    void updateBulkLoad() {
         if (bulkLoadDetector.updateCounts(mutationCount.sum(), index.countSnapshots(), System.nanoTime())) {
-            index.startBulkLoad(headOperationLimit);
+            index.startBulkLoad();
         } else {
             index.endBulkLoad();
         }

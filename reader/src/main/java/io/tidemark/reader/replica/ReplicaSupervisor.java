@@ -39,7 +39,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final int INSTALL_THREAD_COUNT = 4;
-    private static final int MAX_BULK_HEAD_OPERATION_LIMIT = 8192;
     /** The heap that a reader needs for each operation in its heads: about 2 KiB, in a tenth of the heap. */
     private static final int HEAP_BYTES_PER_HEAD_OPERATION = 20 << 10;
 
@@ -144,8 +143,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     private void updateReplicas() throws IOException {
         BitSet assigned = Assignments.getPartitions(view, nodeName, role);
-        int bulkHeadOperationLimit = (int) Math.min(
-                MAX_BULK_HEAD_OPERATION_LIMIT,
+        int headOperationLimit = Ints.saturatedCast(
                 Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HEAD_OPERATION / Math.max(1, assigned.cardinality()));
         for (Replica replica : replicas.getReplicas()) {
             if (!assigned.get(replica.getPartition())) {
@@ -157,7 +155,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 hasStaleDirectories = true;
             }
             replica.refreshManifest(installExecutor, backlogExecutor, wakeups::release);
-            replica.updateBulkLoad(bulkHeadOperationLimit);
+            replica.getIndex().allowLargeHeads(headOperationLimit);
+            replica.updateBulkLoad();
         }
         feeds.updateFeeds(replicas.getReplicas());
         replicas.updateLoad(feeds);

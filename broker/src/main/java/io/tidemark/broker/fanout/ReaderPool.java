@@ -8,6 +8,7 @@ import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,10 @@ public final class ReaderPool implements AutoCloseable {
         Map<Endpoint, ReaderConnection> unused = new HashMap<>(connections);
         Map<Endpoint, ReaderConnection> used = new HashMap<>();
         ListMultimap<ReplicaSet, ReaderConnection> readers = ArrayListMultimap.create();
-        for (Assignment assignment : currentAssignments) {
+        // A snapshot prefers one position in each list. One zone's readers cover the partitions with the fewest calls.
+        for (Assignment assignment : currentAssignments.stream()
+                .sorted(Comparator.comparing(candidate -> candidate.getNode().getZone()))
+                .toList()) {
             Lane lane = LANES_BY_ROLE.get(assignment.getRole());
             if (lane == null) {
                 continue;

@@ -25,13 +25,22 @@ public final class ObjectCache {
 
     /** Downloads the object unless it is cached. */
     public void fetchObject(String key) throws IOException {
+        fetchObject(key, false);
+    }
+
+    /** @param isBackground whether to use {@link ObjectStore#getObjectInBackground} */
+    public void fetchObject(String key, boolean isBackground) throws IOException {
         Path file = directory.resolve(key);
         if (Files.exists(file)) {
             return;
         }
         Path download = Files.createDirectories(directory).resolve(DOWNLOAD_PREFIX + key);
         try {
-            store.getObject(key, download);
+            if (isBackground) {
+                store.getObjectInBackground(key, download);
+            } else {
+                store.getObject(key, download);
+            }
             Files.move(download, file, ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(download);

@@ -26,6 +26,14 @@ public interface ObjectStore extends AutoCloseable {
     /** Writes the object to {@code target}. Throws {@code NoSuchFileException} if the object is absent. */
     void getObject(String key, Path target) throws IOException;
 
+    /**
+     * Like {@link #getObject}, for a download that is not urgent. A remote store limits the rate, because the kernel's
+     * network processing does not run at the calling thread's priority. See {@code journal/scaling.md}.
+     */
+    default void getObjectInBackground(String key, Path target) throws IOException {
+        getObject(key, target);
+    }
+
     /** Durably deletes objects and their unfinished uploads. An absent key is not an error. */
     void deleteObjects(List<String> keys) throws IOException;
 

@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,9 +40,15 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /** Stores objects under a prefix of an S3 bucket. The SDK retries each request; segment files carry their own checksums. */
 final class S3ObjectStore implements ObjectStore {
     static final long PART_BYTES = 64 << 20;
+    private static final int DOWNLOAD_CHUNK_BYTES = 128 << 10;
+    private static final double BACKGROUND_BYTES_PER_CORE_SECOND = 16 << 20;
     private static final int MAX_KEYS_PER_DELETE = 1000;
 
     private final S3Client client;
+    /** The short warm-up period keeps an idle limiter from saving up a burst. */
+    private final RateLimiter backgroundRate = RateLimiter.create(
+            BACKGROUND_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors(), Duration.ofMillis(1));
+
     private final String bucket;
     private final String keyPrefix;
 
@@ -139,11 +146,26 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void getObject(String key, Path target) throws IOException {
+        downloadObject(key, target, false);
+    }
+
+    @Override
+    public void getObjectInBackground(String key, Path target) throws IOException {
+        downloadObject(key, target, true);
+    }
+
+    private void downloadObject(String key, Path target, boolean isPaced) throws IOException {
         runRequests("download " + key, () -> {
             try (InputStream content =
                             client.getObject(request -> request.bucket(bucket).key(keyPrefix + key));
                     OutputStream output = new HugePageOutputStream(target)) {
-                content.transferTo(output);
+                byte[] chunk = new byte[DOWNLOAD_CHUNK_BYTES];
+                for (int length; (length = content.readNBytes(chunk, 0, chunk.length)) > 0; ) {
+                    output.write(chunk, 0, length);
+                    if (isPaced) {
+                        backgroundRate.acquire(length);
+                    }
+                }
             } catch (NoSuchKeyException absent) {
                 throw new NoSuchFileException("s3://" + bucket + "/" + keyPrefix + key);
             }

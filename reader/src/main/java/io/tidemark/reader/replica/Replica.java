@@ -207,7 +207,7 @@ final class Replica {
         Set<Path> corruptFiles = new HashSet<>();
         while (!isRetired) {
             for (String key : keys) {
-                cache.fetchObject(key);
+                cache.fetchObject(key, isServing());
             }
             try {
                 index.installManifest(manifest);

@@ -32,6 +32,9 @@ final class BlockScanner {
     /** Searching a list for one row costs about as much as reading this many of its postings. */
     private static final int POSTINGS_PER_SEARCH = 48;
 
+    /** With fewer selected rows than one in this many, starting from them is faster than from all rows. */
+    private static final int ROWS_PER_MASK_ROW = 48;
+
     private static final int SAMPLE_ROWS = 2048;
     /** The sums of this many rows stay in the L1 cache while dense terms are added. */
     private static final int CHUNK_ROWS = 8192;
@@ -76,7 +79,7 @@ final class BlockScanner {
         this.collector = collector;
         averageLength = scorer.getAverageLength();
         termsByIdf = scorer.sortTermsByIdf();
-        sumPerScore = (MAX_SUM - 4 * termsByIdf.length - 1)
+        sumPerScore = (MAX_SUM - 4 * termsByIdf.length - 2)
                 / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * collector.getMaxScore());
         weights = new int[termsByIdf.length];
         for (int term = 0; term < weights.length; term++) {
@@ -170,10 +173,13 @@ final class BlockScanner {
             return;
         }
         RowMask mask = block.selection().getMask(terms);
-        if (prefixRows == null && presentCount == 1) {
+        boolean isMaskSparse = mask.words() != null && block.matchingShare() * ROWS_PER_MASK_ROW < 1;
+        if (prefixRows == null && presentCount == 1 && (sparseCount == 1 || !isMaskSparse)) {
             collectFromSoleTerm(block, mask);
         } else if (prefixRows == null && hasFewEssentialPostings(block)) {
             collectFromPostings(block, mask);
+        } else if (prefixRows == null && isMaskSparse) {
+            collectFromMask(block, mask);
         } else {
             for (int index = 0; index < sparseCount; index++) {
                 PostingKernels.addToSums(buffers.candidates, 0, decodePostings(block, mask, index, 0), buffers.sums);
@@ -249,9 +255,7 @@ final class BlockScanner {
                         averageLength,
                         buffers.candidates,
                         start);
-        return block.selection().getMatchingShare() < SELECTIVE_SHARE
-                ? mask.retainFewCandidates(buffers.candidates, start, end)
-                : end;
+        return block.matchingShare() < SELECTIVE_SHARE ? mask.retainFewCandidates(buffers.candidates, start, end) : end;
     }
 
     /** The sum of each candidate is its impact, from which {@link CandidateScorer} can derive its frequency. */
@@ -288,7 +292,29 @@ final class BlockScanner {
         } else {
             count = PostingKernels.retainSums(candidates, count, computeCutoff(1));
         }
-        count = mask.retainCandidates(candidates, 0, count);
+        count = addSparseTerms(block, mask, index, mask.retainCandidates(candidates, 0, count));
+        collectCandidates(block, sparseCount, count, block.terms().rowCount);
+    }
+
+    private void collectFromMask(QueryBlock block, RowMask mask) {
+        int[] candidates = buffers.candidates;
+        // Sums start at 1, because 0 marks a row that is no candidate.
+        int count = addSparseTerms(block, mask, 0, mask.listCandidates(1, candidates));
+        for (int i = 0; i < count; i++) {
+            candidates[i]--;
+        }
+        collectCandidates(
+                block,
+                sparseCount,
+                PostingKernels.retainSums(candidates, count, computeCutoff(sparseCount)),
+                block.terms().rowCount);
+    }
+
+    /** Adds the sparse terms from {@code firstIndex} on to candidates with positive sums. Returns how many remain. */
+    private int addSparseTerms(QueryBlock block, RowMask mask, int firstIndex, int candidateCount) {
+        int[] candidates = buffers.candidates;
+        int index = firstIndex;
+        int count = candidateCount;
         while (index < sparseCount && count > 0) {
             int postingCount = block.terms().postingCounts[presentTerms[index]];
             if (count * POSTINGS_PER_SEARCH < postingCount
@@ -301,7 +327,7 @@ final class BlockScanner {
                 count = PostingKernels.drainSums(candidates, count, computeCutoff(index), buffers.sums);
             }
         }
-        collectCandidates(block, sparseCount, count, block.terms().rowCount);
+        return count;
     }
 
     /**

@@ -34,7 +34,11 @@ final class Bm25 {
     }
 
     static float computeLengthNorm(int length, float inverseAverageLength) {
-        return (float) (K1 * (1 - B)) + (float) (K1 * B) * inverseAverageLength * (float) length;
+        return (float) (K1 * (1 - B)) + computeNormPerToken(inverseAverageLength) * (float) length;
+    }
+
+    static float computeNormPerToken(float inverseAverageLength) {
+        return (float) (K1 * B) * inverseAverageLength;
     }
 
     /** Returns {@code frequency / (frequency + lengthNorm)}, rounded up to a multiple of 1 / 255: 1 to 255. Part of the segment format. */

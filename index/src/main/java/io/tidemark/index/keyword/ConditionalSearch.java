@@ -86,7 +86,7 @@ final class ConditionalSearch {
         List<QueryBlock> scannedBlocks = new ArrayList<>();
         for (BlockMatches block : blocks) {
             if (block.rows.intersects(block.termRows)) {
-                scannedBlocks.add(new QueryBlock(block.terms, new MatchSelection(block)));
+                scannedBlocks.add(new MatchSelection(block).toQueryBlock());
             }
         }
         TopHits topHits = BlockScanner.findTopHits(scannedBlocks, scorer, request);

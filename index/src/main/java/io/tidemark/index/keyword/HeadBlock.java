@@ -204,17 +204,13 @@ final class HeadBlock extends Block {
     @Override
     synchronized int decodePostings(
             BlockTerms terms, int term, int weight, double averageLength, int[] output, int start) {
-        float inverseAverageLength = (float) (1 / averageLength);
-        for (int i = 0; i < terms.postingCounts[term]; i++) {
-            int posting = postings.getPosting(terms.postingOffsets[term] + i);
-            int row = HeadPostings.getRow(posting);
-            int frequency = posting & HeadPostings.SATURATED_FREQUENCY;
-            int impact = frequency == HeadPostings.SATURATED_FREQUENCY
-                    ? Bm25.MAX_IMPACT
-                    : Bm25.computeImpact(
-                            (float) frequency, Bm25.computeLengthNorm(getLength(row), inverseAverageLength));
-            output[start + i] = (row << ImpactKernels.SUM_BITS) | ImpactKernels.weighImpact(impact, weight);
-        }
+        postings.decodePostings(
+                terms.postingOffsets[term],
+                terms.postingCounts[term],
+                weight,
+                (float) (1 / averageLength),
+                output,
+                start);
         return start + terms.postingCounts[term];
     }
 
@@ -238,6 +234,7 @@ final class HeadBlock extends Block {
         for (; invertedRowCount < rowCount; invertedRowCount++) {
             postings.addRow(
                     invertedRowCount,
+                    getLength(invertedRowCount),
                     entries,
                     entryStarts[invertedRowCount],
                     entryStarts[invertedRowCount + 1],

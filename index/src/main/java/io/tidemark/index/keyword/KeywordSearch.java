@@ -82,7 +82,7 @@ public final class KeywordSearch {
             SourceFilter filter = source.createFilter(collectionId, request);
             for (BlockTerms terms : source.blocks()) {
                 if (terms.rowCount > 0 && !filter.isEmpty()) {
-                    blocks.add(new QueryBlock(terms, filter));
+                    filter.addBlock(terms, blocks);
                 }
             }
         }

@@ -8,7 +8,6 @@ final class MatchSelection implements RowSelection {
     private final BlockMatches matches;
     private final FixedBitSet rows;
     private final @Nullable FixedBitSet prefixRows;
-    private final double matchingShare;
 
     MatchSelection(BlockMatches matches) {
         this.matches = matches;
@@ -17,12 +16,10 @@ final class MatchSelection implements RowSelection {
         FixedBitSet selectedPrefixRows = rows.clone();
         selectedPrefixRows.and(matches.prefixRows);
         prefixRows = selectedPrefixRows.scanIsEmpty() ? null : selectedPrefixRows;
-        matchingShare = (double) rows.cardinality() / rows.length();
     }
 
-    @Override
-    public double getMatchingShare() {
-        return matchingShare;
+    QueryBlock toQueryBlock() {
+        return new QueryBlock(matches.terms, this, (double) rows.cardinality() / rows.length());
     }
 
     @Override

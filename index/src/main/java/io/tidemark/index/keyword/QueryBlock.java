@@ -3,11 +3,15 @@ package io.tidemark.index.keyword;
 import io.tidemark.text.Bm25Formula;
 import org.apache.lucene.util.FixedBitSet;
 
-/** One block that a query searches. */
-record QueryBlock(BlockTerms terms, RowSelection selection) {
-    /** Returns an estimate of how many of the block's first {@code rowCount} rows are selected. */
+/**
+ * One block that a query searches.
+ *
+ * @param matchingShare the estimated share of rows that are selected
+ */
+record QueryBlock(BlockTerms terms, RowSelection selection, double matchingShare) {
+    /** Returns an estimate of how many of {@code rowCount} rows are selected. */
     double estimateRows(int rowCount) {
-        return rowCount * selection.getMatchingShare();
+        return rowCount * matchingShare;
     }
 
     double getPrefixScore(int row) {

@@ -51,4 +51,26 @@ record RowMask(long @Nullable [] words, int firstBit, int rowCount) {
         }
         return word;
     }
+
+    /** Lists the rows that are set as candidates with {@code sum}, and returns their number. */
+    int listCandidates(int sum, int[] candidates) {
+        int count = 0;
+        for (int startRow = 0; startRow < rowCount; startRow += Long.SIZE) {
+            for (long word = getWord(startRow); word != 0; word &= word - 1) {
+                candidates[count++] = ((startRow + Long.numberOfTrailingZeros(word)) << ImpactKernels.SUM_BITS) | sum;
+            }
+        }
+        return count;
+    }
+
+    /** Counts the set rows in one of every {@code stride} words, and returns their share. */
+    double sampleShare(int stride) {
+        int setCount = 0;
+        int sampledCount = 0;
+        for (int startRow = 0; startRow < rowCount; startRow += stride * Long.SIZE) {
+            setCount += Long.bitCount(getWord(startRow));
+            sampledCount += Math.min(Long.SIZE, rowCount - startRow);
+        }
+        return (double) setCount / sampledCount;
+    }
 }

@@ -5,9 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a block that a scan may return, and what they score besides their terms. */
 sealed interface RowSelection permits SourceFilter, MatchSelection {
-    /** Returns the estimated share of rows that are selected. */
-    double getMatchingShare();
-
     /** Returns the rows that may be selected. */
     RowMask getMask(BlockTerms terms);
 

@@ -9,7 +9,7 @@ final class ScanBuffers {
     final short[] sums = new short[CAPACITY];
 
     /** Holds a block's candidates or essential postings, and any one postings list after them. */
-    final int[] candidates = new int[CAPACITY + CAPACITY / 4 + PostingKernels.PADDING];
+    final int[] candidates = new int[2 * CAPACITY + PostingKernels.PADDING];
 
     static ScanBuffers getForThread() {
         return BUFFERS.get();

@@ -3,11 +3,17 @@ package io.tidemark.index.keyword;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.RowSet;
 import io.tidemark.index.spi.Rows;
+import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** One query's filter on one source. A segment masks rows with a bit set, and a head tests its candidates. */
 final class SourceFilter implements RowSelection {
+    /** A block's share of matches is estimated from one in this many words, unless matches are rarer than the share. */
+    private static final int SAMPLE_STRIDE = 128;
+
+    private static final double MIN_SAMPLED_SHARE = 1.0 / 64;
+
     private final Rows.@Nullable RowFilter filter;
     private final @Nullable FixedBitSet bits;
     private final int startRow;
@@ -33,12 +39,23 @@ final class SourceFilter implements RowSelection {
     }
 
     /**
-     * Returns the estimated share of rows that match. It is 0 for a filtered head, where it is unknown: heads are
+     * Adds the block unless no row of it matches. The share of a head without a bit set is unknown and counts as 0: heads are
      * scanned last, and expecting too many matches in them would make the predicted threshold too high.
      */
-    @Override
-    public double getMatchingShare() {
-        return matchingShare;
+    void addBlock(BlockTerms terms, List<QueryBlock> blocks) {
+        double share = matchingShare;
+        if (bits != null && matchingShare >= MIN_SAMPLED_SHARE && terms.rowCount < bits.length()) {
+            // Matches are often clustered, as those of a time range are if ids grow with time.
+            RowMask mask = getMask(terms);
+            share = mask.sampleShare(SAMPLE_STRIDE);
+            if (share == 0) {
+                share = mask.sampleShare(1);
+                if (share == 0) {
+                    return;
+                }
+            }
+        }
+        blocks.add(new QueryBlock(terms, this, share));
     }
 
     @Override

@@ -173,9 +173,7 @@ final class DeltaCompactor {
     }
 
     private boolean isLarge(List<SegmentInfo> runs) {
-        long entryCount = runs.stream()
-                .mapToLong(run -> Math.max(run.getRowCount(), run.getKeyCount()))
-                .sum();
+        long entryCount = runs.stream().mapToLong(MergePolicy::getSize).sum();
         return entryCount > (long) LARGE_MERGE_HEAD_COUNT * options.headOperationLimit();
     }
 

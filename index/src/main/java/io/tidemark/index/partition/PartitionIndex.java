@@ -158,7 +158,9 @@ public final class PartitionIndex implements AutoCloseable {
             }
             boolean isDeferred = remainingCount
                     > Math.max(removedCount, (long) SMALL_DELTA_HEAD_COUNT * options.headOperationLimit());
-            deferredOperationCount = isDeferred ? removedCount + coveredCount : 0;
+            if (isDeferred || deferredOperationCount > 0) {
+                deferredOperationCount = removedCount + coveredCount;
+            }
             return isDeferred;
         }
     }

@@ -14,6 +14,12 @@ public final class CorruptSegmentException extends IOException {
         this.file = file.toString();
     }
 
+    /** For a file that has the right checksum but cannot be parsed. */
+    CorruptSegmentException(Path file, Exception cause) {
+        this(file, "its content is malformed (" + cause + ")");
+        initCause(cause);
+    }
+
     public Path getFile() {
         return Path.of(file);
     }

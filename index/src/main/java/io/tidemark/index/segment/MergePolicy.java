@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,8 @@ public final class MergePolicy {
      * up to three times this size.
      */
     private static final int MINIMUM_SIZE = 64;
+
+    private static final int ROWS_FILE_BYTES_PER_ENTRY = 256;
 
     /** Fresh queries skip them, and at the default retention most expire before there are this many. */
     private static final int MAX_HISTORY_SEGMENT_COUNT = 32;
@@ -79,9 +82,18 @@ public final class MergePolicy {
         return segment.getExpiresTs() != 0 && segment.getExpiresTs() <= snapshotTs;
     }
 
-    /** Returns the number of entries that a merge reads: rows, or keys where tombstones dominate. */
+    /**
+     * Returns the number of entries that a merge reads: rows, or keys where tombstones dominate. A few hot keys have many
+     * timestamps instead, which only the size of the rows file shows.
+     */
     public static long getSize(SegmentInfo segment) {
-        return Math.max(MINIMUM_SIZE, Math.max(segment.getRowCount(), segment.getKeyCount()));
+        long size = Math.max(MINIMUM_SIZE, Math.max(segment.getRowCount(), segment.getKeyCount()));
+        for (SegmentFile file : segment.getFilesList()) {
+            if (file.getExtension().equals(SegmentFiles.ROWS_EXTENSION)) {
+                size = Math.max(size, file.getSizeBytes() / ROWS_FILE_BYTES_PER_ENTRY);
+            }
+        }
+        return size;
     }
 
     private static Optional<Merge> selectTieredMerge(List<SegmentInfo> segments, double oldestRatio, double ratio) {

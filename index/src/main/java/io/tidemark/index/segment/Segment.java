@@ -54,14 +54,20 @@ public final class Segment extends RowSource implements AutoCloseable {
             List<? extends RowSource> newerSources)
             throws IOException {
         Arena arena = Arena.ofShared();
+        String extension = SegmentFiles.ROWS_EXTENSION;
         try {
             SegmentFiles.Body rowsBody = SegmentFiles.mapRowsBody(directory, info, arena);
             Segment segment =
                     new Segment(info, arena, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
+            if (segment.rows.getRowCount() != info.getRowCount()) {
+                throw new IllegalArgumentException(
+                        "It has " + segment.rows.getRowCount() + " rows, expected " + info.getRowCount());
+            }
             segment.resolveEnds(newerSources);
             // A segment of tombstones has only a rows file.
             if (info.getRowCount() > 0) {
                 for (IndexComponent<?> component : components) {
+                    extension = component.getFileExtension();
                     SegmentFiles.Body body = SegmentFiles.mapBody(
                             directory,
                             info,
@@ -74,6 +80,13 @@ public final class Segment extends RowSource implements AutoCloseable {
                 }
             }
             return segment;
+        } catch (IndexOutOfBoundsException
+                | IllegalArgumentException
+                | ArithmeticException
+                | NegativeArraySizeException failure) {
+            arena.close();
+            throw new CorruptSegmentException(
+                    directory.resolve(SegmentFiles.getFileName(info.getName(), extension)), failure);
         } catch (IOException | RuntimeException | Error failure) {
             arena.close();
             throw failure;

@@ -14,11 +14,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32;
 import org.apache.lucene.codecs.CodecUtil;
-import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 
@@ -151,14 +152,28 @@ public final class SegmentFiles {
                 .findFirst()
                 .orElseThrow(() ->
                         new IOException("Segment " + segment.getName() + " has no file with extension " + extension));
-        MemorySegment content =
-                Columns.viewAsNative(mapFile(directory.resolve(getFileName(segment, file)), file, arena));
+        Path path = directory.resolve(getFileName(segment, file));
+        MemorySegment content = Columns.viewAsNative(mapFile(path, file, arena));
         byte[] header = content.asSlice(0, HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE);
-        int formatVersion = CodecUtil.checkHeader(
-                new ByteArrayDataInput(header), getCodecName(extension), minFormatVersion, maxFormatVersion);
+        byte[] prefix = encodeHeaderPrefix(extension);
+        if (!Arrays.equals(header, 0, prefix.length, prefix, 0, prefix.length)) {
+            throw new CorruptSegmentException(path, "it does not start with the header of " + getCodecName(extension));
+        }
+        int formatVersion = ByteBuffer.wrap(header).getInt(prefix.length);
+        if (formatVersion < minFormatVersion || formatVersion > maxFormatVersion) {
+            throw new IOException(path + " has format version " + formatVersion + ", but this release reads versions "
+                    + minFormatVersion + " to " + maxFormatVersion);
+        }
         return new Body(
                 content.asSlice(HEADER_BYTES, content.byteSize() - HEADER_BYTES - CodecUtil.footerLength()),
                 formatVersion);
+    }
+
+    /** Returns the header without the format version. Parsing a damaged one could allocate a name of any length. */
+    private static byte[] encodeHeaderPrefix(String extension) throws IOException {
+        byte[] header = new byte[CodecUtil.headerLength(getCodecName(extension))];
+        CodecUtil.writeHeader(new ByteArrayDataOutput(header), getCodecName(extension), 0);
+        return Arrays.copyOf(header, header.length - Integer.BYTES);
     }
 
     static Body mapRowsBody(Path directory, SegmentInfo segment, Arena arena) throws IOException {

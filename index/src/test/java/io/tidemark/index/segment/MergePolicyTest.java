@@ -2,6 +2,7 @@ package io.tidemark.index.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,15 @@ class MergePolicyTest {
         List<SegmentInfo> segments = List.of(createSegment(1, 100_000, 0), tombstones);
         assertThat(MergePolicy.selectMerge(segments, Retention.KEEP_ALL))
                 .contains(new MergePolicy.Merge(segments, true));
+    }
+
+    @Test
+    void doesNotRewriteTheTimestampsOfAHotKeyAtEverySeal() {
+        SegmentInfo hotRun = createSegment(1, 1, 0).toBuilder()
+                .addFiles(SegmentFile.newBuilder().setExtension("rows").setSizeBytes(4_000_000))
+                .build();
+        assertThat(MergePolicy.selectRunMerge(List.of(hotRun, createSegment(2, 1024, 0)), 0, /* isLazy= */ false))
+                .isEmpty();
     }
 
     @Test

@@ -48,14 +48,22 @@ public final class IngestCommand implements Callable<Integer> {
      * @param searchable from a batch's first attempt until a search saw it
      */
     private record Phase(
+            int parallelism,
             long documentCount,
             double documentsPerSecond,
             LatencySummary acknowledged,
             LatencySummary searchable,
             long finalDeltaRowCount,
-            Map<String, Double> cpuSeconds) {}
+            Map<String, Double> cpuSeconds) {
+        boolean meetsLimit() {
+            return searchable.p99Ms() <= MAX_SEARCHABLE_MS;
+        }
+    }
 
-    /** @param documentsPerCpuSecond of all nodes, from the first write of the warm-up until everything is flushed */
+    /**
+     * @param documentsPerSecond of the last trial
+     * @param documentsPerCpuSecond of all nodes, from the first write of the warm-up until everything is flushed
+     */
     private record Report(
             double documentsPerSecond,
             boolean searchableWithinLimit,
@@ -63,7 +71,7 @@ public final class IngestCommand implements Callable<Integer> {
             double drainSeconds,
             Map<String, Double> cpuSeconds,
             Phase warmUp,
-            Phase measured) {}
+            List<Phase> trials) {}
 
     @Spec
     private CommandSpec spec;
@@ -90,8 +98,13 @@ public final class IngestCommand implements Callable<Integer> {
     @Option(names = "--cluster-option", paramLabel = "OPTION", description = "Passed to `cluster up`.")
     private List<String> clusterOptions = List.of();
 
-    @Option(names = "--parallelism", paramLabel = "N", defaultValue = "16", description = "Batches in flight.")
-    private int parallelism;
+    @Option(
+            names = "--parallelism",
+            paramLabel = "N",
+            split = ",",
+            defaultValue = "16,8,4,2",
+            description = "Batches in flight. Each is tried in turn, until the writes are searchable within 2 s.")
+    private List<Integer> parallelisms;
 
     @Option(
             names = "--texts",
@@ -137,8 +150,14 @@ public final class IngestCommand implements Callable<Integer> {
     private Report measureIngestion(TidemarkClient client, CpuMonitor cpu, List<Workload.LoadLine> tickets) {
         client.createCollection(COLLECTION, collectionPartitionCount == 0 ? partitionCount : collectionPartitionCount);
         Map<Long, Duration> startTimes = cpu.readCpuTimes();
-        Phase warmUpPhase = runPhase(client, cpu, tickets, warmUp);
-        Phase measured = runPhase(client, cpu, tickets, duration);
+        Phase warmUpPhase = runPhase(client, cpu, tickets, parallelisms.getFirst(), warmUp);
+        List<Phase> trials = new ArrayList<>();
+        for (int parallelism : parallelisms) {
+            trials.add(runPhase(client, cpu, tickets, parallelism, duration));
+            if (trials.getLast().meetsLimit()) {
+                break;
+            }
+        }
         long drainStartNanos = System.nanoTime();
         ManagedCluster.waitUntil(
                 "the flush of all rows", DRAIN_TIMEOUT, () -> client.getStatus().deltaRowCount() == 0);
@@ -154,16 +173,17 @@ public final class IngestCommand implements Callable<Integer> {
                 .mapToDouble(Map.Entry::getValue)
                 .sum();
         return new Report(
-                measured.documentsPerSecond(),
-                measured.searchable().p99Ms() <= MAX_SEARCHABLE_MS,
+                trials.getLast().documentsPerSecond(),
+                trials.getLast().meetsLimit(),
                 Math.rint(sentDocumentCount / nodeSeconds),
                 drainSeconds,
                 cpuSeconds,
                 warmUpPhase,
-                measured);
+                trials);
     }
 
-    private Phase runPhase(TidemarkClient client, CpuMonitor cpu, List<Workload.LoadLine> tickets, Duration length) {
+    private Phase runPhase(
+            TidemarkClient client, CpuMonitor cpu, List<Workload.LoadLine> tickets, int parallelism, Duration length) {
         Loader loader = new Loader(
                 new TidemarkEngine(client, TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION),
                 new ReplayListener() {},
@@ -186,6 +206,7 @@ public final class IngestCommand implements Callable<Integer> {
         }
         long documentCount = sentDocumentCount - firstNumber;
         return new Phase(
+                parallelism,
                 documentCount,
                 Math.rint(documentCount * 1e9 / (System.nanoTime() - startNanos)),
                 acknowledgments.summarizeLatencies(),

@@ -161,15 +161,18 @@ final class Coordinator {
     /** The partitions with the most segments go first, because their queries gain the most. */
     private void startMerges(long nowNanos) {
         Retention retention = builder.getRetention();
-        // Readers defer the manifests of a backlog, so merges that later flushes would repeat gain nothing.
-        long backlogTs = view.getLatestCut().getTs() - backlogMicros;
         assignedPartitions.stream()
                 .mapToObj(view::getManifest)
                 .filter(manifest -> manifest.getSegmentsCount() > 0)
                 .sorted(Comparator.comparingInt(manifest -> -manifest.getSegmentsCount()))
                 .forEachOrdered(manifest -> states.get(manifest.getPartition())
-                        .selectMerge(manifest.getSegmentsList(), retention, manifest.getFlushedTs() < backlogTs)
+                        .selectMerge(manifest.getSegmentsList(), retention, hasBacklog(manifest.getPartition()))
                         .ifPresent(merge -> startMerge(manifest.getPartition(), merge, nowNanos)));
+    }
+
+    /** Readers defer the manifests of a backlog, so its segments are merged lazily, and not kept for a merge. */
+    private boolean hasBacklog(int partition) {
+        return view.getManifest(partition).getFlushedTs() < view.getLatestCut().getTs() - backlogMicros;
     }
 
     private void startMerge(int partition, MergePolicy.Merge merge, long nowNanos) {
@@ -253,8 +256,9 @@ final class Coordinator {
                     ? view.getManifest(partition).getSegmentsList()
                     : List.of();
             builder.retainOpenSegments(partition, segments);
+            long maxCachedSize = hasBacklog(partition) ? LARGE_MERGE_SIZE : MAX_CACHED_SEGMENT_SIZE;
             Set<String> cachedKeys = Set.copyOf(ObjectKeys.listKeys(segments.stream()
-                    .filter(segment -> MergePolicy.getSize(segment) <= MAX_CACHED_SEGMENT_SIZE
+                    .filter(segment -> MergePolicy.getSize(segment) <= maxCachedSize
                             || builder.isOpen(partition, segment))
                     .toList()));
             PartitionState state = states.get(partition);

@@ -4,13 +4,14 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.SparseMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 
 /**
  * The mutable state of a segment: each row's end timestamp, and the ended rows by end timestamp, both for the segment
- * and for each collection. It takes 16 bytes of native memory and one bit of heap a row.
+ * and for each collection. It takes one bit of heap a row, and up to 16 bytes of native memory as rows end.
  *
  * <p>One thread writes. An end that races with a reader is above the reader's snapshot, so either value is right.
  */
@@ -29,9 +30,9 @@ final class EndTimestamps {
 
     EndTimestamps(int rowCount, int collectionCount, Arena arena) {
         endedWords = new long[Math.ceilDiv(rowCount, Long.SIZE)];
-        timestamps = arena.allocate(JAVA_LONG, rowCount);
-        log = arena.allocate(JAVA_INT, rowCount);
-        collectionLogs = arena.allocate(JAVA_INT, rowCount);
+        timestamps = SparseMemory.allocateArray(rowCount, Long.BYTES, arena);
+        log = SparseMemory.allocateArray(rowCount, Integer.BYTES, arena);
+        collectionLogs = SparseMemory.allocateArray(rowCount, Integer.BYTES, arena);
         collectionLogLengths = arena.allocate(JAVA_INT, collectionCount);
     }
 

@@ -20,10 +20,12 @@ import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.controller.state.StoredFormat;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,7 @@ public final class ControllerMember {
     private static final long RESUME_DELAY_MICROS = 1_500_000;
 
     private static final int CURSOR_KEY_BYTES = 32;
+    private static final List<String> WRITE_PATH_ROLES = List.of(Role.BROKER.getWireName(), Role.LOG.getWireName());
 
     private final NodeConfig config;
     private final MemberEnvironment environment;
@@ -62,7 +65,7 @@ public final class ControllerMember {
         final long startMicros;
         final PendingWork pending = new PendingWork();
         /** Sessions that were sent the full view and every cut since. The requests of other sessions are ignored. */
-        final Map<Session, ViewFilter> subscribers = new LinkedHashMap<>();
+        final SequencedMap<Session, ViewFilter> subscribers = new LinkedHashMap<>();
 
         PendingWork.@Nullable Proposal proposal;
 
@@ -271,7 +274,12 @@ public final class ControllerMember {
             Leadership current, ControllerState committed, Session session, Heartbeat heartbeat) {
         if (!current.subscribers.containsKey(session)) {
             ViewFilter filter = new ViewFilter(heartbeat);
-            current.subscribers.put(session, filter);
+            // Sending a cut to hundreds of readers takes milliseconds, and writes wait for the brokers and the log.
+            if (Collections.disjoint(heartbeat.getReport().getNode().getRolesList(), WRITE_PATH_ROLES)) {
+                current.subscribers.putLast(session, filter);
+            } else {
+                current.subscribers.putFirst(session, filter);
+            }
             session.sendMessage(ServerMessage.newBuilder()
                     .setUpdate(filter.filterFullView(committed.buildFullView(heartbeat.getKnownTs())))
                     .build());

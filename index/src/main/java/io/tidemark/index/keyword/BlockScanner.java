@@ -2,20 +2,17 @@ package io.tidemark.index.keyword;
 
 import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
 
-import io.tidemark.api.proto.KeywordRequest;
-import io.tidemark.index.memory.Prefetcher;
-import io.tidemark.index.spi.TopHits;
 import io.tidemark.text.Bm25Formula;
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
  * Finds the rows whose upper bound reaches the collector's threshold, one block at a time. Terms are taken by descending
- * idf, sparse before dense. A term is <i>essential</i> if a row can reach the threshold without any earlier term.
+ * idf, sparse before dense. A term is <i>essential</i> if a row can reach the threshold without any earlier term. Not
+ * thread-safe.
  *
  * <p>If the essential terms are sparse and have few postings, only their rows are candidates, and each further term
- * narrows those. Otherwise it adds all sparse terms to an array of sums, then dense terms until few rows can still reach
+ * narrows those. A selective filter supplies the candidates in the same way. Otherwise it adds all sparse terms to an array of sums, then dense terms until few rows can still reach
  * the threshold. Either way, the remaining dense terms are probed for the candidates only.
  */
 final class BlockScanner {
@@ -35,28 +32,19 @@ final class BlockScanner {
     /** With fewer selected rows than one in this many, starting from them is faster than from all rows. */
     private static final int ROWS_PER_MASK_ROW = 48;
 
+    /** Candidates are pruned only before a list with at least this many postings for each of them. */
+    private static final int POSTINGS_PER_PRUNED_ROW = 8;
+
     private static final int SAMPLE_ROWS = 2048;
     /** The sums of this many rows stay in the L1 cache while dense terms are added. */
     private static final int CHUNK_ROWS = 8192;
     /** Without a threshold every match is a candidate, so the scan starts with a short range. */
     private static final int FIRST_RANGE_ROWS = 256;
-    /** The hardware prefetches the rest of a longer postings list. */
-    private static final int MAX_PREFETCHED_LIST_BYTES = 2048;
-
-    private static final int PREFETCH_BATCH_BYTES = 32 << 10;
 
     private final ScanBuffers buffers = ScanBuffers.getForThread();
-    private final Prefetcher prefetcher = Prefetcher.getForThread();
-    private final List<QueryBlock> blocks;
-    private final double averageLength;
+    private final Bm25 bm25;
     private final HitCollector collector;
     private final int[] termsByIdf;
-    private final int[] weights;
-    private final double sumPerScore;
-    private final int prefixSum;
-    private double totalRows;
-    private double scannedRows;
-    private int prefetchedBlockCount;
 
     // The remaining fields describe the current block.
     private int blockIndex;
@@ -74,102 +62,34 @@ final class BlockScanner {
     private double scorePerSum;
     private int minimumSum;
 
-    private BlockScanner(List<QueryBlock> blocks, Bm25 scorer, HitCollector collector) {
-        this.blocks = blocks;
+    BlockScanner(Bm25 bm25, int[] termsByIdf, HitCollector collector) {
+        this.bm25 = bm25;
+        this.termsByIdf = termsByIdf;
         this.collector = collector;
-        averageLength = scorer.getAverageLength();
-        termsByIdf = scorer.sortTermsByIdf();
-        sumPerScore = (MAX_SUM - 4 * termsByIdf.length - 2)
-                / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * collector.getMaxScore());
-        weights = new int[termsByIdf.length];
-        for (int term = 0; term < weights.length; term++) {
-            weights[term] = ImpactKernels.createWeight(scorer.getIdf(term) * sumPerScore / Bm25.MAX_IMPACT);
-        }
-        prefixSum = (int) Math.ceil(Bm25Formula.PREFIX_SCORE * sumPerScore);
         presentTerms = new int[termsByIdf.length];
         presentOffsets = new int[termsByIdf.length];
         presentWeights = new int[termsByIdf.length];
         remainingSums = new int[termsByIdf.length + 1];
     }
 
-    /** Sorts {@code blocks}, large ones first, and returns the best of their rows that have a query term. */
-    static TopHits findTopHits(List<QueryBlock> blocks, Bm25 scorer, KeywordRequest request) {
-        // The sort is stable, so a segment's blocks usually stay in id order, which resolves ties early.
-        blocks.sort((left, right) -> Integer.numberOfLeadingZeros(left.terms().rowCount)
-                - Integer.numberOfLeadingZeros(right.terms().rowCount));
-        HitCollector firstPass = new HitCollector(blocks, scorer, request);
-        new BlockScanner(blocks, scorer, firstPass).scanBlocks();
-        if (firstPass.isExact()) {
-            return firstPass.getTopHits();
-        }
-        HitCollector secondPass = new HitCollector(blocks, scorer, request);
-        secondPass.disablePrediction(firstPass);
-        new BlockScanner(blocks, scorer, secondPass).scanBlocks();
-        return secondPass.getTopHits();
-    }
-
-    private void scanBlocks() {
-        for (QueryBlock block : blocks) {
-            totalRows += block.estimateRows(block.terms().rowCount);
-        }
-        try {
-            for (blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
-                QueryBlock block = blocks.get(blockIndex);
-                if (blockIndex == prefetchedBlockCount) {
-                    prefetchPostings();
-                }
-                scanBlock(block);
-                scannedRows += block.estimateRows(block.terms().rowCount);
-            }
-        } catch (RuntimeException | Error e) {
-            ScanBuffers.discardForThread();
-            throw e;
-        }
-        collector.scoreCandidates();
-    }
-
-    /** Loads the sparse postings of the next blocks together. */
-    private void prefetchPostings() {
-        int byteCount = 0;
-        while (byteCount < PREFETCH_BATCH_BYTES && prefetchedBlockCount < Math.min(blocks.size(), 4 * blockIndex + 1)) {
-            BlockTerms terms = blocks.get(prefetchedBlockCount++).terms();
-            if (terms.block instanceof SegmentBlock block) {
-                byteCount += prefetchPostings(block, terms);
-            }
-        }
-        prefetcher.loadLines();
-    }
-
-    /** Skips the long lists that are probably not essential. Returns the number of bytes. */
-    private int prefetchPostings(SegmentBlock block, BlockTerms terms) {
-        int byteCount = 0;
-        int remainingSum = 0;
-        for (int rank = termsByIdf.length - 1; rank >= 0; rank--) {
-            int term = termsByIdf[rank];
-            remainingSum += ImpactKernels.weighImpact(terms.maxImpacts[term], weights[term]);
-            int listBytes = SegmentBlock.POSTING_BYTES * terms.postingCounts[term];
-            boolean isEssential = remainingSum >= collector.getThreshold() * sumPerScore;
-            if (listBytes > 0
-                    && !terms.isDense(term)
-                    && (isEssential || (rank > 0 && listBytes <= MAX_PREFETCHED_LIST_BYTES))) {
-                prefetcher.addRange(
-                        block.data, terms.postingOffsets[term], Math.min(MAX_PREFETCHED_LIST_BYTES, listBytes));
-                byteCount += listBytes + Prefetcher.LINE_BYTES;
-            }
-        }
-        return byteCount;
-    }
-
-    private void scanBlock(QueryBlock block) {
+    void scanBlock(int index, QueryBlock block) {
+        blockIndex = index;
         BlockTerms terms = block.terms();
         listPresentTerms(terms);
+        if (presentCount == 0) {
+            return;
+        }
+        FixedBitSet prefixRows = block.selection().getPrefixRows();
+        double prefixScore = prefixRows == null ? 0 : Bm25Formula.PREFIX_SCORE;
+        double sumPerScore = weighPresentTerms(terms, prefixScore);
+        int prefixSum = (int) Math.ceil(prefixScore * sumPerScore);
+        double averageLength = bm25.getAverageLength();
         // An average length above the reference raises the frequency factor by at most their ratio.
         double lengthRatio = averageLength / terms.block.getReferenceLength(averageLength);
         boundPerSum = ROUNDING_MARGIN * Math.max(1, lengthRatio) / sumPerScore;
         scorePerSum = Math.min(1, Math.sqrt(lengthRatio)) / sumPerScore;
         updateMinimumSum();
-        FixedBitSet prefixRows = block.selection().getPrefixRows();
-        if (remainingSums[0] + (prefixRows == null ? 0 : prefixSum) < minimumSum) {
+        if (remainingSums[0] + prefixSum < minimumSum) {
             return;
         }
         RowMask mask = block.selection().getMask(terms);
@@ -181,8 +101,8 @@ final class BlockScanner {
         } else if (prefixRows == null && isMaskSparse) {
             collectFromMask(block, mask);
         } else {
-            for (int index = 0; index < sparseCount; index++) {
-                PostingKernels.addToSums(buffers.candidates, 0, decodePostings(block, mask, index, 0), buffers.sums);
+            for (int sparse = 0; sparse < sparseCount; sparse++) {
+                PostingKernels.addToSums(buffers.candidates, 0, decodePostings(block, mask, sparse, 0), buffers.sums);
             }
             if (prefixRows != null) {
                 ImpactKernels.addConstant(prefixRows.getBits(), prefixSum, buffers.sums);
@@ -207,14 +127,25 @@ final class BlockScanner {
                 presentTerms[presentCount++] = term;
             }
         }
+    }
+
+    /** Scales the weights so that the highest possible score just fits in a sum, and returns the sum for a score of 1. */
+    private double weighPresentTerms(BlockTerms terms, double prefixScore) {
+        double maxScore = prefixScore;
+        for (int index = 0; index < presentCount; index++) {
+            maxScore += bm25.getIdf(presentTerms[index]);
+        }
+        double sumPerScore = (MAX_SUM - 4 * presentCount - 2) / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * maxScore);
+        double factorPerIdf = sumPerScore / Bm25.MAX_IMPACT;
         remainingSums[presentCount] = 0;
         for (int index = presentCount - 1; index >= 0; index--) {
             int term = presentTerms[index];
             presentOffsets[index] = terms.postingOffsets[term];
-            presentWeights[index] = weights[term];
+            presentWeights[index] = ImpactKernels.createWeight(bm25.getIdf(term) * factorPerIdf);
             remainingSums[index] =
-                    remainingSums[index + 1] + ImpactKernels.weighImpact(terms.maxImpacts[term], weights[term]);
+                    remainingSums[index + 1] + ImpactKernels.weighImpact(terms.maxImpacts[term], presentWeights[index]);
         }
+        return sumPerScore;
     }
 
     private void updateMinimumSum() {
@@ -252,7 +183,7 @@ final class BlockScanner {
                         block.terms(),
                         presentTerms[index],
                         presentWeights[index],
-                        averageLength,
+                        bm25.getAverageLength(),
                         buffers.candidates,
                         start);
         return block.matchingShare() < SELECTIVE_SHARE ? mask.retainFewCandidates(buffers.candidates, start, end) : end;
@@ -339,7 +270,8 @@ final class BlockScanner {
         int index = firstIndex;
         for (;
                 index < minimumEnd
-                        || (index < sparseCount && block.terms().postingCounts[presentTerms[index]] < 2 * count);
+                        || (index < sparseCount
+                                && block.terms().postingCounts[presentTerms[index]] < POSTINGS_PER_PRUNED_ROW * count);
                 index++) {
             PostingKernels.addToPositiveSums(
                     buffers.candidates, count, decodePostings(block, mask, index, count), buffers.sums);
@@ -389,8 +321,7 @@ final class BlockScanner {
         }
         if (count > 0) {
             count = block.selection().retainEligible(block.terms(), buffers.candidates, count);
-            double scannedShare = totalRows == 0 ? 1 : (scannedRows + block.estimateRows(endRow)) / totalRows;
-            collector.addCandidates(blockIndex, buffers.candidates, count, boundPerSum, scorePerSum, scannedShare);
+            collector.addCandidates(blockIndex, buffers.candidates, count, boundPerSum, scorePerSum, endRow);
             updateMinimumSum();
         }
     }

@@ -87,4 +87,9 @@ final class BlockTerms {
     boolean isDense(int term) {
         return postingCounts[term] >= densePostingCount;
     }
+
+    /** Returns an instance for the same block and snapshot, whose terms are yet to be looked up. */
+    BlockTerms createForOtherTerms(int termCount) {
+        return new BlockTerms(block, snapshotTs, endedCount, termCount);
+    }
 }

@@ -98,9 +98,8 @@ final class ConditionMatcher {
     /** Removes the rows that postings rule out, and returns those whose text must decide. */
     private FixedBitSet applyPhrases(BlockTerms queryTerms, FixedBitSet rows) {
         FixedBitSet unverifiedRows = new FixedBitSet(rows.length());
-        BlockTerms terms =
-                new BlockTerms(queryTerms.block, queryTerms.snapshotTs, queryTerms.endedCount, phraseKeys.count);
-        SourceTerms.findTerms(phraseKeys, List.of(terms));
+        BlockTerms terms = queryTerms.createForOtherTerms(phraseKeys.count);
+        TermLookup.findTerms(phraseKeys, List.of(terms));
         for (int[] phrase : requiredPhrases) {
             retainRowsWithTerms(terms, phrase, rows);
             if (phrase.length > 1) {

@@ -89,7 +89,7 @@ final class ConditionalSearch {
                 scannedBlocks.add(new MatchSelection(block).toQueryBlock());
             }
         }
-        TopHits topHits = BlockScanner.findTopHits(scannedBlocks, scorer, request);
+        TopHits topHits = QueryScan.findTopHits(scannedBlocks, scorer, request);
         for (boolean hasPrefix : new boolean[] {true, false}) {
             for (BlockMatches block : blocks) {
                 offerRowsWithoutTerms(block, hasPrefix, request, topHits);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class HitCollector {
     private final @Nullable SearchAfter after;
     private final int hitCount;
-    private final double maxScore;
+    private final List<QueryBlock> blocks;
     private final TopHits topHits;
     private final CandidateScorer scorer;
     private final ThresholdEstimator estimator;
@@ -28,6 +28,10 @@ final class HitCollector {
     private final int[] buffered;
     private int count;
 
+    // Estimates of the selected rows, in all blocks and in the finished ones.
+    private double totalRows;
+    private double scannedRows;
+
     private boolean isPredicting = true;
     /** Rows whose bound is below this may have been skipped. */
     private float assumedThreshold;
@@ -37,16 +41,17 @@ final class HitCollector {
         hitCount = request.getHitCount();
         topHits = new TopHits(hitCount, after);
         scorer = new CandidateScorer(blocks, bm25, topHits);
-        double scoreSum = request.getConditions().getPrefix().isEmpty() ? 0 : Bm25Formula.PREFIX_SCORE;
+        double maxScore = request.getConditions().getPrefix().isEmpty() ? 0 : Bm25Formula.PREFIX_SCORE;
         for (int term = 0; term < request.getTermsCount(); term++) {
-            scoreSum += bm25.getIdf(term);
+            maxScore += bm25.getIdf(term);
         }
-        maxScore = scoreSum;
+        this.blocks = blocks;
         estimator = new ThresholdEstimator(hitCount, (float) maxScore);
         bounds = new float[3 * hitCount + 256];
         blockIndexes = new int[bounds.length];
         buffered = new int[bounds.length];
         for (QueryBlock block : blocks) {
+            totalRows += block.estimateRows(block.terms().rowCount);
             isPredicting &= !block.selection().readsText();
         }
     }
@@ -57,8 +62,10 @@ final class HitCollector {
         assumedThreshold = Math.max(0, firstPass.topHits.getMinimumScore());
     }
 
-    double getMaxScore() {
-        return maxScore;
+    /** Blocks are scanned in order. */
+    void finishBlock(int blockIndex) {
+        scannedRows +=
+                blocks.get(blockIndex).estimateRows(blocks.get(blockIndex).terms().rowCount);
     }
 
     /** Returns a non-negative score. A row whose upper bound is below it need not be collected. */
@@ -69,15 +76,10 @@ final class HitCollector {
     /**
      * Adds eligible candidates of one block, in the form that {@link ImpactKernels} defines.
      *
-     * @param scannedShare the share of all rows that has been scanned, including these
+     * @param endRow the block has been scanned up to this row
      */
     void addCandidates(
-            int blockIndex,
-            int[] candidates,
-            int candidateCount,
-            double boundPerSum,
-            double scorePerSum,
-            double scannedShare) {
+            int blockIndex, int[] candidates, int candidateCount, double boundPerSum, double scorePerSum, int endRow) {
         if (isPredicting) {
             float afterScore = after == null ? Float.POSITIVE_INFINITY : after.getScore();
             for (int i = 0; i < candidateCount; i++) {
@@ -86,6 +88,8 @@ final class HitCollector {
                     estimator.addScore((float) (sum * scorePerSum));
                 }
             }
+            double scannedShare =
+                    totalRows == 0 ? 1 : (scannedRows + blocks.get(blockIndex).estimateRows(endRow)) / totalRows;
             assumedThreshold = Math.max(assumedThreshold, estimator.predictThreshold(scannedShare));
         }
         float threshold = getThreshold();

@@ -50,8 +50,7 @@ public final class KeywordSearch {
         } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
             return Hits.getDefaultInstance();
         } else {
-            hits = BlockScanner.findTopHits(
-                            listQueryBlocks(sources, collectionId, request), new Bm25(statistics), request)
+            hits = QueryScan.findTopHits(listQueryBlocks(sources, collectionId, request), new Bm25(statistics), request)
                     .toHits();
         }
         return request.getReturnsStatistics()

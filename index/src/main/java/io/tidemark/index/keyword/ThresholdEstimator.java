@@ -9,9 +9,9 @@ final class ThresholdEstimator {
     private static final int BUCKET_SHIFT = 17;
 
     private static final int BUCKET_COUNT = 1024;
-    private static final double STANDARD_DEVIATIONS = 4;
+    private static final double STANDARD_DEVIATIONS = 3;
     /** Covers the amount by which quantized scores usually exceed exact ones. */
-    private static final float QUANTIZATION_MARGIN = 0.96f;
+    private static final float QUANTIZATION_MARGIN = 0.97f;
 
     private final int hitCount;
     private final int highestBucket;

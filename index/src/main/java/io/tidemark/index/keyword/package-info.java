@@ -6,15 +6,19 @@
  *
  * <ul>
  *   <li><b>Postings</b> map a term to rows and one-byte <i>impacts</i>, which are upper bounds of BM25's frequency
- *       factor. They only select candidates.
- *   <li><b>Term vectors</b> map a row to its terms and exact frequencies. Every returned score is computed from them.
+ *       factor. They select candidates.
+ *   <li><b>Term vectors</b> map a row to its terms and exact frequencies. Scores are computed from them,
+ *       unless a block has one query term whose impact and row length determine its frequency.
  *       They also maintain live document frequencies, and they are the only input of a merge.
  * </ul>
+ *
+ * <p>A plain request runs a {@link io.tidemark.index.keyword.QueryScan}. One with conditions, a sort, a count or facets
+ * first computes its matches in {@link io.tidemark.index.keyword.ConditionalSearch}.
  *
  * <p>Invariant: a row is skipped only if its upper bound is below the final k-th score, or if it loses a tie on id.
  *
  * <p>Threading: a block's monitor guards its live counts and, in a head, its contents. An index's monitor is acquired
- * before a block's, never after. Search state belongs to the calling thread, which retains about 400 KB of buffers.
+ * before a block's, never after. Search state belongs to the calling thread, which retains about 700 KB of buffers.
  */
 @NullMarked
 package io.tidemark.index.keyword;

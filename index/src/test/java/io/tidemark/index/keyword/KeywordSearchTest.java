@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword;
 
 import static io.tidemark.index.keyword.NaiveScorer.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.KeywordRequest;
@@ -11,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +98,50 @@ class KeywordSearchTest {
     void splitsBlocksOfLongRows() throws IOException {
         String longTerm = "x".repeat(1_000_000);
         assertExactInHeadAndSegment(40, row -> longTerm + row + " a".repeat(row), List.of(List.of("a", longTerm + 39)));
+    }
+
+    @Test
+    void cachedLookupsEqualDirectOnes() throws IOException {
+        List<Version> versions = generateVersions(new Random(3), 0, 500);
+        KeywordIndex index = FakeRows.writeSegment(List.of(FakeRows.createHead(versions)), _ -> true)
+                .index();
+        Random random = new Random(4);
+        for (int query = 0; query < 50; query++) {
+            List<ByteString> terms = createRequest(1, generateTokens(random, 1 + random.nextInt(8), 1000))
+                    .getTermsList();
+            Supplier<List<BlockTerms>> createBlocks = () -> LongStream.of(1, 2, 3)
+                    .mapToObj(id -> new BlockTerms(index.listBlocks(id).getFirst(), MAX_TS, 0, terms.size()))
+                    .toList();
+            List<BlockTerms> expected = createBlocks.get();
+            TermLookup.findTerms(TermBatch.copyOf(terms), expected);
+            List<BlockTerms> actual = createBlocks.get();
+            TermLookup.findCachedTerms(terms, actual);
+            assertThat(actual)
+                    .usingRecursiveFieldByFieldElementComparatorOnFields(
+                            "ordinals", "postingCounts", "maxImpacts", "postingOffsets")
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void searchesLongListsForFewCandidates() throws IOException {
+        // "clustered" is far from evenly spread, so the first position that a search tries is far off.
+        assertExactInHeadAndSegment(
+                130_000,
+                row -> (row % 1301 == 0 ? "rare ".repeat(1 + row % 5) : "")
+                        + (row % 65_000 < 2500 || row % 97 == 0 ? "clustered " : "")
+                        + (row % 19 == 0 ? "even " : "")
+                        + "filler".repeat(row % 3)
+                        + " common".repeat(row % 4),
+                List.of(List.of("rare", "clustered"), List.of("even", "rare", "clustered", "common")));
+    }
+
+    @Test
+    void scoresSoleTermFromItsImpactAtAnyFrequencyAndLength() throws IOException {
+        assertExactInHeadAndSegment(
+                3000,
+                row -> "a ".repeat(row % 50) + "b ".repeat(row % 20 == 0 ? 1 + row / 20 : 0) + "c ".repeat(row % 61),
+                List.of(List.of("a"), List.of("b")));
     }
 
     @Test

@@ -41,6 +41,33 @@ p50 in milliseconds, from separate runs on the same machine:
 | A class-data archive, and C1 only | 665 | 805 |
 | Also register only the subcommand that runs | 568 | 698 |
 
-## Not explained
+## Pages of 1,000 hits
 
-With `limit` 1,000 at 1M documents, p99 is about 240 ms in every mode, against a p50 of 50 ms. I did not profile it.
+With `limit` 1,000 at 1M documents, p50 was about 55 ms and p99 about 250 ms in every mode.
+
+The p50 was mostly waiting. `explain` showed 13 to 23 ms in the fetch, and a profile showed little CPU there. The broker fetched
+256 ids a round, one round after another, and a reader queues a fetch of over 128 ids behind its paced searches. Rounds now have
+128 ids, four run at once, and a large response leaves through a 64 KiB buffer. I measured those changes only together, on a
+loaded 32-core machine:
+
+| Operation | Before: p50; p99 | After |
+|---|---|---|
+| Keyword, `limit` 1,000 | 44.5; 54.7 | 12.5; 28.0 |
+| Get of 10,000 ids | 216.8; 294.1 | 91.3; 149.9 |
+
+The p99 is not fully explained. On the virtual machine it stayed after that change:
+
+| Client | Keyword, `limit` 1,000: p50; p99 |
+|---|---|
+| The benchmark, with ZGC and a growing heap | 49.5; 250.5 |
+| A Python client on the same cluster | 23; the slowest of 214 took 69 |
+| The benchmark with a pre-touched 2 GiB heap, in a later run on a newer build | 16.0; 26.6 |
+| On a second machine: ZGC twice; G1; pre-touched | 39.0; 53.8 and 15.2; 23.9. Then 15.0; 20.8. Then 15.3; 29.6 |
+
+So the delay depends on the client's process. My guess is the first touch of new heap pages in a virtual machine. I had first
+suspected a 200 ms TCP timer, but the kernel counted no window probe, and no new timeout across the slow run.
+
+## Type-ahead
+
+The first version took 30.8 ms at p50 and 38.2 ms at p99 for a one-letter prefix at 1M documents. Expanding the prefix was 53 of
+the 63 percentage points that the reader spent searching. keyword-lane.md has the cache that replaced it.

@@ -70,4 +70,4 @@ suspected a 200 ms TCP timer, but the kernel counted no window probe, and no new
 ## Type-ahead
 
 The first version took 30.8 ms at p50 and 38.2 ms at p99 for a one-letter prefix at 1M documents. Expanding the prefix was 53 of
-the 63 percentage points that the reader spent searching. keyword-lane.md has the cache that replaced it.
+the 63 percentage points that the reader spent searching. Readers now cache the rows of a short prefix.

@@ -20,6 +20,9 @@ final class ApproximateSearch {
     /** Bounds the memory of a scan that meets a very large number of duplicates. */
     private static final int MAX_CANDIDATE_COUNT = 1 << 16;
 
+    /** In list order, about this many lists near the query hold most of the candidates. */
+    private static final double LIST_GROUP_COUNT = 200;
+
     private static final int FIRST_ROWS_PER_HIT = 2;
     private static final int TARGET_COUNT_FACTOR = 4;
     private static final double EXPECTED_EXCESS = 1.8;
@@ -32,6 +35,7 @@ final class ApproximateSearch {
     private final List<SourceScan> scans;
     private final LevelHistogram histogram = new LevelHistogram();
     private final double totalMatchCount;
+    private final boolean hasLists;
 
     private boolean isInLeadingLevels = true;
     /** The leading levels reach down to this one, unless further scores raise it. */
@@ -69,6 +73,7 @@ final class ApproximateSearch {
                 .filter(SourceRows::isSegment)
                 .mapToDouble(SourceRows::getEstimatedMatchCount)
                 .sum();
+        hasLists = layouts.stream().anyMatch(ListLayout.class::isInstance);
         scans = layouts.stream().map(SourceScan::new).toList();
     }
 
@@ -182,8 +187,9 @@ final class ApproximateSearch {
     private void predictMinimumLevel() {
         nextPredictionMatchCount = PREDICTION_INTERVAL_FACTOR * scannedMatchCount;
         updateHistogram();
+        double groupSize = hasLists ? Math.max(1, targetCount / LIST_GROUP_COUNT) : 1;
         minimumLevel = histogram.predictLevel(
-                minimumLevel, endLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount));
+                minimumLevel, endLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount), groupSize);
     }
 
     private void updateHistogram() {

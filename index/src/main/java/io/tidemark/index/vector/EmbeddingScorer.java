@@ -11,7 +11,6 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.Objects;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -36,9 +35,9 @@ final class EmbeddingScorer implements QueryScorer {
     private static final double WIDE_MARGIN = 0.085;
     private static final double DEEP_MARGIN = 0.09;
     /** A list's level is that of the estimate {@code LIST_SLOPE * cosine + LIST_OFFSET}. */
-    private static final double LIST_SLOPE = 1.41;
+    private static final double LIST_SLOPE = 2.2;
 
-    private static final double LIST_OFFSET = 0.36;
+    private static final double LIST_OFFSET = 0.205;
 
     private static final int SQUARED_BOUND_SCALE = 256;
     private static final long LOW_BITS = 0xFFFF_FFFFL;
@@ -54,8 +53,6 @@ final class EmbeddingScorer implements QueryScorer {
     private byte @Nullable [] tables;
     private byte @Nullable [] listLevels;
     private short @Nullable [] scratchListScores;
-    private byte @Nullable [] lastListVector;
-    private int lastList;
 
     EmbeddingScorer(byte[] vector) {
         if (vector.length != DIMENSION_COUNT) {
@@ -92,19 +89,20 @@ final class EmbeddingScorer implements QueryScorer {
         return listLevels;
     }
 
-    /** Returns the level of the row's list. Few rows need it, so their lists are not stored. */
-    int computeListLevel(VectorStorage storage, int row) {
-        byte[] rowVector = new byte[DIMENSION_COUNT];
-        storage.readVector(row, rowVector, 0);
-        // A hit can have thousands of duplicates, which come one after another.
-        if (!Arrays.equals(rowVector, lastListVector)) {
+    /** Returns the level of the row's list. Most collections never need lists, so a row's is not stored. */
+    int computeListLevel(SourceRows source, int row) {
+        char[] rowLists = source.getIndex().getRowLists(source.getStorage().getRowCapacity());
+        int list = rowLists[row] - 1;
+        if (list < 0) {
+            byte[] rowVector = new byte[DIMENSION_COUNT];
+            source.getStorage().readVector(row, rowVector, 0);
             if (scratchListScores == null) {
                 scratchListScores = ListQuantizer.allocateScores();
             }
-            lastListVector = rowVector;
-            lastList = ListQuantizer.findList(rowVector, scratchListScores);
+            list = ListQuantizer.findList(rowVector, scratchListScores);
+            rowLists[row] = (char) (list + 1);
         }
-        return getListLevels()[lastList];
+        return getListLevels()[list];
     }
 
     @Override

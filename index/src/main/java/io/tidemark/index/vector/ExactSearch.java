@@ -4,11 +4,14 @@ import io.tidemark.index.spi.Rows.RowRange;
 
 /** Scores every match of one source. */
 record ExactSearch(SourceRows source, QueryScorer scorer, HitCollector hits, RowBuffer buffer) implements SourceSearch {
-    private record ScanKey(VectorIndex index, RowRange range) {}
+    /** With fewer than one match in this many rows, queries seldom read the same vectors. */
+    private static final int MAX_SHARED_ROWS_PER_MATCH = 16;
+
+    private record ScanKey(VectorIndex index, RowRange range, int windowBlockCount) {}
 
     @Override
     public Object getScanKey() {
-        return new ScanKey(source.getIndex(), source.getRange());
+        return new ScanKey(source.getIndex(), source.getRange(), getWindowBlockCount());
     }
 
     @Override
@@ -23,12 +26,20 @@ record ExactSearch(SourceRows source, QueryScorer scorer, HitCollector hits, Row
 
     @Override
     public int getWindowBlockCount() {
-        return scorer.getExactWindowBlockCount();
+        return source.getEstimatedMatchCount() < source.getRange().getRowCount() / MAX_SHARED_ROWS_PER_MATCH
+                ? getEndBlock()
+                : scorer.getExactWindowBlockCount();
     }
 
     @Override
     public void searchBlocks(int firstBlock, int endBlock) {
-        source.listRows(firstBlock, endBlock, buffer);
+        for (int block = firstBlock; block < endBlock; ) {
+            block = source.listRows(block, endBlock, buffer);
+            offerRows();
+        }
+    }
+
+    private void offerRows() {
         scorer.scoreRows(source, hits.getMinimumScore(), buffer);
         for (int i = 0; i < buffer.count; i++) {
             // False for NaN.

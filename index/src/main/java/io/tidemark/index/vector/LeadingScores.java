@@ -12,8 +12,12 @@ final class LeadingScores {
     private static final int COLLECTION_HIT_COUNT = 100;
 
     private static final int COLLECTION_TOP_HIT_COUNT = 10;
-    private static final int MIN_NARROW_RANK = 6;
-    private static final int MIN_WIDE_RANK = 3;
+    /** The score at a lower rank varies so much that a scan cannot predict the required level. */
+    private static final int MIN_NARROW_RANK = 16;
+    /** Lists save more time for each missed hit than codes do, so the codes must then miss fewer. */
+    private static final double LIST_RANK_FACTOR = 2.5;
+
+    private static final double RANK_ALLOWANCE = 3.1;
     private static final int MIN_SCORED_COUNT = 64;
 
     private final int narrowRank;
@@ -23,10 +27,11 @@ final class LeadingScores {
     private final ScoreHistogram histogram = new ScoreHistogram();
     private long scoredCount;
 
-    LeadingScores(int partitionCount) {
-        narrowRank = Math.max(MIN_NARROW_RANK, Math.ceilDiv(COLLECTION_HIT_COUNT, partitionCount));
-        wideRank = Math.max(MIN_WIDE_RANK, Math.ceilDiv(COLLECTION_TOP_HIT_COUNT, partitionCount));
-        capacity = Math.max(narrowRank, computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2);
+    LeadingScores(int partitionCount, boolean usesLists) {
+        narrowRank = (int) ((usesLists ? LIST_RANK_FACTOR : 1)
+                * Math.max(MIN_NARROW_RANK, Math.ceilDiv(COLLECTION_HIT_COUNT, partitionCount)));
+        wideRank = Math.ceilDiv(COLLECTION_TOP_HIT_COUNT, partitionCount);
+        capacity = computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2;
         requiredCount = Math.max(MIN_SCORED_COUNT, computeShareBound(Limits.MAX_HIT_COUNT, partitionCount, 6));
     }
 
@@ -38,6 +43,11 @@ final class LeadingScores {
     /** Returns the number of leading hits. It covers what a broker asks of one partition for a default query. */
     int getCapacity() {
         return capacity;
+    }
+
+    /** Returns the rank that determines the required level, with an allowance for the variance of its score. */
+    int getPessimisticRank() {
+        return narrowRank + (int) (RANK_ALLOWANCE * Math.sqrt(narrowRank));
     }
 
     /** Returns the number of further matches that must be scored, so that they can fill this share of the largest page. */

@@ -42,11 +42,12 @@ final class LevelHistogram {
 
     /**
      * Predicts a level, at least {@code minimumLevel}, that {@code targetCount} rows below {@code endLevel} will reach, assuming that the {@code
-     * scannedFraction} of the rows so far is a random sample.
+     * scannedFraction} of the rows so far is a random sample of groups of {@code groupSize} rows.
      */
-    int predictLevel(int minimumLevel, int endLevel, double targetCount, double scannedFraction) {
+    int predictLevel(int minimumLevel, int endLevel, double targetCount, double scannedFraction, double groupSize) {
         double expectedCount = targetCount * scannedFraction;
-        double requiredCount = expectedCount + SAFETY_FACTOR * (Math.sqrt(expectedCount * (1 - scannedFraction)) + 1);
+        double requiredCount = expectedCount
+                + SAFETY_FACTOR * (Math.sqrt(expectedCount * (1 - scannedFraction) * groupSize) + groupSize);
         double count = 0;
         for (int level = endLevel - 1; level > minimumLevel; level--) {
             if (getCount(level) > 0) {

@@ -38,7 +38,7 @@ record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer
             CodeScanKernel.scanBlocks(lists.getCodes(), scorer.getTables(), (byte) minimumLevel, buffer);
             int startIndex = candidates.count;
             candidates.addSlots(buffer);
-            resolveRows(candidates, startIndex, minimumLevel);
+            resolveRows(candidates, startIndex, minimumLevel, buffer.rows);
         }
         return (double) source.getEstimatedMatchCount() * (endBlock - firstBlock) / getEndBlock();
     }
@@ -61,21 +61,29 @@ record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer
         return blocks;
     }
 
-    /** Replaces slots with their rows, and drops those that the list's level or the filter excludes. */
-    private void resolveRows(CandidateList candidates, int startIndex, int minimumLevel) {
+    /**
+     * Replaces slots with their rows, and drops those that the list's level or the filter excludes. Each of the short loops
+     * overlaps its cache misses.
+     */
+    private void resolveRows(CandidateList candidates, int startIndex, int minimumLevel, int[] slots) {
+        int slotCount = candidates.count - startIndex;
+        System.arraycopy(candidates.rows, startIndex, slots, 0, slotCount);
         MemorySegment slotRows = lists.getSlotRows();
+        for (int i = 0; i < slotCount; i++) {
+            candidates.rows[startIndex + i] = Columns.getInt(slotRows, slots[i]);
+        }
         byte[] listLevels = scorer.getListLevels();
         FixedBitSet filterBits = source.getFilterBits();
         int startRow = source.getRange().startRow();
         int keptCount = startIndex;
-        for (int i = startIndex; i < candidates.count; i++) {
-            int slot = candidates.rows[i];
-            int row = Columns.getInt(slotRows, slot);
+        for (int i = 0; i < slotCount; i++) {
+            int row = candidates.rows[startIndex + i];
             if (filterBits == null || filterBits.get(row - startRow)) {
-                int level = Math.min(candidates.levels[i], listLevels[lists.findList(slot)]);
-                candidates.rows[keptCount] = row;
-                candidates.levels[keptCount] = (byte) level;
-                keptCount += level >= minimumLevel ? 1 : 0;
+                int level = Math.min(candidates.levels[startIndex + i], listLevels[lists.findList(slots[i])]);
+                if (level >= minimumLevel) {
+                    candidates.rows[keptCount] = row;
+                    candidates.levels[keptCount++] = (byte) level;
+                }
             }
         }
         candidates.count = keptCount;

@@ -12,10 +12,13 @@ import java.util.List;
  */
 final class QuerySearch {
     /** With fewer than one match in this many documents, scoring every match costs less than scanning lists. */
-    private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 400;
+    private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 300;
 
     /** The candidates that one hit requires grow with this power of the matches a hit. It affects only the cost. */
     private static final double CANDIDATE_EXPONENT = 0.27;
+
+    /** A second scan of a large partition is costly, and without a filter further candidates are not. */
+    private static final double LIST_CANDIDATE_FACTOR = 1.35;
 
     private static final double MIN_CANDIDATES_PER_MISSING_ROW = 1.1;
 
@@ -59,9 +62,9 @@ final class QuerySearch {
             sources.forEach(source -> exactSearches.add(new ExactSearch(source, scorer, hits, buffer)));
             return;
         }
-        LeadingScores leadingScores = new LeadingScores(partitionCount);
+        LeadingScores leadingScores = new LeadingScores(partitionCount, usesLists);
         int hitCount = Math.max(
-                leadingScores.getCapacity(),
+                leadingScores.getPessimisticRank(),
                 query.request().getHitCount() / query.partitions().size());
         double matchCount = 0;
         double rowCount = 0;
@@ -78,7 +81,9 @@ final class QuerySearch {
                         .toList(),
                 scorer,
                 leadingScores,
-                (int) (liveCount * Math.max(1, rowCount / documentCount)),
+                (int) (liveCount
+                        * (usesLists && !query.request().hasFilter() ? LIST_CANDIDATE_FACTOR : 1)
+                        * Math.max(1, rowCount / documentCount)),
                 hits,
                 buffer));
     }
@@ -99,8 +104,8 @@ final class QuerySearch {
         }
         long count = 0;
         for (SourceRows source : sources) {
-            for (int block = source.getFirstBlock(); block < source.getEndBlock(); block += BlockMasks.CAPACITY) {
-                source.listRows(block, Math.min(source.getEndBlock(), block + BlockMasks.CAPACITY), buffer);
+            for (int block = source.getFirstBlock(); block < source.getEndBlock(); ) {
+                block = source.listRows(block, source.getEndBlock(), buffer);
                 for (int i = 0; i < buffer.count; i++) {
                     count += source.isMatch(buffer.rows[i]) ? 1 : 0;
                 }

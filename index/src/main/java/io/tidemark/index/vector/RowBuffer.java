@@ -4,7 +4,10 @@ import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
 
 /** The rows of one source that pass from one stage of a search to the next. One thread reuses it for a whole batch. */
 final class RowBuffer {
-    static final int CAPACITY = BlockMasks.CAPACITY * BLOCK_ROW_COUNT;
+    /** A whole window fits after this many rows. */
+    static final int SPARE_CAPACITY = 128;
+
+    static final int CAPACITY = BlockMasks.CAPACITY * BLOCK_ROW_COUNT + SPARE_CAPACITY;
 
     final BlockMasks selection = new BlockMasks();
     /** The level of each slot of each block in {@link #selection}. */
@@ -15,9 +18,9 @@ final class RowBuffer {
     final float[] scores = new float[CAPACITY];
     int count;
 
-    /** Replaces the rows with the slots in {@link #selection}. */
-    void expandSelection() {
-        int slotCount = 0;
+    /** Appends the slots in {@link #selection}. */
+    void appendSelection() {
+        int slotCount = count;
         for (long blocks = selection.activeBlocks; blocks != 0; blocks &= blocks - 1) {
             int i = Long.numberOfTrailingZeros(blocks);
             int firstSlot = (selection.firstBlock + i) * BLOCK_ROW_COUNT;

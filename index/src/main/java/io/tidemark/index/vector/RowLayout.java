@@ -42,7 +42,7 @@ record RowLayout(SourceRows source, EmbeddingScorer scorer, boolean usesLists) i
     }
 
     private byte applyListLevel(CandidateList candidates, int index) {
-        int listLevel = scorer.computeListLevel(source.getStorage(), candidates.rows[index]);
+        int listLevel = scorer.computeListLevel(source, candidates.rows[index]);
         candidates.levels[index] = (byte) Math.min(candidates.levels[index], listLevel);
         return candidates.levels[index];
     }

@@ -93,10 +93,19 @@ final class SourceRows {
         return selection.selectSlots(firstBlock, endBlock, range.startRow(), range.endRow(), filterBits);
     }
 
-    /** Fills {@code buffer} with the selected rows of blocks [firstBlock, endBlock) that are in the collection. */
-    void listRows(int firstBlock, int endBlock, RowBuffer buffer) {
-        selectRows(firstBlock, endBlock, buffer.selection);
-        buffer.expandSelection();
+    /**
+     * Fills {@code buffer} with the collection's selected rows from {@code firstBlock} on: enough that their cache misses
+     * overlap, unless {@code endBlock} comes first.
+     *
+     * @return the block at which it stopped
+     */
+    int listRows(int firstBlock, int endBlock, RowBuffer buffer) {
+        buffer.count = 0;
+        int block = firstBlock;
+        for (; block < endBlock && buffer.count <= RowBuffer.SPARE_CAPACITY; block += BlockMasks.CAPACITY) {
+            selectRows(block, Math.min(endBlock, block + BlockMasks.CAPACITY), buffer.selection);
+            buffer.appendSelection();
+        }
         if (!index.isSortedByCollection()) {
             int keptCount = 0;
             for (int i = 0; i < buffer.count; i++) {
@@ -106,6 +115,7 @@ final class SourceRows {
             }
             buffer.count = keptCount;
         }
+        return Math.min(block, endBlock);
     }
 
     void removeInvisibleRows(RowBuffer buffer) {

@@ -1,6 +1,7 @@
 package io.tidemark.index.vector;
 
 import io.tidemark.index.spi.Rows.RowRange;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ public final class VectorIndex {
     private final Map<RowRange, InvertedLists> listsByRange;
     private final Map<Long, FloatTable> floatTables;
     private volatile VectorStorage storage;
+    /** Each row's list plus 1, or 0 until a search computes it. A race only repeats the computation. */
+    private volatile char[] rowLists = new char[0];
 
     VectorIndex(
             VectorStorage storage,
@@ -35,6 +38,16 @@ public final class VectorIndex {
     @Nullable
     InvertedLists findLists(RowRange range) {
         return listsByRange.get(range);
+    }
+
+    /** Returns the cache of the rows' lists, for a source that has no {@link InvertedLists} in a partition that uses them. */
+    char[] getRowLists(int rowCapacity) {
+        char[] lists = rowLists;
+        if (lists.length < rowCapacity) {
+            lists = Arrays.copyOf(lists, rowCapacity);
+            rowLists = lists;
+        }
+        return lists;
     }
 
     boolean hasFloatTables() {

@@ -23,9 +23,11 @@ final class ApproximateSearch {
     /** In list order, about this many lists near the query hold most of the candidates. */
     private static final double LIST_GROUP_COUNT = 200;
 
-    private static final int FIRST_ROWS_PER_HIT = 2;
+    /** Each further scan aims for this many times the candidates of the previous one. */
     private static final int TARGET_COUNT_FACTOR = 4;
+    /** A scan collects about this many times its target, because its early predictions are low. */
     private static final double EXPECTED_EXCESS = 1.8;
+    /** The level is predicted again when the scanned matches have grown by this factor. */
     private static final double PREDICTION_INTERVAL_FACTOR = 1.4;
 
     private final QueryScorer scorer;
@@ -45,8 +47,7 @@ final class ApproximateSearch {
     /** The rows of this level and above have been scored. */
     private int endLevel = END_LEVEL;
 
-    // The state of the current scan. The candidates include every match, and maybe invisible rows, with a level in
-    // [minimumLevel, endLevel).
+    // The current scan. Its candidates include every match with a level in [minimumLevel, endLevel).
     private int minimumLevel = END_LEVEL;
     private int targetCount;
     private int candidateCount;
@@ -101,13 +102,8 @@ final class ApproximateSearch {
             return false;
         }
         updateHistogram();
-        // The required level cannot rise until no row is missing, so the levels up to then need no order. The highest
-        // go
-        // first nevertheless, so that few later rows displace a hit.
-        long rowCount = Math.min(
-                leadingScores.countMissingRows(),
-                endLevel == END_LEVEL ? (long) FIRST_ROWS_PER_HIT * leadingScores.getCapacity() : Long.MAX_VALUE);
-        int level = histogram.findLevel(minimumLevel, endLevel, rowCount);
+        // The required level cannot rise until no row is missing, so the levels up to then need no order.
+        int level = histogram.findLevel(minimumLevel, endLevel, leadingScores.countMissingRows());
         if (level < endLevel - 1 || histogram.getCount(level) > 0) {
             scoreCandidates(level);
         }

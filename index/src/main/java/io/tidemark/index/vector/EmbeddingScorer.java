@@ -23,6 +23,7 @@ final class EmbeddingScorer implements QueryScorer {
     /** Below the leading hits, rows that score at most this are always eligible. */
     static final float ALWAYS_ELIGIBLE_SCORE = 0.25f;
 
+    private static final int EXACT_WINDOW_BLOCK_COUNT = 8;
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
     /** About 2% of the queries of the generated workload then need a second scan. */
     private static final double CANDIDATE_FACTOR = 2.1;
@@ -112,7 +113,7 @@ final class EmbeddingScorer implements QueryScorer {
 
     @Override
     public int getExactWindowBlockCount() {
-        return 8;
+        return EXACT_WINDOW_BLOCK_COUNT;
     }
 
     @Override

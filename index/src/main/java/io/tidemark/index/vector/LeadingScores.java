@@ -4,8 +4,8 @@ import io.tidemark.api.Limits;
 import io.tidemark.index.vector.QueryScorer.Margin;
 
 /**
- * A histogram of the scores that a search has seen in one partition, and the rule for how far down the levels it must go. Ids hash
- * uniformly, so a partition's part of the collection's top hits is binomial. The constants determine results.
+ * The rule for how far down the levels a search of one partition must go, given the scores that it has seen. Ids hash
+ * uniformly, so a partition's part of the collection's top hits is binomial. The ranks and counts determine results.
  */
 final class LeadingScores {
     /** The default rank window. */
@@ -17,7 +17,9 @@ final class LeadingScores {
     /** Lists save more time for each missed hit than codes do, so the codes must then miss fewer. */
     private static final double LIST_RANK_FACTOR = 2.5;
 
+    /** In standard deviations. It affects only the cost. */
     private static final double RANK_ALLOWANCE = 3.1;
+
     private static final int MIN_SCORED_COUNT = 64;
 
     private final int narrowRank;
@@ -72,7 +74,8 @@ final class LeadingScores {
 
     /** Returns the lowest level that must be scored, given the scores so far. Further scores never lower it. */
     int computeRequiredLevel(QueryScorer scorer) {
-        return countMissingRows() > 0
+        // Lower levels are eligible only below the last leading hit, so its score must have a bound.
+        return countMissingRows() > 0 || computeLastScore() == Float.NEGATIVE_INFINITY
                 ? QueryScorer.MIN_LEVEL
                 : Math.min(
                         scorer.computeMinimumLevel(histogram.findScore(narrowRank), Margin.NARROW),

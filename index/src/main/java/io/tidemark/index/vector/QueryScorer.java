@@ -18,7 +18,7 @@ sealed interface QueryScorer permits EmbeddingScorer, FloatScorer {
     /** Collections up to this estimated document count are searched exactly. */
     int getMaxExactDocumentCount();
 
-    /** Returns the number of blocks whose vectors together fit the level 2 cache. */
+    /** Returns the number of blocks whose vectors stay cached while the queries of a batch score them. */
     int getExactWindowBlockCount();
 
     /** Scales the number of candidates that a first scan collects. It affects only the cost. */

@@ -63,6 +63,17 @@ final class QuerySearch {
             return;
         }
         LeadingScores leadingScores = new LeadingScores(partitionCount, usesLists);
+        List<BlockLayout> layouts = sources.stream()
+                .map(source -> scorer.createLayout(source, usesLists))
+                .toList();
+        double candidateCount = estimateCandidateCount(sources, documentCount, leadingScores)
+                * (usesLists && !query.request().hasFilter() ? LIST_CANDIDATE_FACTOR : 1);
+        approximateSearches.add(
+                new ApproximateSearch(layouts, scorer, leadingScores, (int) candidateCount, hits, buffer));
+    }
+
+    /** Returns a number of candidates, invisible ones included, that nearly always covers the required levels. */
+    private double estimateCandidateCount(List<SourceRows> sources, long documentCount, LeadingScores leadingScores) {
         int hitCount = Math.max(
                 leadingScores.getPessimisticRank(),
                 query.request().getHitCount() / query.partitions().size());
@@ -75,17 +86,7 @@ final class QuerySearch {
         double liveCount = Math.max(
                 MIN_CANDIDATES_PER_MISSING_ROW * leadingScores.countMissingRows(),
                 hitCount * scorer.getCandidateFactor() * Math.pow(matchCount / hitCount, CANDIDATE_EXPONENT));
-        approximateSearches.add(new ApproximateSearch(
-                sources.stream()
-                        .map(source -> scorer.createLayout(source, usesLists))
-                        .toList(),
-                scorer,
-                leadingScores,
-                (int) (liveCount
-                        * (usesLists && !query.request().hasFilter() ? LIST_CANDIDATE_FACTOR : 1)
-                        * Math.max(1, rowCount / documentCount)),
-                hits,
-                buffer));
+        return liveCount * Math.max(1, rowCount / documentCount);
     }
 
     /** Returns true if at least {@code requiredCount} live documents match the filter. */

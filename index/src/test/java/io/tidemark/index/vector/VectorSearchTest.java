@@ -250,6 +250,29 @@ class VectorSearchTest {
     }
 
     @Test
+    void pagesToTheEndWhenFewerRowsThanTheLeadingHitsScoreAboveZero() {
+        Random random = new Random(13);
+        byte[] queryVector = createVector(random, 3);
+        List<byte[]> negativeVectors = Stream.generate(() -> createVector(random, 9))
+                .filter(vector -> computeCosine(queryVector, vector) < 0)
+                .limit(1000)
+                .toList();
+        List<TestDocument> rows = IntStream.range(0, 52_000)
+                .mapToObj(number -> new TestDocument(
+                        1,
+                        number,
+                        number < 120 ? queryVector : negativeVectors.get(number % 1000),
+                        0,
+                        1,
+                        Long.MAX_VALUE))
+                .toList();
+        VectorQuery query = new VectorQuery(
+                buildLayout(rows, 1), 1, 1, createRequest(queryVector, 1).build());
+        assertThat(readPages(query, 10_000, 60_000, List.of(query.partitions())))
+                .hasSize(rows.size());
+    }
+
+    @Test
     void zeroQueryMatchesNothing() {
         VectorRequest request = createRequest(new byte[DIMENSION_COUNT], 10).build();
         assertThat(search(new VectorQuery(tieredLayout, LARGE_COLLECTION, LAST_TS, request))

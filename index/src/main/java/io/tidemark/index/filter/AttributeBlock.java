@@ -221,6 +221,18 @@ final class AttributeBlock {
             int column = findColumn(firstTerm);
             if (column >= 0) {
                 int baseTerm = getInt(columnTerms, 2 * column);
+                int columnStart = getInt(POSTING_STARTS, baseTerm);
+                boolean hasEveryRow =
+                        getInt(POSTING_STARTS, getInt(columnTerms, 2 * column + 1)) - columnStart == rowCount;
+                if (hasEveryRow && rowCount - (endPosting - startPosting) <= (endRow - startRow) / ROWS_PER_POSTING) {
+                    // Few rows fail, as in most blocks of a time range if ids grow with time.
+                    FixedBitSet rows = new FixedBitSet(rowCount);
+                    rows.set(0, rowCount);
+                    clearRows(columnStart, startPosting, rows);
+                    clearRows(endPosting, columnStart + rowCount, rows);
+                    FixedBitSet.orRange(rows, startRow, bits, startRow + bitOffset, endRow - startRow);
+                    return;
+                }
                 scanColumn(
                         data.asSlice(columns + (long) Short.BYTES * column * rowCount),
                         (short) (firstTerm - baseTerm),
@@ -242,6 +254,12 @@ final class AttributeBlock {
             if (row >= startRow && row < endRow) {
                 bits.set(row + bitOffset);
             }
+        }
+    }
+
+    private void clearRows(int startPosting, int endPosting, FixedBitSet rows) {
+        for (int index = startPosting; index < endPosting; index++) {
+            rows.clear(getPosting(index));
         }
     }
 

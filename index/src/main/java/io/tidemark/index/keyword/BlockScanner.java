@@ -12,7 +12,7 @@ import org.apache.lucene.util.FixedBitSet;
  * thread-safe.
  *
  * <p>If the essential terms are sparse and have few postings, only their rows are candidates, and each further term
- * narrows those. A selective filter supplies the candidates in the same way. Otherwise it adds all sparse terms to an array of sums, then dense terms until few rows can still reach
+ * narrows those. Otherwise it adds all sparse terms to an array of sums, then dense terms until few rows can still reach
  * the threshold. Either way, the remaining dense terms are probed for the candidates only.
  */
 final class BlockScanner {
@@ -28,9 +28,6 @@ final class BlockScanner {
 
     /** Searching a list for one row costs about as much as reading this many of its postings. */
     private static final int POSTINGS_PER_SEARCH = 48;
-
-    /** With fewer selected rows than one in this many, starting from them is faster than from all rows. */
-    private static final int ROWS_PER_MASK_ROW = 48;
 
     /** Candidates are pruned only before a list with at least this many postings for each of them. */
     private static final int POSTINGS_PER_PRUNED_ROW = 8;
@@ -93,13 +90,10 @@ final class BlockScanner {
             return;
         }
         RowMask mask = block.selection().getMask(terms);
-        boolean isMaskSparse = mask.words() != null && block.matchingShare() * ROWS_PER_MASK_ROW < 1;
-        if (prefixRows == null && presentCount == 1 && (sparseCount == 1 || !isMaskSparse)) {
+        if (prefixRows == null && presentCount == 1) {
             collectFromSoleTerm(block, mask);
         } else if (prefixRows == null && hasFewEssentialPostings(block)) {
             collectFromPostings(block, mask);
-        } else if (prefixRows == null && isMaskSparse) {
-            collectFromMask(block, mask);
         } else {
             for (int sparse = 0; sparse < sparseCount; sparse++) {
                 PostingKernels.addToSums(buffers.candidates, 0, decodePostings(block, mask, sparse, 0), buffers.sums);
@@ -135,7 +129,7 @@ final class BlockScanner {
         for (int index = 0; index < presentCount; index++) {
             maxScore += bm25.getIdf(presentTerms[index]);
         }
-        double sumPerScore = (MAX_SUM - 4 * presentCount - 2) / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * maxScore);
+        double sumPerScore = (MAX_SUM - 4 * presentCount - 1) / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * maxScore);
         double factorPerIdf = sumPerScore / Bm25.MAX_IMPACT;
         remainingSums[presentCount] = 0;
         for (int index = presentCount - 1; index >= 0; index--) {
@@ -225,20 +219,6 @@ final class BlockScanner {
         }
         count = addSparseTerms(block, mask, index, mask.retainCandidates(candidates, 0, count));
         collectCandidates(block, sparseCount, count, block.terms().rowCount);
-    }
-
-    private void collectFromMask(QueryBlock block, RowMask mask) {
-        int[] candidates = buffers.candidates;
-        // Sums start at 1, because 0 marks a row that is no candidate.
-        int count = addSparseTerms(block, mask, 0, mask.listCandidates(1, candidates));
-        for (int i = 0; i < count; i++) {
-            candidates[i]--;
-        }
-        collectCandidates(
-                block,
-                sparseCount,
-                PostingKernels.retainSums(candidates, count, computeCutoff(sparseCount)),
-                block.terms().rowCount);
     }
 
     /** Adds the sparse terms from {@code firstIndex} on to candidates with positive sums. Returns how many remain. */

@@ -90,7 +90,7 @@ final class PostingKernels {
 
     /**
      * Clears the sums of the rows of {@code count} postings, and replaces the postings with the distinct candidates that
-     * reach {@code cutoff}. Returns their number.
+     * reach a positive {@code cutoff}. Returns their number.
      */
     static int drainSums(int[] postings, int count, int cutoff, short[] sums) {
         for (int i = 0; i < count; i++) {
@@ -98,7 +98,7 @@ final class PostingKernels {
             postings[i] = (row << SUM_BITS) | sums[row];
             sums[row] = 0;
         }
-        return retainSums(postings, count, Math.max(1, cutoff));
+        return retainSums(postings, count, cutoff);
     }
 
     /** Adds a long list to a few candidates by searching it, from a position that assumes evenly spread rows. */

@@ -52,17 +52,6 @@ record RowMask(long @Nullable [] words, int firstBit, int rowCount) {
         return word;
     }
 
-    /** Lists the rows that are set as candidates with {@code sum}, and returns their number. */
-    int listCandidates(int sum, int[] candidates) {
-        int count = 0;
-        for (int startRow = 0; startRow < rowCount; startRow += Long.SIZE) {
-            for (long word = getWord(startRow); word != 0; word &= word - 1) {
-                candidates[count++] = ((startRow + Long.numberOfTrailingZeros(word)) << ImpactKernels.SUM_BITS) | sum;
-            }
-        }
-        return count;
-    }
-
     /** Counts the set rows in one of every {@code stride} words, and returns their share. */
     double sampleShare(int stride) {
         int setCount = 0;

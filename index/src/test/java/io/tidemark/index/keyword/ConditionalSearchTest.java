@@ -85,6 +85,17 @@ class ConditionalSearchTest {
             for (int query = 0; query < 12; query++) {
                 assertPagesAreExact(index, 2, generateRequest(random, AnalyzerKind.STANDARD, 50));
             }
+            // These filters select no row of one block, or nearly all rows. The repeat is answered from the cache.
+            for (int minimum : new int[] {30, 90_000, 90_000}) {
+                KeywordRequest.Builder filtered = NaiveScorer.createRequest(20, List.of("refunding", "pony"));
+                filtered.getFilterBuilder()
+                        .getRangeBuilder()
+                        .setField("serial")
+                        .setMinimum(minimum)
+                        .setMaximum(99_990);
+                assertPagesAreExact(index, 2, filtered);
+                assertPagesAreExact(index, 2, filtered.setReturnsMatchCount(true));
+            }
             KeywordRequest request = KeywordRequest.newBuilder()
                     .setConditions(TextConditions.newBuilder().setMatch(TextConditions.Match.FILTER))
                     .addFacetFields("serial")

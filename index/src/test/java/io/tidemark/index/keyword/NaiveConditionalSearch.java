@@ -128,10 +128,10 @@ final class NaiveConditionalSearch {
 
     private boolean isMatch(Document document) {
         Filter.Range range = request.getFilter().getRange();
-        long bucket = document.findInteger("bucket").orElseThrow();
+        long value = document.findInteger(range.getField()).orElse(0L);
         Predicate<TextConditions.Phrase> hasPhrase =
                 phrase -> Collections.indexOfSubList(document.tokens(), phrase.getTokensList()) >= 0;
-        return (!request.hasFilter() || (bucket >= range.getMinimum() && bucket <= range.getMaximum()))
+        return (!request.hasFilter() || (value >= range.getMinimum() && value <= range.getMaximum()))
                 && conditions.getRequiredPhrasesList().stream().allMatch(hasPhrase)
                 && conditions.getExcludedPhrasesList().stream().noneMatch(hasPhrase)
                 && hasTerms(document);

@@ -46,7 +46,7 @@ segment from the manifest when the horizon passes its `expires_ts`, with no inde
 
 | Object | Deletable when |
 |---|---|
-| Left the manifest at timestamp R | The horizon reaches R. Correctness would allow earlier; the wait protects readers that are still downloading an older manifest. |
+| Left the manifest at timestamp R | The horizon reaches R, or a minute has passed. Correctness would allow earlier; the wait protects readers that are still downloading an older manifest. |
 | Belongs to a rejected edit | At once, unless the segment is in use or already retired |
 | Never named in an edit | Its attempt is aborted: the indexer began another, or lost all its partitions |
 
@@ -56,3 +56,11 @@ one succeeded*. Treating those segments as garbage deletes live data; with that 
 referenced, and a garbage list from a deposed leader is still safe.
 
 The log is truncated separately, at `min(every flushed_ts, now - log_retention)`. Pins do not hold it, because segments serve old snapshots.
+
+## Replaced objects do not wait for the horizon
+
+At first they did, as in a design where a snapshot pins a manifest. The object store then held five minutes of the indexer's
+output: a 1M-document `tenants` cluster at 8,000 changes/s took 21 GB after three minutes, and a 1M-document timing run filled a
+24 GiB disk. A pin for a long export would have kept every merge's inputs for as long as it lasted. None of those files was ever
+read, because a reader always loads the current manifest. They are now deleted after a minute at the latest. A reader whose
+download outlasts that fails on a small, recently replaced segment, keeps the files that it has, and retries with the newer manifest.

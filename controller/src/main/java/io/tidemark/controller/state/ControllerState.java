@@ -29,6 +29,12 @@ import java.util.stream.Collectors;
 
 /** The state of an existing cluster. Each entry advances it by one cut. */
 public final class ControllerState {
+    /**
+     * The current manifest serves every retained snapshot, so a replaced object is kept only for downloads that have
+     * begun, and no pin holds it. See {@code journal/pinning.md}.
+     */
+    private static final long REPLACED_OBJECT_LIFETIME_MICROS = 60_000_000;
+
     private final Genesis genesis;
     private final Catalog catalog;
     private final CutLog cutLog;
@@ -127,8 +133,8 @@ public final class ControllerState {
 
     /** Safe on a stale member too: garbage and orphans never become referenced again. */
     public Garbage listGarbage(Request.GetGarbage request) {
-        Garbage.Builder garbage =
-                Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(retention.getGcHorizonTs()));
+        long throughTs = Math.max(retention.getGcHorizonTs(), latestCut.getTs() - REPLACED_OBJECT_LIFETIME_MICROS);
+        Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs));
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));
         }

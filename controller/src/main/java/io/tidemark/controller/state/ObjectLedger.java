@@ -38,7 +38,7 @@ final class ObjectLedger {
         return attemptIdsByNode.containsValue(attemptId);
     }
 
-    /** Makes the segment's objects garbage once the GC horizon reaches {@code retiredTs}; the first call decides. */
+    /** Makes the segment's objects eligible for deletion as of {@code retiredTs}; the first call decides. */
     void retireSegment(SegmentInfo segment, long retiredTs) {
         for (SegmentFile file : segment.getFilesList()) {
             String key = getObjectKey(segment, file);
@@ -69,9 +69,9 @@ final class ObjectLedger {
         return deletedFileCount;
     }
 
-    List<String> listGarbageKeys(long gcHorizonTs) {
+    List<String> listGarbageKeys(long throughTs) {
         return retiredObjects.values().stream()
-                .filter(object -> object.getRetiredTs() <= gcHorizonTs)
+                .filter(object -> object.getRetiredTs() <= throughTs)
                 .limit(MAX_GARBAGE_KEY_COUNT)
                 .map(StateSnapshot.RetiredObject::getKey)
                 .toList();

@@ -168,18 +168,18 @@ class ControllerStateTest {
     }
 
     @Test
-    void pinDelaysDeletionUntilItIsReleased() {
+    void pinHoldsTheHorizonButNotReplacedObjects() {
         long attemptId = beginAttempt();
         applyEdit(createFlush(attemptId, "a1-0"));
         long pinnedTs = state.getLatestTs();
         executeCommand(ControllerFixtures.setPin("export", pinnedTs, 3_600_000));
         applyEdit(ManifestEdit.newBuilder().setAttemptId(attemptId).addRemovedSegments("a1-0"));
+        assertThat(listGarbage()).isEmpty();
         advanceClock(30);
         assertThat(state.buildFullView(0).getGcHorizonTs()).isEqualTo(pinnedTs);
-        assertThat(listGarbage()).isEmpty();
+        assertThat(listGarbage()).containsExactly("a1-0.rows");
 
         executeCommand(ControllerFixtures.setPin("export", 0, 0));
-        assertThat(listGarbage()).containsExactly("a1-0.rows");
         assertThat(executeCommand(ControllerFixtures.setPin("export", pinnedTs, 1_000))
                         .getFailure()
                         .getCode())

@@ -3,11 +3,14 @@ package io.tidemark.index.keyword;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.text.PhraseMatcher;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
@@ -19,6 +22,7 @@ final class ConditionMatcher {
     private final int termCount;
     private final @Nullable PrefixExpansion prefix;
     private final PhraseMatcher phraseMatcher;
+    private final BooleanSupplier isAbandoned;
 
     /** The distinct tokens of all phrases. A phrase is an array of indexes into it. */
     private final TermBatch phraseKeys;
@@ -26,7 +30,8 @@ final class ConditionMatcher {
     private final List<int[]> requiredPhrases;
     private final List<int[]> excludedPhrases;
 
-    ConditionMatcher(TextConditions conditions, int termCount) {
+    ConditionMatcher(TextConditions conditions, int termCount, BooleanSupplier isAbandoned) {
+        this.isAbandoned = isAbandoned;
         this.conditions = conditions;
         this.termCount = termCount;
         prefix = conditions.getPrefix().isEmpty() ? null : new PrefixExpansion(conditions.getPrefix());
@@ -84,7 +89,16 @@ final class ConditionMatcher {
                 termRows,
                 prefixRows,
                 unverifiedRows,
-                sourceRow -> phraseMatcher.matchesText(textReader.apply(sourceRow)));
+                sourceRow -> verifyText(textReader.apply(sourceRow)));
+    }
+
+    private boolean verifyText(ByteString text) {
+        if (isAbandoned.getAsBoolean()) {
+            throw new TidemarkException(
+                    ErrorCode.DEADLINE_EXCEEDED,
+                    "The search exceeded timeout_ms while it checked phrases; add a rarer word or a filter");
+        }
+        return phraseMatcher.matchesText(text);
     }
 
     private void retainRowsWithAllTerms(BlockTerms terms, FixedBitSet rows) {

@@ -9,6 +9,7 @@ import io.tidemark.index.spi.TopHits;
 import io.tidemark.text.Bm25Formula;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -27,8 +28,14 @@ final class ConditionalSearch {
                 || isAggregated(request);
     }
 
-    static Hits searchHits(List<SourceTerms> sources, long collectionId, Bm25 scorer, KeywordRequest request) {
-        List<BlockMatches> blocks = matchBlocks(sources, collectionId, request);
+    static Hits searchHits(
+            List<SourceTerms> sources,
+            long collectionId,
+            Bm25 scorer,
+            KeywordRequest request,
+            BooleanSupplier isAbandoned) {
+        ConditionMatcher matcher = new ConditionMatcher(request.getConditions(), request.getTermsCount(), isAbandoned);
+        List<BlockMatches> blocks = matchBlocks(sources, collectionId, request, matcher);
         Hits.Builder hits = Hits.newBuilder();
         if (isAggregated(request)) {
             blocks.forEach(BlockMatches::verifyAllRows);
@@ -48,8 +55,7 @@ final class ConditionalSearch {
     }
 
     private static List<BlockMatches> matchBlocks(
-            List<SourceTerms> sources, long collectionId, KeywordRequest request) {
-        ConditionMatcher matcher = new ConditionMatcher(request.getConditions(), request.getTermsCount());
+            List<SourceTerms> sources, long collectionId, KeywordRequest request, ConditionMatcher matcher) {
         List<BlockMatches> blocks = new ArrayList<>();
         for (SourceTerms source : sources) {
             SourceFilter filter = source.createFilter(collectionId, request);

@@ -10,8 +10,9 @@ import io.tidemark.api.proto.Statistics;
 import io.tidemark.index.spi.PartitionSources;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
-/** Exact BM25 statistics and top-k over any number of partitions. Both methods run on the calling thread. */
+/** Exact BM25 statistics and top-k over any number of partitions. Its methods run on the calling thread. */
 public final class KeywordSearch {
     private KeywordSearch() {}
 
@@ -30,6 +31,19 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             KeywordRequest request) {
+        return searchHits(partitions, collectionId, snapshotTs, request, () -> false);
+    }
+
+    /**
+     * Throws {@code deadline_exceeded} if {@code isAbandoned} becomes true while phrases are verified. That can read the text
+     * of every document, and takes far longer than anything else.
+     */
+    public static Hits searchHits(
+            List<PartitionSources<KeywordIndex>> partitions,
+            long collectionId,
+            long snapshotTs,
+            KeywordRequest request,
+            BooleanSupplier isAbandoned) {
         int termCount = request.getTermsCount();
         checkArgument(
                 termCount <= Limits.MAX_QUERY_TOKEN_COUNT,
@@ -46,7 +60,7 @@ public final class KeywordSearch {
                 statistics.getDocumentFrequenciesCount());
         Hits hits;
         if (ConditionalSearch.isRequired(request)) {
-            hits = ConditionalSearch.searchHits(sources, collectionId, new Bm25(statistics), request);
+            hits = ConditionalSearch.searchHits(sources, collectionId, new Bm25(statistics), request, isAbandoned);
         } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
             return Hits.getDefaultInstance();
         } else {

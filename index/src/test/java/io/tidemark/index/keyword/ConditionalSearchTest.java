@@ -106,6 +106,26 @@ class ConditionalSearchTest {
         }
     }
 
+    @Test
+    void stopsVerifyingPhrasesOnceAbandoned() throws IOException {
+        try (PartitionIndex index = openPartition(64)) {
+            index.applyMutations(
+                    List.of(recordUpsert(1, 1, "t", AnalyzerKind.STANDARD, "a b", Attributes.getDefaultInstance())), 1);
+            KeywordRequest.Builder request = NaiveScorer.createRequest(1, List.of("a", "b"));
+            request.getConditionsBuilder().addRequiredPhrasesBuilder().addAllTokens(request.getTermsList());
+            try (PartitionSnapshot snapshot = index.acquireSnapshot(1)) {
+                assertThatThrownBy(() -> KeywordSearch.searchHits(
+                                List.of(snapshot.getSources(KeywordComponent.INSTANCE)),
+                                1,
+                                1,
+                                request.build(),
+                                () -> true))
+                        .isInstanceOf(TidemarkException.class)
+                        .hasMessageContaining("timeout_ms");
+            }
+        }
+    }
+
     private PartitionIndex openPartition(int headOperationLimit) throws IOException {
         return new PartitionIndex(
                 directory.resolve("segments"),

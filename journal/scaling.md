@@ -64,8 +64,8 @@ that had 1M rows a partition and took 4,000 changes/s. It is also why `steady_st
 
 ## Failures on the way
 
-- **Twice the data did not fit.** With 2M rows a keyword reader, 2.1 GB of files and their replacements exceeded the page cache of a
-  4 GiB machine, and every trial had refusals. The runs use 1M rows a reader.
+- **Twice the data did not fit.** With 2M rows, a keyword reader had 2.3 GB of files beside its heap on a 4 GiB machine. It read
+  from disk while it served, and most trials had refusals. The runs use 1M rows a reader.
 - **Loading through one-core readers** ran at 16,000 documents/s, because a flooded partition paces its writers. One reader lagged
   for 10 s and lost its partitions to readers that were just as busy. Without readers, the same client wrote 100,000 a second. Load
   first, then start the readers.

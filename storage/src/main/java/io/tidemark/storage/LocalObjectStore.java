@@ -1,7 +1,6 @@
 package io.tidemark.storage;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import io.tidemark.api.HugePageOutputStream;
 import java.io.IOException;
@@ -46,7 +45,7 @@ final class LocalObjectStore implements ObjectStore {
         Path object = resolveKey(key);
         Path upload = resolveUpload(key);
         try {
-            Files.copy(source, upload, REPLACE_EXISTING);
+            copyFile(source, upload);
             syncPath(upload);
             Files.move(upload, object, ATOMIC_MOVE);
         } finally {
@@ -56,7 +55,11 @@ final class LocalObjectStore implements ObjectStore {
 
     @Override
     public void getObject(String key, Path target) throws IOException {
-        try (InputStream content = Files.newInputStream(resolveKey(key));
+        copyFile(resolveKey(key), target);
+    }
+
+    private static void copyFile(Path source, Path target) throws IOException {
+        try (InputStream content = Files.newInputStream(source);
                 OutputStream output = new HugePageOutputStream(target)) {
             content.transferTo(output);
         }

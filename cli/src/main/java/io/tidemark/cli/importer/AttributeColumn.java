@@ -49,7 +49,9 @@ public record AttributeColumn(String name, @Nullable Type type) {
             return value.valueStream().map(JsonNode::stringValue).toList();
         }
         if (value.isContainer()) {
-            throw createFailure(value, "a string, an integer, a boolean or an array of strings, as its type allows");
+            throw createFailure(
+                    value,
+                    "a string, an integer, a boolean or an array of strings, as its type allows; pass --ignore-column to leave it out");
         }
         Type inputType = value.isNumber() ? Type.INTEGER : value.isBoolean() ? Type.BOOLEAN : Type.STRING;
         return switch (type == null ? inputType : type) {

@@ -52,7 +52,8 @@ public record ColumnMapping(
             Map<String, JsonNode> unusedFields = new LinkedHashMap<>(row.fields());
             JsonNode id = takeRequiredField(row, idColumn, "--id-column", unusedFields);
             if (!(id.isString() || id.isIntegralNumber()) || id.asString().isEmpty()) {
-                throw new IllegalArgumentException("'" + idColumn + "' must be a non-empty string or an integer");
+                throw new IllegalArgumentException(
+                        "'" + idColumn + "' must be a non-empty string or an integer, in one column");
             }
             checkLimit("the id's size in bytes", Utf8.encodedLength(id.asString()), Limits.MAX_ID_BYTES);
             Long version = feedColumns.versionColumn() == null
@@ -73,10 +74,11 @@ public record ColumnMapping(
         List<String> texts = new ArrayList<>();
         for (String column : textColumns) {
             JsonNode text = takeRequiredField(row, column, "--text-column", unusedFields);
-            if (text.isContainer()) {
-                throw new IllegalArgumentException("'" + column + "' must be a string");
-            }
-            if (!text.isNull()) {
+            if (text.isArray() && text.valueStream().allMatch(JsonNode::isString)) {
+                text.forEach(element -> texts.add(element.stringValue()));
+            } else if (text.isContainer()) {
+                throw new IllegalArgumentException("'" + column + "' must be a string or an array of strings");
+            } else if (!text.isNull()) {
                 texts.add(text.asString());
             }
         }

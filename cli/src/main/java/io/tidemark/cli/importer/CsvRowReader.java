@@ -1,17 +1,23 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -20,7 +26,8 @@ final class CsvRowReader {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int MAX_HEADER_LINE_NUMBER = 50;
 
-    private record Header(long lineNumber, CSVFormat format, List<String> names) {}
+    /** @param repeatedNames issue trackers export a list, such as labels or comments, as one column for each element */
+    private record Header(long lineNumber, CSVFormat format, List<String> names, Set<String> repeatedNames) {}
 
     private CsvRowReader() {}
 
@@ -33,7 +40,7 @@ final class CsvRowReader {
                 List<String> cells = record.toList();
                 // Concatenated files repeat their header.
                 if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
-                    sink.accept(buildRow(fileName, lineNumber, header.names(), cells));
+                    sink.accept(buildRow(fileName, lineNumber, header, cells));
                 }
                 lineNumber = header.lineNumber() + parser.getCurrentLineNumber() + 1;
             }
@@ -61,7 +68,12 @@ final class CsvRowReader {
                         .get();
                 List<String> names = splitLine(line, format);
                 if (requiredColumns.stream().allMatch(column -> ColumnMapping.containsColumn(names, column))) {
-                    return new Header(lineNumber, format, names);
+                    Multiset<String> counts = HashMultiset.create(names);
+                    return new Header(
+                            lineNumber,
+                            format,
+                            names,
+                            Set.copyOf(Sets.filter(counts.elementSet(), name -> counts.count(name) > 1)));
                 }
             }
         }
@@ -80,15 +92,23 @@ final class CsvRowReader {
         }
     }
 
-    private static Row buildRow(String fileName, long lineNumber, List<String> names, List<String> cells) {
+    private static Row buildRow(String fileName, long lineNumber, Header header, List<String> cells) {
+        List<String> names = header.names();
         Map<String, JsonNode> fields = new LinkedHashMap<>();
         Row row = new Row(fileName, lineNumber, fields);
         for (int index = 0; index < Math.max(names.size(), cells.size()); index++) {
             String name = index < names.size() ? names.get(index) : "";
             if (!name.isEmpty() && index < cells.size()) {
                 String cell = cells.get(index);
-                if (fields.put(name, cell.isEmpty() ? NullNode.getInstance() : StringNode.valueOf(cell)) != null) {
-                    throw new ImportException(fileName, "the header has the column '" + name + "' twice; rename one");
+                if (cell.isEmpty()) {
+                    fields.putIfAbsent(name, NullNode.getInstance());
+                } else if (header.repeatedNames().contains(name)) {
+                    ArrayNode values = fields.get(name) instanceof ArrayNode earlier
+                            ? earlier
+                            : JsonNodeFactory.instance.arrayNode();
+                    fields.put(name, values.add(cell));
+                } else {
+                    fields.put(name, StringNode.valueOf(cell));
                 }
             } else if (!name.isEmpty()) {
                 throw new ImportException(

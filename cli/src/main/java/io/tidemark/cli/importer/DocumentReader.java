@@ -9,6 +9,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -23,11 +24,14 @@ public record DocumentReader(ColumnMapping mapping, Charset charset) {
     private static final int BUFFER_SIZE = 1 << 16;
     private static final int PEEK_LENGTH = 20;
     private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
+    private static final byte[] ZIP_MAGIC = {'P', 'K', 3, 4};
+    /** A title above a CSV header can start with a bracket too. */
+    private static final Pattern JSON_START = Pattern.compile("\\{|\\[\\s*([\\[\\]{]|$)");
 
     /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
     public void readOperations(String fileName, InputStream input, OperationSink sink) {
         Consumer<Row> rowSink = row -> sink.addOperation(mapping.mapRow(row));
-        try (BufferedReader reader = openReader(input)) {
+        try (BufferedReader reader = openReader(fileName, input)) {
             String start = peekText(reader).stripLeading();
             if (ExportFileReader.HEADER_START.matcher(start).lookingAt()) {
                 if (!mapping.equals(ColumnMapping.DEFAULT)) {
@@ -35,7 +39,7 @@ public record DocumentReader(ColumnMapping mapping, Charset charset) {
                             fileName, "an export file is restored as it is; remove the column options");
                 }
                 ExportFileReader.readOperations(fileName, reader, sink);
-            } else if (start.startsWith("{") || start.startsWith("[")) {
+            } else if (JSON_START.matcher(start).lookingAt()) {
                 JsonRowReader.readRows(fileName, reader, rowSink);
             } else if (!start.isEmpty()) {
                 CsvRowReader.readRows(fileName, reader, mapping.listRequiredColumns(), rowSink);
@@ -49,11 +53,12 @@ public record DocumentReader(ColumnMapping mapping, Charset charset) {
         }
     }
 
-    private BufferedReader openReader(InputStream input) throws IOException {
+    private BufferedReader openReader(String fileName, InputStream input) throws IOException {
         InputStream buffered = new BufferedInputStream(input, BUFFER_SIZE);
-        buffered.mark(GZIP_MAGIC.length);
-        boolean isCompressed = Arrays.equals(buffered.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
-        buffered.reset();
+        if (startsWithBytes(buffered, ZIP_MAGIC)) {
+            throw new ImportException(fileName, "this is a spreadsheet or a ZIP archive; save it as CSV, or unpack it");
+        }
+        boolean isCompressed = startsWithBytes(buffered, GZIP_MAGIC);
         BOMInputStream bytes = BOMInputStream.builder()
                 .setInputStream(isCompressed ? new GZIPInputStream(buffered, BUFFER_SIZE) : buffered)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
@@ -61,6 +66,13 @@ public record DocumentReader(ColumnMapping mapping, Charset charset) {
         Charset actualCharset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : charset;
         // A new decoder reports malformed input, whereas the charset itself would replace it silently.
         return new BufferedReader(new InputStreamReader(bytes, actualCharset.newDecoder()), BUFFER_SIZE);
+    }
+
+    private static boolean startsWithBytes(InputStream input, byte[] prefix) throws IOException {
+        input.mark(prefix.length);
+        byte[] start = input.readNBytes(prefix.length);
+        input.reset();
+        return Arrays.equals(start, prefix);
     }
 
     /** Returns the leading whitespace and up to {@link #PEEK_LENGTH} more characters, without consuming any. */

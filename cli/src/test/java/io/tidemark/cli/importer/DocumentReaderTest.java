@@ -43,6 +43,7 @@ class DocumentReaderTest {
     @ValueSource(
             strings = {
                 CSV,
+                "[Support] March\n" + CSV,
                 "\uFEFFID;Text;team\r\n\r\n1;café, open;app\r\n;;\r\n2;refund;\r\n",
                 "Ticket export\n\nid\ttext\tteam\t\n1\tcafé, open\tapp\t\n2\trefund\t\t",
                 "id, text, team\n1, \"café, open\", app\nid,text,team\n2, refund,\n",
@@ -71,6 +72,24 @@ class DocumentReaderTest {
     void refusesBytesOfAnotherEncoding() {
         assertThatThrownBy(() -> readDocuments(ColumnMapping.DEFAULT, CSV.getBytes(ISO_8859_1)))
                 .hasMessageContaining("--encoding");
+    }
+
+    @Test
+    void readsRepeatedColumnsAsLists() {
+        ColumnMapping mapping =
+                new ColumnMapping("id", List.of("summary", "comment"), List.of(), List.of("watcher"), FeedColumns.NONE);
+        String content = """
+                id,Summary,Labels,Labels,Comment,Comment,Watcher,Watcher
+                1,a,x,y,b,c,p,q
+                2,d,,"y, z",,,,
+                3,e,,,f,,,
+                """;
+
+        assertThat(readDocuments(mapping, content.getBytes(UTF_8)))
+                .containsExactly(
+                        new Document("1", "a\n\nb\n\nc", Map.of("Labels", List.of("x", "y"))),
+                        new Document("2", "d", Map.of("Labels", List.of("y, z"))),
+                        new Document("3", "e\n\nf"));
     }
 
     @Test
@@ -185,6 +204,9 @@ class DocumentReaderTest {
                         export + valid + "{\"tidemark_export_end\":{\"document_count\":2}}",
                         "file:4: the export was edited"),
                 Arguments.of(export.replace("1", "2"), "file:1: this version reads only"),
+                Arguments.of("PK\3\4", "file: this is a spreadsheet"),
+                Arguments.of(
+                        "id,id,text\n1,2,a\n", "file:2: 'id' must be a non-empty string or an integer, in one column"),
                 Arguments.of("key,body\n1,a\n", "file: none of the first 50 lines"),
                 Arguments.of("id,text\n1,\"a\nb\"\n\n2,a,b\n", "file:5: cell 3 has no column name"),
                 Arguments.of("id,text\n1,a\nTotal\n", "file:3: the row ends before the column 'text'"),

@@ -1,5 +1,7 @@
 # Delta store
 
+[write-cost.md](write-cost.md) continues this with larger heads and bulk loads.
+
 ## Problem
 
 If the indexer stops, a reader's delta grows without limit. Its heap must not, and its queries should cost about what they
@@ -61,7 +63,7 @@ is flat: attribute inversion, the key merge and sorting timestamps lead it.
 | Tombstones | 6 | 0 | 6 |
 
 The horizon stayed at zero, so every version was retained. The old ones went to history runs, and the hot document's query took
-31 µs. A merge still needs 4 bytes of heap for each input row. I have not run 30 million delta rows.
+31 µs. A merge still needs 4 bytes of heap for each input row.
 
 ## Second round: cache misses and the extra seal
 

@@ -28,9 +28,17 @@ A reader kept up to eight frozen heads, and a flush kept all of its heads. Now a
 - A reader seals on the applying thread once a partition's heads reach 24 MiB, which also slows the writers.
 - A flush spills its heads to temporary runs at a twelfth of the heap, and merges those.
 
+## Large requests
+
+Sources cover disjoint timestamp ranges, so a reader's head takes only whole requests, and the random Han case did not fit. The
+keys of one request are distinct, though, so a *flush* may split it anywhere. A reader now passes a request of more than 1 MiB
+through the flush's code, which spills as often as it must, and publishes the result as one run. The keyword index also ends a
+block at a number of terms.
+
+With a 448 MiB heap in every process, two writes of 15 MiB of random Han characters were searchable after 6.3 and 3.5 s on one
+partition, and after 6.8 and 3.0 s on eight. One patch of all 30 documents took 11.8 and 6.7 s. The indexer flushed and merged
+them. That is one run on a busy shared machine.
+
 ## What remains
 
-A write request is never split between heads, so one request's terms must fit: about 100 bytes for each distinct token, and
-as much again while it is sealed. The random Han case exceeds that, and a restarted reader replays the same write; it needs a
-larger heap. Splitting a request would break the invariant that sources cover disjoint timestamp ranges. An off-heap head
-dictionary would remove the limit.
+The reader's other partitions wait while such a request is applied, because they share its log subscription.

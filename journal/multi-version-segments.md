@@ -10,8 +10,8 @@ not build that design; these three mechanisms are the reason.
 ## Choice
 
 A segment keeps every version that a snapshot at or above the GC horizon can see, and a row ends at the next operation on
-its key. The newest manifest and the delta then serve every readable timestamp. A flush reads no older segment, and a
-merge reads only its inputs. The price is 16 bytes of native memory a row on each reader, and one hash lookup for each newer
+its key. The newest manifest and the delta then serve every readable timestamp. A flush reads older segments only for
+[patches and versions](conditional-writes.md), and a merge reads only its inputs. The price is 16 bytes of native memory a row on each reader, and one hash lookup for each newer
 key when a segment opens.
 
 Retained versions would slow fresh queries: five minutes of 500 edits a second is more rows than a 125,000-document

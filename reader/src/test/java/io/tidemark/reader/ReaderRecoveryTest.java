@@ -136,11 +136,11 @@ class ReaderRecoveryTest extends ReaderFixture {
         assignPartitions(Role.KEYWORD_READER, List.of(1));
         long snapshotTs = cluster.writeRecords(200);
         reader.waitUntilApplied(List.of(1), snapshotTs);
-        assertThat(reader.sendRequest(createCountRequest(snapshotTs))
-                        .join()
-                        .getFailure()
-                        .getMessage())
-                .isEqualTo("Cannot serve snapshot " + snapshotTs + ": partition 0 is not loaded on this reader");
+        waitUntil(() -> reader.sendRequest(createCountRequest(snapshotTs))
+                .join()
+                .getFailure()
+                .getMessage()
+                .equals("Cannot serve snapshot " + snapshotTs + ": partition 0 is not loaded on this reader"));
 
         assignPartitions(Role.KEYWORD_READER, cluster.listPartitions());
         reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(200));

@@ -49,7 +49,7 @@ public final class CallExecutor {
                     if (call.getRequest().hasVector()) {
                         vectorCalls.add(new VectorCall(call, createVectorQuery(call.getRequest(), scope)));
                     } else {
-                        call.complete(answerKeywordLane(call.getRequest(), scope));
+                        call.complete(answerKeywordLane(call, scope));
                     }
                 } catch (RuntimeException e) {
                     failCall(call, e);
@@ -80,7 +80,8 @@ public final class CallExecutor {
         }
     }
 
-    private static ReaderResponse.Builder answerKeywordLane(ReaderRequest request, SnapshotScope scope) {
+    private static ReaderResponse.Builder answerKeywordLane(Call call, SnapshotScope scope) {
+        ReaderRequest request = call.getRequest();
         ReaderResponse.Builder response = ReaderResponse.newBuilder();
         if (request.hasFetch()) {
             return response.setDocuments(fetchDocuments(request, scope));
@@ -97,7 +98,12 @@ public final class CallExecutor {
                         collectionId,
                         snapshotTs,
                         request.getStatistics().getTermsList()))
-                : response.setHits(KeywordSearch.searchHits(sources, collectionId, snapshotTs, request.getKeyword()));
+                : response.setHits(KeywordSearch.searchHits(
+                        sources,
+                        collectionId,
+                        snapshotTs,
+                        request.getKeyword(),
+                        () -> call.isCancelled() || call.isExpired(System.nanoTime())));
     }
 
     private static StoredDocuments.Builder fetchDocuments(ReaderRequest request, SnapshotScope scope) {

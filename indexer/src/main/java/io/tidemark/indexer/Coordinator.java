@@ -258,8 +258,8 @@ final class Coordinator {
             builder.retainOpenSegments(partition, segments);
             long maxCachedSize = hasBacklog(partition) ? LARGE_MERGE_SIZE : MAX_CACHED_SEGMENT_SIZE;
             Set<String> cachedKeys = Set.copyOf(ObjectKeys.listKeys(segments.stream()
-                    .filter(segment -> MergePolicy.getSize(segment) <= maxCachedSize
-                            || builder.isOpen(partition, segment))
+                    .filter(segment ->
+                            MergePolicy.getSize(segment) <= maxCachedSize || builder.isOpen(partition, segment))
                     .toList()));
             PartitionState state = states.get(partition);
             try {

@@ -43,8 +43,7 @@ final class Replica {
 
     private final LongAdder mutationCount = new LongAdder();
     private final BulkLoadDetector bulkLoadDetector = new BulkLoadDetector(System.nanoTime());
-    /** True from a deferred manifest until the next installation, which is then large. Confined to the supervisor. */
-    private boolean hasDeferredManifest;
+    private final BacklogGate backlogGate = new BacklogGate();
 
     private volatile long installedVersion = NOT_LOADED;
     private volatile boolean isInstalling;
@@ -148,12 +147,17 @@ final class Replica {
             return;
         }
         if (isLoaded() && index.deferManifest(manifest.getFlushedTs())) {
-            hasDeferredManifest = true;
+            backlogGate.recordBacklog();
+            return;
+        }
+        // A replica that the manifest has overtaken may need it to pass the truncated log.
+        if (manifest.getFlushedTs() <= index.getAppliedTs()
+                && backlogGate.isAwaitingMerge(manifest, System.nanoTime())) {
             return;
         }
         isInstalling = true;
-        (hasDeferredManifest ? backlogExecutor : installExecutor).execute(() -> runInstallation(loadListener));
-        hasDeferredManifest = false;
+        (backlogGate.hasBacklog() ? backlogExecutor : installExecutor).execute(() -> runInstallation(loadListener));
+        backlogGate.recordInstallation();
     }
 
     private void runInstallation(Runnable loadListener) {

@@ -20,6 +20,9 @@ final class ApproximateSearch {
     /** Bounds the memory of a scan that meets a very large number of duplicates. */
     private static final int MAX_CANDIDATE_COUNT = 1 << 16;
 
+    /** Slots are resolved in bulk, so that the cache misses overlap. */
+    private static final int MAX_UNRESOLVED_COUNT = 1024;
+
     /** In list order, about this many lists near the query hold most of the candidates. */
     private static final double LIST_GROUP_COUNT = 200;
 
@@ -101,7 +104,7 @@ final class ApproximateSearch {
         if (!isLevelPartlyScored && Math.max(minimumLevel, computeRequiredLevel()) >= endLevel) {
             return false;
         }
-        updateHistogram();
+        resolveCandidates();
         // The required level cannot rise until no row is missing, so the levels up to then need no order.
         int level = histogram.findLevel(minimumLevel, endLevel, leadingScores.countMissingRows());
         if (level < endLevel - 1 || histogram.getCount(level) > 0) {
@@ -175,29 +178,28 @@ final class ApproximateSearch {
         for (SourceScan scan : scans) {
             CandidateList candidates = scan.candidates;
             candidates.retainRows(0, i -> candidates.levels[i] >= level && candidates.levels[i] < endLevel);
-            scan.countedCount = candidates.count;
+            scan.resolvedCount = candidates.count;
             candidateCount += candidates.count;
         }
     }
 
     private void predictMinimumLevel() {
         nextPredictionMatchCount = PREDICTION_INTERVAL_FACTOR * scannedMatchCount;
-        updateHistogram();
+        resolveCandidates();
         double groupSize = hasLists ? Math.max(1, targetCount / LIST_GROUP_COUNT) : 1;
         minimumLevel = histogram.predictLevel(
                 minimumLevel, endLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount), groupSize);
     }
 
-    private void updateHistogram() {
+    private void resolveCandidates() {
         for (SourceScan scan : scans) {
-            histogram.addRows(scan.candidates, scan.countedCount);
-            scan.countedCount = scan.candidates.count;
+            scan.resolveSlots();
         }
     }
 
     /** Leaves the lower levels to a later scan. If only one level is left, its rows need no order and are scored now. */
     private void shrinkCandidates() {
-        updateHistogram();
+        resolveCandidates();
         if (minimumLevel == endLevel - 1) {
             isLevelPartlyScored = true;
             scoreCandidates(minimumLevel);
@@ -212,8 +214,8 @@ final class ApproximateSearch {
     private final class SourceScan implements SourceSearch {
         final BlockLayout layout;
         final CandidateList candidates;
-        /** The number of candidates that the histogram includes. */
-        int countedCount;
+        /** The candidates up to here are rows that the histogram includes; the later ones are slots. */
+        int resolvedCount;
 
         SourceScan(BlockLayout layout) {
             this.layout = layout;
@@ -239,7 +241,7 @@ final class ApproximateSearch {
 
         @Override
         public int getWindowBlockCount() {
-            return BlockMasks.CAPACITY;
+            return layout.getWindowBlockCount();
         }
 
         @Override
@@ -249,15 +251,12 @@ final class ApproximateSearch {
                 // A low minimum level admits most rows, so the first steps are small.
                 int stopBlock = Math.min(endBlock, block + Math.clamp(scannedBlockCount, 1, BlockMasks.CAPACITY));
                 scannedBlockCount += stopBlock - block;
-                int startIndex = candidates.count;
                 double matchCount = layout.scanBlocks(block, stopBlock, minimumLevel, buffer, candidates);
-                if (source.isSegment()) {
-                    scannedMatchCount += matchCount;
-                } else {
-                    // A head's number of matches is unknown, so it is not part of the scan's progress.
-                    candidates.retainRows(startIndex, i -> source.isMatch(candidates.rows[i]));
+                // A head's number of matches can be unknown, so it is not part of the scan's progress.
+                scannedMatchCount += source.isSegment() ? matchCount : 0;
+                if (candidates.count - resolvedCount > MAX_UNRESOLVED_COUNT) {
+                    resolveSlots();
                 }
-                candidateCount += candidates.count - startIndex;
                 if (scannedMatchCount > nextPredictionMatchCount) {
                     predictMinimumLevel();
                 }
@@ -266,6 +265,20 @@ final class ApproximateSearch {
                 }
                 block = stopBlock;
             }
+        }
+
+        void resolveSlots() {
+            if (resolvedCount == candidates.count) {
+                return;
+            }
+            layout.resolveSlots(candidates, resolvedCount, minimumLevel);
+            SourceRows source = layout.source();
+            if (!source.isSegment()) {
+                candidates.retainRows(resolvedCount, i -> source.isMatch(candidates.rows[i]));
+            }
+            histogram.addRows(candidates, resolvedCount);
+            candidateCount += candidates.count - resolvedCount;
+            resolvedCount = candidates.count;
         }
     }
 }

@@ -11,11 +11,22 @@ sealed interface BlockLayout permits RowLayout, ListLayout, FloatLayout {
 
     int getEndBlock();
 
+    /** Returns the number of blocks that the queries of a batch scan in turn. */
+    default int getWindowBlockCount() {
+        return BlockMasks.CAPACITY;
+    }
+
     /**
-     * Appends to {@code candidates} the rows of at most {@link BlockMasks#CAPACITY} blocks that reach {@code minimumLevel}
-     * and are in the filter's bit set.
+     * Appends to {@code candidates} the slots of at most {@link BlockMasks#CAPACITY} blocks that may be in the filter's bit
+     * set and reach {@code minimumLevel}.
      *
      * @return an estimate of the filter's matches in the blocks, at any level
      */
     double scanBlocks(int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates);
+
+    /**
+     * Replaces the slots from {@code startIndex} on with their rows and final levels. It removes those that are not in the
+     * filter's bit set, and may remove those below {@code minimumLevel}.
+     */
+    void resolveSlots(CandidateList candidates, int startIndex, int minimumLevel);
 }

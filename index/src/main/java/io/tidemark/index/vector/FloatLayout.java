@@ -31,11 +31,14 @@ record FloatLayout(SourceRows source, FloatTable table, int slotCount, SignQuant
             int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         int matchCount = buffer.selection.selectSlots(firstBlock, endBlock, 0, slotCount, source.getFilterBits());
         SignScanKernel.scanBlocks(table.codes(), query, minimumLevel, buffer);
-        int startIndex = candidates.count;
         candidates.addSlots(buffer);
+        return matchCount;
+    }
+
+    @Override
+    public void resolveSlots(CandidateList candidates, int startIndex, int minimumLevel) {
         for (int i = startIndex; i < candidates.count; i++) {
             candidates.rows[i] = table.getRow(candidates.rows[i]);
         }
-        return matchCount;
     }
 }

@@ -12,6 +12,14 @@ import org.apache.lucene.util.FixedBitSet;
  * filter is applied to the rows that the scan finds.
  */
 record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer) implements BlockLayout {
+    /** A query skips most lists, so it takes larger turns. Their codes stay in the level 2 cache. */
+    private static final int WINDOW_BLOCK_COUNT = 256;
+
+    @Override
+    public int getWindowBlockCount() {
+        return WINDOW_BLOCK_COUNT;
+    }
+
     @Override
     public Object getScanKey() {
         return lists;
@@ -36,9 +44,7 @@ record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer
                     firstBlock, endBlock, 0, source.getRange().getRowCount(), null);
             buffer.selection.activeBlocks = activeBlocks;
             CodeScanKernel.scanBlocks(lists.getCodes(), scorer.getTables(), (byte) minimumLevel, buffer);
-            int startIndex = candidates.count;
             candidates.addSlots(buffer);
-            resolveRows(candidates, startIndex, minimumLevel, buffer.rows);
         }
         return (double) source.getEstimatedMatchCount() * (endBlock - firstBlock) / getEndBlock();
     }
@@ -61,31 +67,30 @@ record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer
         return blocks;
     }
 
-    /**
-     * Replaces slots with their rows, and drops those that the list's level or the filter excludes. Each of the short loops
-     * overlaps its cache misses.
-     */
-    private void resolveRows(CandidateList candidates, int startIndex, int minimumLevel, int[] slots) {
-        int slotCount = candidates.count - startIndex;
-        System.arraycopy(candidates.rows, startIndex, slots, 0, slotCount);
-        MemorySegment slotRows = lists.getSlotRows();
-        for (int i = 0; i < slotCount; i++) {
-            candidates.rows[startIndex + i] = Columns.getInt(slotRows, slots[i]);
-        }
+    /** Each step is a short loop of its own, so that its cache misses overlap. */
+    @Override
+    public void resolveSlots(CandidateList candidates, int startIndex, int minimumLevel) {
+        int[] rows = candidates.rows;
+        byte[] levels = candidates.levels;
         byte[] listLevels = scorer.getListLevels();
+        for (int i = startIndex; i < candidates.count; i++) {
+            levels[i] = (byte) Math.min(levels[i], listLevels[lists.findList(rows[i])]);
+        }
+        MemorySegment slotRows = lists.getSlotRows();
+        for (int i = startIndex; i < candidates.count; i++) {
+            rows[i] = Columns.getInt(slotRows, rows[i]);
+        }
         FixedBitSet filterBits = source.getFilterBits();
-        int startRow = source.getRange().startRow();
-        int keptCount = startIndex;
-        for (int i = 0; i < slotCount; i++) {
-            int row = candidates.rows[startIndex + i];
-            if (filterBits == null || filterBits.get(row - startRow)) {
-                int level = Math.min(candidates.levels[startIndex + i], listLevels[lists.findList(slots[i])]);
-                if (level >= minimumLevel) {
-                    candidates.rows[keptCount] = row;
-                    candidates.levels[keptCount++] = (byte) level;
+        if (filterBits != null) {
+            int startRow = source.getRange().startRow();
+            int keptCount = startIndex;
+            for (int i = startIndex; i < candidates.count; i++) {
+                if (filterBits.get(rows[i] - startRow)) {
+                    rows[keptCount] = rows[i];
+                    levels[keptCount++] = levels[i];
                 }
             }
+            candidates.count = keptCount;
         }
-        candidates.count = keptCount;
     }
 }

@@ -30,15 +30,18 @@ record RowLayout(SourceRows source, EmbeddingScorer scorer, boolean usesLists) i
             int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         int matchCount = source.selectRows(firstBlock, endBlock, buffer.selection);
         CodeScanKernel.scanBlocks(source.getStorage().codes(), scorer.getTables(), (byte) minimumLevel, buffer);
-        int startIndex = candidates.count;
         candidates.addSlots(buffer);
+        return matchCount;
+    }
+
+    @Override
+    public void resolveSlots(CandidateList candidates, int startIndex, int minimumLevel) {
         if (usesLists) {
             // Finding a row's list costs far more than testing the row.
             candidates.retainRows(
                     startIndex,
                     i -> source.isMatch(candidates.rows[i]) && applyListLevel(candidates, i) >= minimumLevel);
         }
-        return matchCount;
     }
 
     private byte applyListLevel(CandidateList candidates, int index) {

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResolvedMutation(
         DocumentKey key, Mutation mutation, @Nullable SourceRow patchedRow) {
+    // Without them, patches could grow a document until no node can replay the log. One upsert never reaches them. They
+    // decide what a logged patch does, so a change needs a new log format.
+    static final int MAX_PATCHED_ATTRIBUTE_BYTES = 20 << 20;
+    static final int MAX_PATCHED_VALUE_COUNT = 200_000;
+
     public record SourceRow(RowSource source, int row) {}
 
     public static DocumentKey createKey(Mutation mutation) {
@@ -47,7 +52,9 @@ public record ResolvedMutation(
         Operation operation = mutation.operation();
         if (operation.getIsPatch()) {
             SourceRow liveRow = findLiveRow(key, newestFirst);
-            return liveRow == null ? null : new ResolvedMutation(key, mutation, liveRow);
+            return liveRow == null || exceedsLimits(liveRow, operation.getAttributes())
+                    ? null
+                    : new ResolvedMutation(key, mutation, liveRow);
         }
         if (operation.hasVersion()) {
             long recordedVersion = RowSource.findVersion(newestFirst, key, Long.MAX_VALUE);
@@ -58,6 +65,20 @@ public record ResolvedMutation(
             }
         }
         return new ResolvedMutation(key, mutation, null);
+    }
+
+    private static boolean exceedsLimits(SourceRow liveRow, ByteString patch) {
+        ByteString attributes = liveRow.source().getAttributes(liveRow.row());
+        // A value takes more than one byte.
+        if (attributes.size() + patch.size() <= MAX_PATCHED_VALUE_COUNT) {
+            return false;
+        }
+        Attributes patched = patchAttributes(attributes, patch);
+        long valueCount = patched.getEntriesList().stream()
+                .mapToLong(attribute ->
+                        Math.max(1, attribute.getValue().getStringList().getValuesCount()))
+                .sum();
+        return patched.getSerializedSize() > MAX_PATCHED_ATTRIBUTE_BYTES || valueCount > MAX_PATCHED_VALUE_COUNT;
     }
 
     /** The newest source with an operation on the key decides, so a row need not have its end from a newer source. */
@@ -105,8 +126,9 @@ public record ResolvedMutation(
         }
         Operation.Builder upsert = operation.toBuilder()
                 .clearIsPatch()
-                .setAttributes(patchAttributes(
-                        patchedRow.source().getAttributes(patchedRow.row()), operation.getAttributes()));
+                .setAttributes(
+                        patchAttributes(patchedRow.source().getAttributes(patchedRow.row()), operation.getAttributes())
+                                .toByteString());
         StoredText stored = patchedRow.source().findStoredText();
         if (stored != null) {
             upsert.setText(stored.getText(patchedRow.row())).setVector(stored.getVector(patchedRow.row()));
@@ -114,7 +136,7 @@ public record ResolvedMutation(
         return upsert.build();
     }
 
-    private static ByteString patchAttributes(ByteString attributes, ByteString patch) {
+    private static Attributes patchAttributes(ByteString attributes, ByteString patch) {
         Map<String, Attribute> entries = new LinkedHashMap<>();
         try {
             for (Attribute attribute :
@@ -129,6 +151,6 @@ public record ResolvedMutation(
             throw new IllegalArgumentException(
                     "The attributes of a patch or its document are not an Attributes message", exception);
         }
-        return Attributes.newBuilder().addAllEntries(entries.values()).build().toByteString();
+        return Attributes.newBuilder().addAllEntries(entries.values()).build();
     }
 }

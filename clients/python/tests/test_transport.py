@@ -75,6 +75,11 @@ class TransportTest(unittest.TestCase):
         self.client.search("c", "q", min_ts=9)
         self.assertEqual([body.get("min_ts") for body in self.server.requests[1:]], [7, None, None, None, 7, 9])
 
+    def test_strips_the_line_break_of_a_key_file(self):
+        self.server.replies.append(COMMITTED)
+        with Client(self.url, api_key="key\n") as client:
+            self.assertEqual(client.write("c"), 7)
+
     def test_refuses_unsafe_configuration(self):
         for url, api_key in [("127.0.0.1:1", None), ("http://127.0.0.1.invalid", "key"), (self.url, "a\r\nHost: b")]:
             with self.subTest(url=url), self.assertRaises(ValueError):

@@ -38,6 +38,7 @@ class BrokerEndpoint:
         self._ssl_context = (ssl_context or ssl.create_default_context()) if parts.scheme == "https" else None
         self._headers = {"Content-Type": "application/json"}
         if api_key is not None:
+            api_key = api_key.strip()  # A key file ends in a line break.
             if not re.fullmatch("[ -~]+", api_key):
                 raise ValueError("api_key must be one line of printable ASCII characters")
             if self._ssl_context is None and not _LOOPBACK_HOST.fullmatch(self._host):

@@ -5,6 +5,7 @@ import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.ExcludeMemberCommand;
 import io.tidemark.cli.node.NodeCommand;
+import io.tidemark.client.TidemarkClientException;
 import io.tidemark.verifier.VerifyCommand;
 import java.nio.file.FileSystemException;
 import java.util.List;
@@ -60,6 +61,10 @@ public final class Main {
         // The message of a FileSystemException is only a path.
         boolean isSelfExplanatory = failure.getMessage() != null && !(failure instanceof FileSystemException);
         commandLine.getErr().println("error: " + (isSelfExplanatory ? failure.getMessage() : failure));
+        if (failure instanceof TidemarkClientException refusal
+                && refusal.getCode().equals("unauthorized")) {
+            commandLine.getErr().println("Pass a key with --api-key-file or TIDEMARK_API_KEY.");
+        }
         if (System.getenv("TIDEMARK_DEBUG") != null) {
             failure.printStackTrace(commandLine.getErr());
         }

@@ -32,6 +32,8 @@ public record ClientOptions(
         if (maxAttemptCount < 1) {
             throw new IllegalArgumentException("maxAttemptCount must be at least 1, but is " + maxAttemptCount);
         }
+        // A key file ends in a line break.
+        bearerToken = bearerToken == null ? null : bearerToken.strip();
         if (bearerToken != null && !bearerToken.matches("[ -~]+")) {
             throw new IllegalArgumentException("the API key must be one line of printable ASCII characters");
         }

@@ -208,6 +208,8 @@ class TidemarkClientTest {
     void refusesKeyThatWouldBreakTheHeader() {
         assertThatThrownBy(() -> ClientOptions.DEFAULT.withBearerToken("a\r\nHost: b"))
                 .hasMessageContaining("printable ASCII");
+        assertThat(ClientOptions.DEFAULT.withBearerToken("key\r\n").bearerToken())
+                .isEqualTo("key");
     }
 
     @Test

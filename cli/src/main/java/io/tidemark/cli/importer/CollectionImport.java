@@ -132,7 +132,11 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
                     options.collection(),
                     "the first row has no vector; pass --vector-dimensions to create the collection");
         }
-        client.createCollection(options.collection(), settings);
+        try {
+            client.createCollection(options.collection(), settings);
+        } catch (TidemarkClientException failure) {
+            throw new ImportException(options.collection(), "cannot create the collection: " + failure.getMessage());
+        }
         return client.getCollection(options.collection());
     }
 

@@ -43,6 +43,8 @@ default 48 seeds: discarding the last version at the horizon (24 failed), and st
 
 ## Limits
 
-- Patches can grow a document's attributes without a bound.
+- A patch does not apply if it would leave over 20 MiB of attributes or 200,000 values. A broker cannot refuse it, because only
+  the document's state at the commit decides. Without a bound, the seventh 15 MB patch of one id ended both readers and the indexer
+  at 448 MiB of heap. A first bound of 32 MiB and 500,000 values still ended the readers, with 60-byte array elements.
 - An indexer that receives conditional writes needs the partition's segments on its disk, and downloads them before its first flush.
 - A scan call skips deleted keys without a version one by one, so a call after millions of recent deletes is slow.

@@ -71,6 +71,11 @@ final class BrokerEndpoint implements AutoCloseable {
         }
     }
 
+    /** A batch ends only with its slowest call, which can take longer than {@link #MAX_SILENCE} on a healthy broker. */
+    synchronized void recordResponseStart() {
+        silentSinceNanos = System.nanoTime();
+    }
+
     synchronized void endRequest(boolean hasResponse) {
         pendingCount--;
         isFailing = !hasResponse;

@@ -8,6 +8,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import javax.net.ssl.SSLException;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ContentType;
@@ -21,6 +22,8 @@ import tools.jackson.core.JacksonException;
 final class BrokerTransport implements AutoCloseable {
     private static final long INITIAL_BACKOFF_MS = 25;
     private static final long MAX_BACKOFF_MS = 2000;
+    /** A prime, so that round timeouts get different rotations. */
+    private static final int BATCH_ROTATION_COUNT = 61;
 
     /** Closes connections at their deadline. A socket timeout would not bound a blocked send or a slow response. */
     private static final ScheduledThreadPoolExecutor DEADLINE_TIMER = createDeadlineTimer();
@@ -33,6 +36,12 @@ final class BrokerTransport implements AutoCloseable {
     private final List<BrokerEndpoint> brokers;
     private final ClientOptions options;
     private final AtomicInteger nextBrokerIndex = new AtomicInteger();
+    /**
+     * By timeout, as batches are. Batches of searches and of writes alternate, so one rotation would send all searches to one of
+     * two brokers.
+     */
+    private final AtomicIntegerArray nextBatchBrokerIndexes = new AtomicIntegerArray(BATCH_ROTATION_COUNT);
+
     private final AtomicInteger pendingCallCount = new AtomicInteger();
     private final RequestBatcher batcher = new RequestBatcher(this::sendRequest);
 
@@ -99,11 +108,23 @@ final class BrokerTransport implements AutoCloseable {
 
     private BrokerConnection.Response sendRequest(
             Call call, byte[] body, BrokerConnection.@Nullable ContentReader reader) {
-        BrokerEndpoint broker = selectBroker();
+        BrokerEndpoint broker = selectBroker(
+                reader == null
+                        ? nextBrokerIndex.getAndIncrement()
+                        : nextBatchBrokerIndexes.getAndIncrement(call.timeoutMs() % BATCH_ROTATION_COUNT));
         BrokerConnection.Response response = null;
         broker.beginRequest();
         try {
-            response = exchangeRequest(broker, call, body, reader);
+            response = exchangeRequest(
+                    broker,
+                    call,
+                    body,
+                    reader == null
+                            ? null
+                            : content -> {
+                                broker.recordResponseStart();
+                                reader.readContent(content);
+                            });
             return response;
         } finally {
             broker.endRequest(response != null);
@@ -165,8 +186,8 @@ final class BrokerTransport implements AutoCloseable {
         return request;
     }
 
-    private BrokerEndpoint selectBroker() {
-        int firstIndex = Math.floorMod(nextBrokerIndex.getAndIncrement(), brokers.size());
+    private BrokerEndpoint selectBroker(int rotationIndex) {
+        int firstIndex = Math.floorMod(rotationIndex, brokers.size());
         if (brokers.get(firstIndex).isWarmingUp()) {
             firstIndex = (firstIndex + 1) % brokers.size();
         }

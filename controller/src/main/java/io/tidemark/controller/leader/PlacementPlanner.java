@@ -73,11 +73,18 @@ final class PlacementPlanner {
                     .size();
             Host spare =
                     liveCount < MAX_LIVE_REPLICA_FACTOR * replicaCount ? layout.findSpareHost(partition, null) : null;
-            if (spare == null) {
+            if (spare == null || (spare.loadingCount >= Rebalancer.MAX_LOADING_COUNT && canDeferRepair(partition))) {
                 return;
             }
             layout.addReplica(partition, spare);
         }
+    }
+
+    /** Loading takes CPU from a host's queries, so a partition that has only lost redundancy waits for its turn. */
+    private boolean canDeferRepair(int partition) {
+        List<Replica> replicas = layout.getReplicas(partition);
+        return replicas.stream().anyMatch(replica -> replica.health.isFailed())
+                && replicas.stream().anyMatch(Replica::isStaying);
     }
 
     /** There is a surplus when a failed replica recovers, or when the replica count is lowered. */

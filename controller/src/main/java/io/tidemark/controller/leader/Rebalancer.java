@@ -11,8 +11,8 @@ import java.util.List;
  * squared loads, so moves end while the weights stay the same. See {@code journal/placement.md}.
  */
 final class Rebalancer {
-    /** Bounds the downloads that a move for balance adds to a host. */
-    private static final int MAX_LOADING_COUNT = 4;
+    /** Bounds the downloads that moves and repairs add to a host. */
+    static final int MAX_LOADING_COUNT = 4;
     /** Times the square root of the mean load, which is how noise in the partitions' weights adds up on a host. */
     private static final double TOLERANCE_FACTOR = 0.15;
 

@@ -51,10 +51,20 @@ class PlacementPlannerTest {
         assertThat(countPartitions()).as("without a spare").isEqualTo(Map.of("a", 24, "b", 24));
         loadingNodes.add("c");
         startReaders("c");
-        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", 24));
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", Rebalancer.MAX_LOADING_COUNT));
         loadingNodes.clear();
-        runSeconds(1);
+        runSeconds(4);
         assertThat(countPartitions()).isEqualTo(Map.of("b", 24, "c", 24));
+    }
+
+    @Test
+    void partitionWithoutALiveReplicaIsPlacedAtOnce() {
+        startReaders("a", "b");
+        liveNodes.clear();
+        runSeconds(30);
+        loadingNodes.add("c");
+        startReaders("c");
+        assertThat(countPartitions()).containsEntry("c", 24);
     }
 
     @Test

@@ -25,6 +25,7 @@ public final class LogServer implements AutoCloseable {
     private final RaftHost raftHost;
     private final ControllerClient controller;
     private final Map<Integer, HostedShard> shards = new ConcurrentHashMap<>();
+    private final PauseDetector pauseDetector = new PauseDetector(System.nanoTime());
     private final ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("log-reporter").daemon().factory());
     // Starting and compacting block, and must not delay reports.
@@ -44,6 +45,8 @@ public final class LogServer implements AutoCloseable {
         controller.addCutListener(
                 _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
         server.scheduleTask(server.maintainer, "start", START_INTERVAL_MS, server::startMember);
+        var _ = server.reporter.scheduleWithFixedDelay(
+                () -> server.pauseDetector.recordTick(System.nanoTime()), 0, REPORT_INTERVAL_MS, TimeUnit.MILLISECONDS);
         // Followers repeat the report too: the leader may have failed, or may be unable to reach the sequencer.
         server.scheduleTask(server.reporter, "report", REPORT_INTERVAL_MS, server::reportPosition);
         server.scheduleTask(server.maintainer, "compact", COMPACTION_INTERVAL_MS, server::compactLog);
@@ -70,6 +73,7 @@ public final class LogServer implements AutoCloseable {
     private void startMember(LogShard shard) throws IOException {
         if (!shards.containsKey(shard.getId()) && shard.getMembersList().contains(address)) {
             ShardMember member = ShardMember.start(shard, raftHost, controller);
+            member.setReportCondition(() -> pauseDetector.isRunningSteadily(System.nanoTime()));
             shards.put(shard.getId(), new HostedShard(member, EntryPublisher.start(member)));
         }
     }

@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one log shard. Thread-safe. */
@@ -47,6 +48,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     private final Map<BatchId, CompletableFuture<AppendReply>> proposals = new ConcurrentHashMap<>();
     private final ExecutorService proposer;
     private volatile Runnable applyListener = () -> {};
+    private volatile BooleanSupplier reportCondition = () -> true;
     private volatile int laggingCheckCount;
     /** Entries through this index are published even if this node has not seen their cut. */
     private volatile long overdueIndex = -1;
@@ -203,10 +205,15 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         applyListener = listener;
     }
 
+    /** {@link #reportPosition} does nothing while {@code condition} is false. */
+    void setReportCondition(BooleanSupplier condition) {
+        reportCondition = condition;
+    }
+
     /** Reports the applied position to the sequencer, unless a cut already covers it. */
     void reportPosition() {
         ShardReport report = state.buildReport(shardId, getSequencedIndex());
-        if (report != null) {
+        if (report != null && reportCondition.getAsBoolean()) {
             controller.reportShard(report);
         }
     }

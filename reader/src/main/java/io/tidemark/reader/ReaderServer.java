@@ -3,6 +3,7 @@ package io.tidemark.reader;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.api.node.BackgroundThreads;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.NodeContext;
 import io.tidemark.reader.replica.ReplicaSet;
@@ -57,10 +58,8 @@ public final class ReaderServer implements AutoCloseable {
         service = new ReaderRpcService(gate::submitCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
         progressThread = Thread.ofPlatform().daemon().name("reader-progress").unstarted(this::runProgressLoop);
-        warmUpThread = Thread.ofPlatform()
-                .daemon()
-                .name("reader-warm-up")
-                .unstarted(() -> runWarmUp(warmUpDirectory, warmUpDuration));
+        warmUpThread = BackgroundThreads.createFactory("reader-warm-up-")
+                .newThread(() -> runWarmUp(warmUpDirectory, warmUpDuration));
     }
 
     /** Returns at once. Partitions load during the warm-up, and each is advertised when both are finished. */

@@ -23,6 +23,8 @@ import io.tidemark.text.Embedding;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +38,11 @@ import java.util.Random;
 final class WarmUp implements ResponseSink {
     private static final Duration MAX_DURATION = Duration.ofSeconds(20);
     private static final long COLLECTION_ID = 1;
+    private static final long CLIENT_VECTOR_COLLECTION_ID = 2;
+    private static final int CLIENT_VECTOR_DIMENSION_COUNT = 128;
+    /** In the vector lane, one of this many mutations and calls uses a client vector. */
+    private static final int CLIENT_VECTOR_INTERVAL = 8;
+
     private static final int DOCUMENT_COUNT = 8192;
     private static final int VOCABULARY_SIZE = 20_000;
     private static final int MUTATIONS_PER_ROUND = 32;
@@ -96,6 +103,10 @@ final class WarmUp implements ResponseSink {
                             .build()
                             .toByteString());
         }
+        if (!operation.getIsDelete() && usesClientVector()) {
+            operation.setVector(createClientVector());
+            return new Mutation(++commitTs, CLIENT_VECTOR_COLLECTION_ID, operation.build());
+        }
         return new Mutation(++commitTs, COLLECTION_ID, operation.build());
     }
 
@@ -116,6 +127,10 @@ final class WarmUp implements ResponseSink {
                     .setVector(ByteString.copyFrom(Embedding.embedText(text)))
                     .setHitCount(hitCount)
                     .setCollectionPartitionCount(random.nextBoolean() ? 1 : LARGE_PARTITION_COUNT);
+            if (usesClientVector()) {
+                request.setCollectionId(CLIENT_VECTOR_COLLECTION_ID);
+                vector.clearVector().setFloatVector(createClientVector());
+            }
             request.setVector(isFiltered ? vector.setFilter(filter) : vector);
         } else if (random.nextBoolean()) {
             KeywordRequest.Builder keyword = KeywordRequest.newBuilder()
@@ -126,6 +141,19 @@ final class WarmUp implements ResponseSink {
             request.setFetch(FetchRequest.newBuilder().addIds(createId()).addPartitions(0));
         }
         return request.build();
+    }
+
+    private boolean usesClientVector() {
+        return lane.lane() == Lane.VECTOR && random.nextInt(CLIENT_VECTOR_INTERVAL) == 0;
+    }
+
+    private ByteString createClientVector() {
+        ByteBuffer components =
+                ByteBuffer.allocate(CLIENT_VECTOR_DIMENSION_COUNT * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        while (components.hasRemaining()) {
+            components.putFloat(random.nextFloat(-1, 1));
+        }
+        return ByteString.copyFrom(components.flip());
     }
 
     private ByteString createId() {

@@ -24,6 +24,9 @@ public final class BackgroundThreads {
     /** A tenth of a normal thread's weight, so background work still advances on a saturated machine. */
     private static final int NICE_VALUE = 10;
 
+    /** A ninth of a search thread's weight. */
+    private static final int COMPILER_NICE_VALUE = 15;
+
     private BackgroundThreads() {}
 
     public static ThreadFactory createFactory(String namePrefix) {
@@ -62,7 +65,7 @@ public final class BackgroundThreads {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
                 if (Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
-                    lowerPriority(Integer.parseInt(thread.getFileName().toString()), NICE_VALUE);
+                    lowerPriority(Integer.parseInt(thread.getFileName().toString()), COMPILER_NICE_VALUE);
                 }
             }
         } catch (IOException e) {

@@ -65,6 +65,9 @@ record NodePlan(
                 + Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP));
         if (!needsOptimizingCompiler(mainRole)) {
             command.add("-XX:TieredStopAtLevel=1");
+        } else {
+            // The default lets one restarted reader's JIT take three of eight cores from the nodes that carry its load.
+            command.add("-XX:CICompilerCount=" + Math.max(2, processorCount / 2));
         }
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "node"));

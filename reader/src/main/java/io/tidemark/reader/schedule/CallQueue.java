@@ -22,11 +22,15 @@ final class CallQueue {
     static final int MAX_CALL_COUNT = 8192;
     static final long MAX_BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    static final long MAX_UNSHARED_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+    /** A larger vector batch costs no less for each search, so it is not waited for. */
+    private static final int EFFICIENT_BATCH_SIZE = 32;
+
     private static final int BATCH_INTERVAL_FACTOR = 4;
     private static final int MAX_LOOKUP_ID_COUNT = 128;
     private static final int MAX_LOOKUP_BATCH_SIZE = 32;
     /** A queue that has not been empty for this long is overloaded; a shorter one is absorbing a burst. */
-    private static final long STANDING_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long STANDING_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(3);
     /** Under overload a search may spend this fraction of its timeout in the queue: 62 ms by default. */
     private static final int OVERLOAD_TIMEOUT_DIVISOR = 16;
 
@@ -37,6 +41,9 @@ final class CallQueue {
     private final Deque<Call> lookups = new ArrayDeque<>();
     private final Deque<Call> searches = new ArrayDeque<>();
     private int runningSearchBatchCount;
+    /** The searches at the head that an earlier batch left for other threads. They do not wait for the interval. */
+    private int dueCallCount;
+
     private long lastEmptyNanos;
     private long nextBatchNanos;
     private double meanBatchNanos;
@@ -77,7 +84,41 @@ final class CallQueue {
         if (searches.isEmpty() || runningSearchBatchCount >= searchConcurrency.getAsInt()) {
             return NO_WORK;
         }
-        return searches.size() >= maxBatchSize ? 0 : Math.max(0, nextBatchNanos - nowNanos);
+        return dueCallCount > 0 || searches.size() >= Math.min(EFFICIENT_BATCH_SIZE, getFullBatchSize())
+                ? 0
+                : Math.max(0, nextBatchNanos - nowNanos);
+    }
+
+    private int getFullBatchSize() {
+        return searches.element().getRequest().hasVector() ? maxBatchSize : getUnsharedBatchSize();
+    }
+
+    /** Searches that share no scan share only a wake-up, so slow ones are spread over the threads. */
+    private int getUnsharedBatchSize() {
+        double callNanos = Math.max(1, meanBatchNanos) / meanBatchSize;
+        return (int) Math.clamp(MAX_UNSHARED_BATCH_NANOS / callNanos, 1, maxBatchSize);
+    }
+
+    /** Takes the oldest searches, and the vector searches that can share a scan with the first. */
+    private List<Call> removeSearches() {
+        int queuedCount = searches.size();
+        int candidateCount = dueCallCount > 0 ? dueCallCount : Math.min(queuedCount, getFullBatchSize());
+        List<Call> calls = removeCalls(searches, Math.min(candidateCount, getUnsharedBatchSize()));
+        dueCallCount = 0;
+        if (calls.isEmpty() || !calls.getFirst().getRequest().hasVector()) {
+            return calls;
+        }
+        long collectionId = calls.getFirst().getRequest().getCollectionId();
+        List<Call> skippedCalls = new ArrayList<>();
+        while (queuedCount - searches.size() < candidateCount) {
+            Call call = searches.remove();
+            if (!call.isCancelled()) {
+                (call.getRequest().getCollectionId() == collectionId ? calls : skippedCalls).add(call);
+            }
+        }
+        skippedCalls.reversed().forEach(searches::addFirst);
+        dueCallCount = skippedCalls.size();
+        return calls;
     }
 
     /** The caller passes the result to {@link #finishBatch}. */
@@ -91,7 +132,7 @@ final class CallQueue {
         }
         runningSearchBatchCount++;
         nextBatchNanos = nowNanos + Math.min(MAX_BATCH_INTERVAL_NANOS, (long) (BATCH_INTERVAL_FACTOR * meanBatchNanos));
-        return new Batch(removeCalls(searches, maxBatchSize), true, nowNanos);
+        return new Batch(removeSearches(), true, nowNanos);
     }
 
     void finishBatch(Batch batch, long nowNanos) {

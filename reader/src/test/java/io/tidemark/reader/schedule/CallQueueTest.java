@@ -3,11 +3,13 @@ package io.tidemark.reader.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.FetchRequest;
+import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Drives the policy with one simulated worker on a virtual clock. */
@@ -55,6 +57,47 @@ class CallQueueTest {
         assertThat(queue.getDelayNanos(0)).isEqualTo(CallQueue.NO_WORK);
         queue.offerCall(fetch, 0);
         assertThat(queue.startBatch(0).calls()).containsExactly(fetch);
+    }
+
+    @Test
+    void slowKeywordSearchesAreSpreadOverTheThreads() {
+        CallQueue queue = createQueueOfSlowSearches();
+        ReaderRequest keyword = SEARCH.toBuilder()
+                .setKeyword(KeywordRequest.getDefaultInstance())
+                .build();
+        for (int i = 0; i < 8; i++) {
+            queue.offerCall(new Call(keyword, null, 0), 0);
+        }
+
+        for (int thread = 0; thread < 4; thread++) {
+            assertThat(queue.startBatch(0).calls()).hasSize(2);
+        }
+    }
+
+    @Test
+    void slowVectorSearchesAreBatchedByCollection() {
+        CallQueue queue = createQueueOfSlowSearches();
+        for (int collectionId : List.of(1, 2, 3, 1, 4, 5, 1, 3)) {
+            queue.offerCall(
+                    new Call(SEARCH.toBuilder().setCollectionId(collectionId).build(), null, 0), 0);
+        }
+
+        for (List<Long> expectedIds : List.of(List.of(1L, 2L, 1L, 1L), List.of(3L, 4L, 3L), List.of(5L))) {
+            assertThat(queue.startBatch(0).calls())
+                    .map(call -> call.getRequest().getCollectionId())
+                    .isEqualTo(expectedIds);
+        }
+    }
+
+    /** Returns a queue for four threads that has seen, before time 0, searches of which two fill a batch. */
+    private static CallQueue createQueueOfSlowSearches() {
+        long startNanos = -10_000 * MILLISECOND;
+        CallQueue queue = new CallQueue(16, () -> 4, startNanos);
+        for (long nowNanos = startNanos; nowNanos < 0; nowNanos += 100 * MILLISECOND) {
+            queue.offerCall(new Call(SEARCH, null, nowNanos), nowNanos);
+            queue.finishBatch(queue.startBatch(nowNanos), nowNanos + CallQueue.MAX_UNSHARED_BATCH_NANOS / 2);
+        }
+        return queue;
     }
 
     @Test

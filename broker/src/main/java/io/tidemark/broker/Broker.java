@@ -64,7 +64,7 @@ public final class Broker implements AutoCloseable {
         List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
                         view,
                         collections,
-                        new WriteService(view, log, collections, readers),
+                        new WriteService(view, log, collections, readers, admission),
                         new SearchService(
                                 view, opener, freshness, config.settings().snapshotRetention()),
                         new DocumentService(view, opener))

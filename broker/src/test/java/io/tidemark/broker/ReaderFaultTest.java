@@ -110,6 +110,24 @@ class ReaderFaultTest extends BrokerFixture {
     }
 
     @Test
+    void refusalNamesThePartitionThatTheReadHasWaitedFor() throws IOException, InterruptedException {
+        replaceReaders(List.of(LOW_PARTITIONS, HIGH_PARTITIONS));
+        keywordReaders.forEach(
+                reader -> reader.interceptor = (request, response) -> createFailure(ErrorCode.OVERLOADED));
+        vectorReaders.getLast().stopServer();
+        waitUntil(() -> sendSearch(Map.of("timeout_ms", 50)).raw().body().contains("partition 4 (vector lane)"));
+        CompletableFuture<String> message = CompletableFuture.supplyAsync(
+                () -> sendSearch(Map.of("timeout_ms", 30_000)).requireError(429, "overloaded"),
+                Thread::startVirtualThread);
+        // Long enough for the read above to arrive during the outage.
+        sendSearch(Map.of("timeout_ms", 1_000));
+
+        vectorReaders.getLast().restartServer();
+
+        assertThat(message.join()).contains("no replica served partition 4 (vector lane)");
+    }
+
+    @Test
     void passesOnOverloadWhenEveryReplicaRefuses() {
         BiFunction<ReaderRequest, ReaderResponse, ReaderResponse> refusal =
                 (request, response) -> createFailure(ErrorCode.OVERLOADED);

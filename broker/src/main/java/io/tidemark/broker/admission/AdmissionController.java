@@ -1,35 +1,44 @@
 package io.tidemark.broker.admission;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.fanout.Deadline;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Admits reads up to an adaptive concurrency limit and queues the rest. A burst may wait for most of its timeout. A
- * queue that does not drain means overload: then a read waits only briefly, and the newest goes first, so that admitted
- * reads stay fast. See {@code journal/admission.md}.
+ * Admits reads up to an adaptive concurrency limit and queues the rest. A burst may wait for most of its timeout. Under
+ * overload a read waits only briefly, the limit aims at a lower latency, and writes are shed too, so that admitted requests
+ * stay fast. See {@code journal/admission.md}.
  */
 public final class AdmissionController {
-    private static final long STANDING_QUEUE_NANOS = Duration.ofMillis(700).toNanos();
-    /** A queue that empties only because its reads were refused has not drained. */
-    private static final long REFUSAL_MEMORY_NANOS = Duration.ofMillis(100).toNanos();
-
+    /** From this age of the queue the newest read goes first, because it can still be on time. */
     private static final long NEWEST_FIRST_NANOS = Duration.ofMillis(100).toNanos();
+
     private static final int OVERLOAD_TIMEOUT_DIVISOR = 50;
     private static final int MAX_QUEUE_LENGTH = 4_096;
 
+    private static final int MAX_RESUMED_READ_COUNT = 3;
+    /** A resumed read stops waiting for its turn when this fraction of its timeout remains. */
+    private static final int RESUMED_TIMEOUT_DIVISOR = 5;
+
+    private static final long MAX_RESUMED_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Semaphore resumedReads = new Semaphore(MAX_RESUMED_READ_COUNT);
     private final ReentrantLock lock = new ReentrantLock();
     // Guarded by lock.
-    private final ConcurrencyLimit limit = new ConcurrencyLimit();
+    private final ConcurrencyLimit limit = new ConcurrencyLimit(System.nanoTime());
     private final SequencedSet<Permit> queue = new LinkedHashSet<>();
-    private long queueStartNanos;
-    private long lastRefusalNanos = System.nanoTime() - REFUSAL_MEMORY_NANOS;
+    private final OverloadDetector detector = new OverloadDetector(System.nanoTime());
+    private final WriteBudget writeBudget = new WriteBudget(System.nanoTime());
     private int runningCount;
+    /** Written under the lock. */
+    private volatile boolean isOverloaded;
 
     public int getRunningCount() {
         lock.lock();
@@ -56,15 +65,14 @@ public final class AdmissionController {
         long waitNanos = deadline.getRemainingNanos() / 4 * 3;
         lock.lock();
         try {
+            detector.recordArrival();
+            updateOverload(nowNanos);
             if (runningCount < limit.getLimit()) {
                 permit.markGranted(nowNanos);
                 return permit;
             }
-            if (queue.isEmpty() && nowNanos - lastRefusalNanos >= REFUSAL_MEMORY_NANOS) {
-                queueStartNanos = nowNanos;
-            }
             long maxQueueLength = MAX_QUEUE_LENGTH;
-            if (nowNanos - queueStartNanos > STANDING_QUEUE_NANOS) {
+            if (detector.isOverloaded()) {
                 evictExpiredReads(nowNanos);
                 waitNanos = Math.min(waitNanos, permit.overloadWaitNanos);
                 // Half of the reads that can start within the wait. The rest are refused without the cost of parking.
@@ -83,10 +91,69 @@ public final class AdmissionController {
         return permit;
     }
 
+    /**
+     * As {@link #acquirePermit}, for a read that has waited for a replica. Those reads all resume at the same instant, so they
+     * run a few at a time for as long as their timeouts allow.
+     */
+    public Permit acquirePermitAfterOutage(Deadline deadline) {
+        long waitNanos = deadline.getRemainingNanos() - deadline.getTimeoutNanos() / RESUMED_TIMEOUT_DIVISOR;
+        if (!Uninterruptibles.tryAcquireUninterruptibly(
+                resumedReads, Duration.ofNanos(Math.min(waitNanos, MAX_RESUMED_WAIT_NANOS)))) {
+            return acquirePermit(deadline);
+        }
+        try {
+            Permit permit = acquirePermit(deadline);
+            permit.isResumed = true;
+            return permit;
+        } catch (TidemarkException e) {
+            resumedReads.release();
+            throw e;
+        }
+    }
+
+    /** Throws {@code overloaded} if this broker sheds many reads, and the writes exceed their share of the capacity. */
+    public void admitWrite() {
+        if (!isOverloaded) {
+            return;
+        }
+        lock.lock();
+        try {
+            long nowNanos = System.nanoTime();
+            updateOverload(nowNanos);
+            if (detector.isSevere() && !writeBudget.tryAcquireWrite(detector.getCompletionRate(), nowNanos)) {
+                throw new TidemarkException(
+                        ErrorCode.OVERLOADED,
+                        "The cluster is at capacity, so this broker limits reads and writes; retry after the"
+                                + " Retry-After interval, or send more documents in each request");
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void updateOverload(long nowNanos) {
+        detector.updateState(queue.isEmpty(), nowNanos);
+        if (detector.isOverloaded() != isOverloaded) {
+            isOverloaded = detector.isOverloaded();
+            if (isOverloaded && detector.isSurge()) {
+                limit.halveLimit();
+            }
+        }
+        limit.setOverloadSevere(detector.isSevere(), nowNanos);
+    }
+
+    /** Outside overload, a read that has used a third of its timeout goes first, so that none is starved into a refusal. */
+    private Permit removeNextRead(long nowNanos) {
+        Permit oldest = queue.getFirst();
+        boolean isStarved = !isOverloaded && nowNanos - oldest.requestNanos > oldest.timeoutNanos / 3;
+        return isStarved || (!isOverloaded && detector.getQueueAgeNanos(nowNanos) <= NEWEST_FIRST_NANOS)
+                ? queue.removeFirst()
+                : queue.removeLast();
+    }
+
     /** Ends the long waits that began before the overload was recognized. */
     private void evictExpiredReads(long nowNanos) {
         while (!queue.isEmpty() && nowNanos - queue.getFirst().requestNanos > queue.getFirst().overloadWaitNanos) {
-            lastRefusalNanos = nowNanos;
             queue.removeFirst().wakeOwner();
         }
     }
@@ -107,7 +174,7 @@ public final class AdmissionController {
     }
 
     private TidemarkException refuseRead(long nowNanos) {
-        lastRefusalNanos = nowNanos;
+        detector.recordRefusal(nowNanos);
         return new TidemarkException(
                 ErrorCode.OVERLOADED,
                 "The cluster is at capacity: this broker already runs " + runningCount
@@ -120,6 +187,7 @@ public final class AdmissionController {
         private final long requestNanos = System.nanoTime();
         private final long timeoutNanos;
         private final long overloadWaitNanos;
+        private boolean isResumed;
         private int limitAtGrant;
         private long grantNanos;
         private volatile boolean isQueued;
@@ -157,16 +225,20 @@ public final class AdmissionController {
                 return;
             }
             isHeld = false;
+            if (isResumed) {
+                resumedReads.release();
+            }
             long nowNanos = System.nanoTime();
             lock.lock();
             try {
                 if (recordsLatency) {
+                    detector.recordCompletion();
                     limit.recordRead(grantNanos, nowNanos, timeoutNanos, limitAtGrant, runningCount);
                 }
                 runningCount--;
+                updateOverload(nowNanos);
                 while (runningCount < limit.getLimit() && !queue.isEmpty()) {
-                    Permit next =
-                            nowNanos - queueStartNanos > NEWEST_FIRST_NANOS ? queue.removeLast() : queue.removeFirst();
+                    Permit next = removeNextRead(nowNanos);
                     next.markGranted(nowNanos);
                     next.wakeOwner();
                 }

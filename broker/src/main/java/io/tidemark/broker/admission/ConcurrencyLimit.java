@@ -14,12 +14,29 @@ final class ConcurrencyLimit {
     static final int MIN_LIMIT = 16;
 
     static final long TARGET_LATENCY_NANOS = Duration.ofMillis(110).toNanos();
+    /**
+     * The target under overload. Throughput then matters less than the slowest admitted reads, which take
+     * about twice the 90th percentile.
+     */
+    static final long OVERLOAD_TARGET_LATENCY_NANOS = Duration.ofMillis(55).toNanos();
+
     /** A read with a longer timeout is expected to be slower, in proportion. */
     private static final long REFERENCE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final long WINDOW_NANOS = Duration.ofMillis(150).toNanos();
     /** The limit falls only if this many consecutive windows were slow, so one pause does not lower it. */
     private static final int HISTORY_LENGTH = 4;
+
+    /** Added to each estimate under overload. Without an additive term, the brokers' limits would not converge. */
+    private static final int FAIRNESS_READ_COUNT = 8;
+
+    /**
+     * The lower target can itself sustain an overload where reads are slow without queueing. So the normal target is tried at
+     * this interval, until the overload ends or the latency comes close to that target.
+     */
+    static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
+
+    private static final double PROBE_HEADROOM_FACTOR = 1.15;
 
     private static final int INITIAL_LIMIT = 64;
     private static final int MAX_LIMIT = 4_096;
@@ -31,8 +48,14 @@ final class ConcurrencyLimit {
     private int windowIndex;
     private int peakConcurrency;
     private long windowStartNanos;
+    private boolean isOverloadSevere;
+    /** During a severe overload, the start of the current or next probe. */
+    private long probeStartNanos;
 
-    ConcurrencyLimit() {
+    private long lastSevereNanos;
+
+    ConcurrencyLimit(long nowNanos) {
+        lastSevereNanos = nowNanos - PROBE_INTERVAL_NANOS;
         Arrays.fill(windowEstimates, INITIAL_LIMIT);
     }
 
@@ -40,31 +63,56 @@ final class ConcurrencyLimit {
         return limit;
     }
 
+    void setOverloadSevere(boolean isSevere, long nowNanos) {
+        if (isSevere) {
+            // An overload that returns at once is the same one, so a probe continues.
+            if (nowNanos - lastSevereNanos > OverloadDetector.OVERLOAD_MEMORY_NANOS) {
+                probeStartNanos = nowNanos + PROBE_INTERVAL_NANOS;
+            }
+            lastSevereNanos = nowNanos;
+        }
+        isOverloadSevere = isSevere;
+    }
+
+    /** For the start of a surge, whose refusals and writes take capacity before any latency shows it. */
+    void halveLimit() {
+        limit = Math.max(MIN_LIMIT, limit / 2);
+    }
+
     /** @param limitAtStart the limit when the read was admitted, which is the one that its latency judges */
     void recordRead(long startNanos, long endNanos, long timeoutNanos, int limitAtStart, int concurrency) {
         if (sampleCount == 0) {
             windowStartNanos = endNanos;
         }
-        double targetNanos = TARGET_LATENCY_NANOS * Math.max(1, (double) timeoutNanos / REFERENCE_TIMEOUT_NANOS);
+        boolean isProbing = isOverloadSevere && windowStartNanos - probeStartNanos >= 0;
+        boolean isStrict = isOverloadSevere && !isProbing;
+        double targetNanos = (isStrict ? OVERLOAD_TARGET_LATENCY_NANOS : TARGET_LATENCY_NANOS)
+                * Math.max(1, (double) timeoutNanos / REFERENCE_TIMEOUT_NANOS);
         readEstimates[sampleCount++] = limitAtStart * targetNanos / Math.max(1, endNanos - startNanos);
         peakConcurrency = Math.max(peakConcurrency, concurrency);
         boolean isWindowOver = sampleCount >= MIN_LIMIT && endNanos - windowStartNanos >= WINDOW_NANOS;
         if (isWindowOver || sampleCount == readEstimates.length) {
             Arrays.sort(readEstimates, 0, sampleCount);
-            updateLimit(readEstimates[sampleCount / 10]);
+            double estimate = readEstimates[sampleCount / 10];
+            if (isProbing && estimate < PROBE_HEADROOM_FACTOR * limit) {
+                probeStartNanos = endNanos + PROBE_INTERVAL_NANOS;
+            }
+            updateLimit(isStrict ? estimate + FAIRNESS_READ_COUNT : estimate, isStrict);
             sampleCount = 0;
             peakConcurrency = 0;
         }
     }
 
-    private void updateLimit(double estimate) {
+    private void updateLimit(double estimate, boolean isStrict) {
         // Slow reads far below the limit, as on a cold JVM, are not caused by queueing.
         windowEstimates[windowIndex] = 2 * peakConcurrency >= limit ? estimate : limit;
         windowIndex = (windowIndex + 1) % HISTORY_LENGTH;
-        double bestEstimate = Arrays.stream(windowEstimates).max().orElseThrow();
+        double bestEstimate =
+                isStrict ? estimate : Arrays.stream(windowEstimates).max().orElseThrow();
         if (bestEstimate < limit) {
             limit = (int) Math.max(MIN_LIMIT, Math.max(bestEstimate, limit * 0.75));
-        } else if (estimate > limit && peakConcurrency >= limit) {
+        } else if (estimate > limit && (peakConcurrency >= limit || limit < INITIAL_LIMIT)) {
+            // A limit that an overload has lowered recovers even if it is not reached, or the next burst would queue.
             limit = (int) Math.min(MAX_LIMIT, limit + Math.min(limit, Math.ceil((estimate - limit) / 4)));
         }
     }

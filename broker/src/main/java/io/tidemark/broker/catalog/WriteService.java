@@ -12,6 +12,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.fanout.ReplicaSet;
@@ -24,15 +25,24 @@ public final class WriteService {
     private static final long FLOOD_RECHECK_NANOS = 50_000_000;
     /** Smaller writes are a partition's ordinary traffic, which must not wait behind a flood. */
     private static final int MIN_PACED_OPERATION_COUNT = 100;
+    /** Writes this large, to a collection of one partition, are a bulk load and start slowly. */
+    private static final int MIN_BULK_OPERATION_COUNT = 500;
 
     private final ClusterView view;
     private final LogClient log;
     private final CollectionService collections;
     private final ReaderPool readers;
+    private final AdmissionController admission;
     private final WriteLimiter limiter = new WriteLimiter(System.nanoTime());
     private final QueryActivity queries = new QueryActivity(System.nanoTime());
 
-    public WriteService(ClusterView view, LogClient log, CollectionService collections, ReaderPool readers) {
+    public WriteService(
+            ClusterView view,
+            LogClient log,
+            CollectionService collections,
+            ReaderPool readers,
+            AdmissionController admission) {
+        this.admission = admission;
         this.view = view;
         this.log = log;
         this.collections = collections;
@@ -41,6 +51,7 @@ public final class WriteService {
 
     /** Returns the {@code commit_ts}. Any refusal but {@code commit_unknown} means that the write never commits. */
     public long commitWrite(String name, WriteRequest request, Deadline deadline) {
+        admission.admitWrite();
         while (true) {
             Collection collection = collections.getCollection(name, deadline);
             try {
@@ -77,11 +88,12 @@ public final class WriteService {
             partitions.add(partition);
             record.addOperations(operation.setPartition(partition));
         }
-        partitions.forEachEntry((partition, operationCount) -> checkBacklog(partition, operationCount, deadline));
+        partitions.forEachEntry(
+                (partition, operationCount) -> checkBacklog(collection, partition, operationCount, deadline));
         return record.build();
     }
 
-    private void checkBacklog(int partition, int operationCount, Deadline deadline) {
+    private void checkBacklog(Collection collection, int partition, int operationCount, Deadline deadline) {
         for (Lane lane : ReaderPool.LANES) {
             ReplicaSet replicas = readers.getReplicaSet(lane, partition);
             if (replicas.isOverloaded()) {
@@ -93,6 +105,9 @@ public final class WriteService {
             // Pacing leaves CPU for queries. Without any, a bulk load is held only while the readers lag.
             if (operationCount >= MIN_PACED_OPERATION_COUNT
                     && queries.isBusy(readers.getRoundCount(), System.nanoTime())) {
+                if (collection.getPartitionCount() == 1 && operationCount >= MIN_BULK_OPERATION_COUNT) {
+                    replicas.startLoadSlowly();
+                }
                 paceWrite(replicas, operationCount, deadline);
             }
             awaitReaders(replicas, deadline);

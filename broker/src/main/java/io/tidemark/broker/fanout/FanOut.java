@@ -24,6 +24,7 @@ public final class FanOut implements AutoCloseable {
     private final Runnable stallListener;
     private final Thread owner = Thread.currentThread();
     private final List<Round> rounds = new ArrayList<>();
+    private final BitSet readPartitions = new BitSet();
     private final AtomicInteger pendingCallCount = new AtomicInteger();
     private volatile boolean wakesOnEveryResponse;
     private long wakeupNanos;
@@ -42,11 +43,13 @@ public final class FanOut implements AutoCloseable {
     }
 
     public Round startRound(Lane lane, BitSet partitions, RequestFactory requestFactory) {
+        readPartitions.or(partitions);
         return addRound(new Round(this, lane, partitions, requestFactory, false));
     }
 
     /** Starts a round that is abandoned instead of being split between readers, also on failover. */
     public Round startSingleReaderRound(Lane lane, BitSet partitions, RequestFactory requestFactory) {
+        readPartitions.or(partitions);
         return addRound(new Round(this, lane, partitions, requestFactory, true));
     }
 
@@ -78,6 +81,10 @@ public final class FanOut implements AutoCloseable {
     /** Adds the fields that all calls share, and counts the call as pending. */
     ReaderRequest.Builder prepareCall(ReaderRequest.Builder request, BitSet partitions) {
         pendingCallCount.incrementAndGet();
+        return addSharedFields(request, partitions);
+    }
+
+    ReaderRequest.Builder addSharedFields(ReaderRequest.Builder request, BitSet partitions) {
         for (int partition = partitions.nextSetBit(0);
                 partition >= 0;
                 partition = partitions.nextSetBit(partition + 1)) {
@@ -117,6 +124,14 @@ public final class FanOut implements AutoCloseable {
     }
 
     private void awaitRounds(List<Round> awaited) {
+        try {
+            advanceUntilFinished(awaited);
+        } catch (TidemarkException e) {
+            throw pool.addOutages(e, readPartitions, deadline);
+        }
+    }
+
+    private void advanceUntilFinished(List<Round> awaited) {
         while (true) {
             long nowNanos = System.nanoTime();
             long remainingNanos = deadline.getRemainingNanos();

@@ -12,7 +12,11 @@ final class FloodPacer {
     private static final double DECREASE_FACTOR = 0.25;
     private static final double MIN_OPERATIONS_PER_NANO = 1000 / 1e9;
 
+    /** A load that has paused for this long starts slowly again. */
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     // Guarded by this.
+    private boolean isInSlowStart;
     private double floodOperationsPerNano = Double.POSITIVE_INFINITY;
     private long floodNanos;
     private long nextWriteNanos;
@@ -21,8 +25,20 @@ final class FloodPacer {
 
     FloodPacer(long nowNanos) {
         floodNanos = nowNanos - WINDOW_NANOS;
-        nextWriteNanos = nowNanos;
+        nextWriteNanos = nowNanos - IDLE_NANOS;
         windowStartNanos = nowNanos;
+    }
+
+    /**
+     * Begins a new load at the lowest rate. Readers report a flood only after seconds of it, in which it takes the queries'
+     * CPU. Until they report one, writes are delayed but not refused.
+     */
+    synchronized void startSlowlyIfIdle(long nowNanos) {
+        if (nowNanos - nextWriteNanos >= IDLE_NANOS) {
+            isInSlowStart = true;
+            floodOperationsPerNano = MIN_OPERATIONS_PER_NANO;
+            floodNanos = nowNanos;
+        }
     }
 
     /**
@@ -35,8 +51,9 @@ final class FloodPacer {
             double recentRate = (double) windowOperationCount / Math.max(1, nowNanos - windowStartNanos);
             floodOperationsPerNano = Math.max(MIN_OPERATIONS_PER_NANO, DECREASE_FACTOR * recentRate);
             floodNanos = nowNanos;
+            isInSlowStart = false;
         }
-        long waitNanos = Math.max(0, nextWriteNanos - nowNanos);
+        long waitNanos = Math.clamp(nextWriteNanos - nowNanos, 0, isInSlowStart ? maxWaitNanos : Long.MAX_VALUE);
         if (waitNanos <= maxWaitNanos) {
             recordOperations(operationCount, nowNanos);
             double rate = floodOperationsPerNano * Math.pow(2, (nowNanos - floodNanos) / DOUBLING_NANOS);

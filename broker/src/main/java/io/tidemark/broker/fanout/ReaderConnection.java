@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -35,9 +34,6 @@ final class ReaderConnection {
     /** A reader sends a message at least every 200 ms. */
     private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
 
-    /** A restarted reader is slow until its JIT has compiled the lane, so its share of calls grows over this time. */
-    private static final long SLOW_START_NANOS = Duration.ofSeconds(30).toNanos();
-
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int INBOUND_MESSAGE_WINDOW = 64;
 
@@ -46,6 +42,7 @@ final class ReaderConnection {
     private final Supplier<Channel> channelSupplier;
     private final Consumer<ReaderProgress> progressListener;
     private final LatencyEstimate latency = new LatencyEstimate(System.nanoTime());
+    private final SlowStart slowStart = new SlowStart(System.nanoTime());
     private final AtomicLong lastCallId = new AtomicLong();
     private final Map<Long, Consumer<ReaderResponse>> callbacks = new ConcurrentHashMap<>();
 
@@ -63,7 +60,7 @@ final class ReaderConnection {
 
     private volatile ServedPartitions servedPartitions = ServedPartitions.NONE;
     private volatile long lastMessageNanos = System.nanoTime() - SILENCE_TIMEOUT_NANOS;
-    private volatile long servingStartNanos = System.nanoTime();
+    private volatile boolean hasReportedProgress;
     private volatile boolean isSuspected;
 
     ReaderConnection(
@@ -102,9 +99,8 @@ final class ReaderConnection {
         return getSilenceNanos(nowNanos) < SILENCE_TIMEOUT_NANOS;
     }
 
-    /** Returns true with a probability that falls to zero after the reader has started to serve. */
-    boolean isWarmingUp(long nowNanos) {
-        return nowNanos - servingStartNanos < ThreadLocalRandom.current().nextLong(SLOW_START_NANOS);
+    SlowStart getSlowStart() {
+        return slowStart;
     }
 
     boolean isSuspected() {
@@ -269,9 +265,11 @@ final class ReaderConnection {
             lastMessageNanos = System.nanoTime();
             isSuspected = false;
             if (batch.hasProgress()) {
-                if (servedPartitions.isEmpty()) {
-                    servingStartNanos = System.nanoTime();
+                // A reader that serves at the first contact has been running for longer than this broker.
+                if (servedPartitions.isEmpty() && hasReportedProgress) {
+                    slowStart.startColdPhase(System.nanoTime());
                 }
+                hasReportedProgress = true;
                 servedPartitions = ServedPartitions.fromProgress(batch.getProgress(), lane);
                 progressListener.accept(batch.getProgress());
             }

@@ -3,17 +3,22 @@ package io.tidemark.broker.fanout;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.grpc.Channel;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The connections to all assigned readers, by lane and partition. */
@@ -25,6 +30,8 @@ public final class ReaderPool implements AutoCloseable {
     private static final int MAX_UNPACED_READER_COUNT = 32;
     /** The budget for messages that carry only progress. Heartbeats, about 7 a second from each reader, can exceed it. */
     private static final int PROGRESS_MESSAGES_PER_SECOND = 2_000;
+
+    private static final int MAX_NAMED_OUTAGE_COUNT = 3;
 
     private final int partitionCount;
     private final Function<String, Channel> channelsByAddress;
@@ -62,6 +69,42 @@ public final class ReaderPool implements AutoCloseable {
     /** Returns how many rounds of calls this broker has started. */
     public long getRoundCount() {
         return roundCount.sum();
+    }
+
+    /**
+     * Adds the partitions that had an outage during a read to its refusal. The step that runs out of time is often a later
+     * one, on healthy readers.
+     */
+    public TidemarkException addOutages(TidemarkException refusal, BitSet partitions, Deadline deadline) {
+        if (refusal.getCode() != ErrorCode.DEADLINE_EXCEEDED
+                && refusal.getCode() != ErrorCode.OVERLOADED
+                && refusal.getCode() != ErrorCode.UNAVAILABLE) {
+            return refusal;
+        }
+        String names = listOutages(partitions, deadline).stream()
+                .limit(MAX_NAMED_OUTAGE_COUNT)
+                .map(ReplicaSet::toString)
+                .collect(Collectors.joining(", "));
+        return names.isEmpty()
+                ? refusal
+                : new TidemarkException(
+                        refusal.getCode(), refusal.getMessage() + ". During this read, no replica served " + names);
+    }
+
+    /** Returns the replica sets of {@code partitions} that had an outage since the read arrived. */
+    public List<ReplicaSet> listOutages(BitSet partitions, Deadline deadline) {
+        List<ReplicaSet> outages = new ArrayList<>();
+        for (int partition = partitions.nextSetBit(0);
+                partition >= 0;
+                partition = partitions.nextSetBit(partition + 1)) {
+            for (Lane lane : LANES) {
+                ReplicaSet replicas = getReplicaSet(lane, partition);
+                if (replicas.hadOutageSince(deadline.arrivalNanos())) {
+                    outages.add(replicas);
+                }
+            }
+        }
+        return outages;
     }
 
     void countRound() {

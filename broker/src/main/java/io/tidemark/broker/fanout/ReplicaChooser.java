@@ -18,6 +18,7 @@ final class ReplicaChooser {
     private static final int COST_PER_LATENCY_MS = 2;
 
     private static final int WARM_UP_COST = 128;
+    private static final int COLD_COST = 512;
     private static final int SUSPECTED_COST = 1 << 20;
     private static final int BEHIND_COST = 1 << 21;
     private static final int SILENT_COST = 1 << 22;
@@ -48,7 +49,8 @@ final class ReplicaChooser {
                         + (int) (COST_PER_LATENCY_MS * reader.getLatency().getLatencyMs(nowNanos))
                         + (i == 0 ? 0 : NOT_PREFERRED_COST)
                         + (covered.equals(uncovered) ? 0 : NOT_PREFERRED_COST + PARTIAL_COVER_COST)
-                        + (reader.isWarmingUp(nowNanos) ? WARM_UP_COST : 0)
+                        + (reader.getSlowStart().isWarmingUp(nowNanos) ? WARM_UP_COST : 0)
+                        + (reader.getSlowStart().isCold(nowNanos) ? COLD_COST : 0)
                         + (reader.isSuspected() ? SUSPECTED_COST : 0)
                         + (appliedTs < snapshotTs ? BEHIND_COST : 0)
                         + (reader.isResponsive(nowNanos) ? 0 : SILENT_COST);

@@ -77,6 +77,13 @@ public final class ReplicaSet {
         }
     }
 
+    /** Records an outage if no replica responds. */
+    void detectOutage(long nowNanos) {
+        if (getServableTs(nowNanos) == 0) {
+            lastOutageNanos = nowNanos;
+        }
+    }
+
     /** Returns true if a read has waited, after {@code startNanos}, for a replica that was missing or far behind. */
     boolean hadOutageSince(long startNanos) {
         return lastOutageNanos - startNanos > 0;
@@ -105,6 +112,11 @@ public final class ReplicaSet {
             }
         }
         return isFlooded;
+    }
+
+    /** Makes a load that begins now start at the lowest rate. */
+    public void startLoadSlowly() {
+        floodPacer.startSlowlyIfIdle(System.nanoTime());
     }
 
     /** Returns the wait before a large write. A bulk load of many partitions is not paced. */

@@ -96,25 +96,10 @@ public final class Round {
                     "Reader " + first.getName() + " did not answer for " + describePartition(call)
                             + " within timeout_ms " + timeoutMs + "; retry, or raise timeout_ms");
         }
-        return describeLateStart(deadline);
-    }
-
-    private TidemarkException describeLateStart(Deadline deadline) {
-        for (int partition : root.partitions.stream().toArray()) {
-            for (Lane candidate : ReaderPool.LANES) {
-                ReplicaSet replicas = fanOut.getPool().getReplicaSet(candidate, partition);
-                if (replicas.hadOutageSince(deadline.arrivalNanos())) {
-                    return new TidemarkException(
-                            ErrorCode.DEADLINE_EXCEEDED,
-                            "The wait for a replica of " + replicas + " used up timeout_ms " + deadline.timeoutMs()
-                                    + "; retry");
-                }
-            }
-        }
         return new TidemarkException(
                 ErrorCode.DEADLINE_EXCEEDED,
-                "The broker's queue and the read's earlier rounds used most of timeout_ms " + deadline.timeoutMs()
-                        + "; retry, or raise timeout_ms");
+                "The wait for a snapshot, the broker's queue and the read's earlier rounds used most of timeout_ms "
+                        + deadline.timeoutMs() + "; retry, or raise timeout_ms");
     }
 
     private static Call findFirstAttempt(Call call) {
@@ -159,7 +144,7 @@ public final class Round {
         long failoverNanos = fanOut.getDeadline().getTimeoutNanos() / FAILOVER_TIMEOUT_DIVISOR;
         if (targets.isEmpty()) {
             if (!reader.isResponsive(nowNanos)) {
-                fanOut.reportStall();
+                reportStall(call, nowNanos);
             }
         } else if (isSilent || nowNanos - call.startNanos >= failoverNanos) {
             hedgePolicy.recordFailover();
@@ -193,7 +178,7 @@ public final class Round {
             call.isBackingOff = true;
             call.reviewNanos = nowNanos + (MIN_BACKOFF_NANOS << Math.min(call.getDepth(), MAX_BACKOFF_DOUBLINGS));
             if (!hasPendingAncestor(call)) {
-                fanOut.reportStall();
+                reportStall(call, nowNanos);
             }
         }
         if (!targets.isEmpty()) {
@@ -202,6 +187,13 @@ public final class Round {
             }
             replaceCall(call, targets, nowNanos);
         }
+    }
+
+    private void reportStall(Call call, long nowNanos) {
+        call.partitions.stream()
+                .forEach(partition ->
+                        fanOut.getPool().getReplicaSet(lane, partition).detectOutage(nowNanos));
+        fanOut.reportStall();
     }
 
     private void replaceCall(Call call, List<Target> targets, long nowNanos) {
@@ -220,6 +212,32 @@ public final class Round {
                     .startCall(
                             fanOut.prepareCall(requestFactory.createRequest(target.partitions()), target.partitions()),
                             response -> completeCall(replacement, response));
+            if (call.parent == null && !target.reader().getSlowStart().isCold(nowNanos)) {
+                sendShadowCalls(target.partitions(), nowNanos);
+            }
+        }
+    }
+
+    /** Copies a call to the cold replicas of its first partition, and discards their responses. */
+    private void sendShadowCalls(BitSet partitions, long nowNanos) {
+        for (ReaderConnection reader :
+                fanOut.getPool().getReplicaSet(lane, partitions.nextSetBit(0)).getReaders()) {
+            SlowStart slowStart = reader.getSlowStart();
+            if (!slowStart.isCold(nowNanos)) {
+                continue;
+            }
+            BitSet served = reader.getServedPartitions().selectPartitions(partitions, fanOut.getSnapshotTs());
+            if (served.isEmpty()) {
+                continue;
+            }
+            ReaderRequest.Builder request = fanOut.addSharedFields(requestFactory.createRequest(served), served);
+            long hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
+            if (slowStart.tryBeginShadowCall()) {
+                reader.startCall(request, response -> {
+                    long endNanos = System.nanoTime();
+                    slowStart.endShadowCall(!response.hasFailure() && endNanos - hedgeNanos < 0, endNanos);
+                });
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import io.tidemark.broker.fanout.FanOut;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.snapshot.SnapshotSelector;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
@@ -21,6 +22,9 @@ import java.util.function.Supplier;
 
 /** The steps that every read starts with: find the collection, select a snapshot, and pass admission control. */
 public final class ReadOpener {
+    /** A read that has waited less can still be on time. */
+    private static final long MIN_OUTAGE_WAIT_NANOS = Duration.ofMillis(100).toNanos();
+
     private final ClusterView view;
     private final CollectionService collections;
     private final SnapshotSelector selector;
@@ -77,9 +81,19 @@ public final class ReadOpener {
             if (view.isCollectionDropped(collection.getId())) {
                 continue;
             }
-            Permit permit = admission.acquirePermit(deadline);
+            Permit permit = acquirePermit(partitions, deadline);
             FanOut fanOut = new FanOut(readers, collection.getId(), snapshotTs, deadline, permit::releaseEarly);
             return new SnapshotRead(collection, partitions, view.getPartitionCount(), fanOut, permit);
+        }
+    }
+
+    private Permit acquirePermit(BitSet partitions, Deadline deadline) {
+        try {
+            boolean isResumed = System.nanoTime() - deadline.arrivalNanos() > MIN_OUTAGE_WAIT_NANOS
+                    && !readers.listOutages(partitions, deadline).isEmpty();
+            return isResumed ? admission.acquirePermitAfterOutage(deadline) : admission.acquirePermit(deadline);
+        } catch (TidemarkException e) {
+            throw readers.addOutages(e, partitions, deadline);
         }
     }
 

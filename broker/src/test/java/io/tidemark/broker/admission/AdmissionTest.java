@@ -27,8 +27,12 @@ class AdmissionTest {
 
     /** Applies Little's law for a saturated cluster, and returns the final latency. */
     private long saturateCluster(ConcurrencyLimit limit, int readsPerSecond) {
+        return recordSaturatedReads(limit, readsPerSecond, 20 * readsPerSecond);
+    }
+
+    private long recordSaturatedReads(ConcurrencyLimit limit, int readsPerSecond, int readCount) {
         long latencyNanos = 0;
-        for (int i = 0; i < 20 * readsPerSecond; i++) {
+        for (int i = 0; i < readCount; i++) {
             latencyNanos = limit.getLimit() * SECOND_NANOS / readsPerSecond;
             recordReads(limit, readsPerSecond, 1, latencyNanos, limit.getLimit());
         }
@@ -37,7 +41,7 @@ class AdmissionTest {
 
     @Test
     void limitFollowsTheCapacity() {
-        ConcurrencyLimit limit = new ConcurrencyLimit();
+        ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
         for (int readsPerSecond : List.of(2_000, 300, 20_000)) {
             assertThat((double) saturateCluster(limit, readsPerSecond) / ConcurrencyLimit.TARGET_LATENCY_NANOS)
                     .isBetween(0.9, 1.1);
@@ -45,8 +49,56 @@ class AdmissionTest {
     }
 
     @Test
+    void severeOverloadLowersTheLatencyTarget() {
+        ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
+        saturateCluster(limit, 2_000);
+        limit.setOverloadSevere(true, nowNanos);
+        recordSaturatedReads(limit, 2_000, 2_000);
+
+        assertThat(limit.getLimit()).isBetween(110, 125);
+    }
+
+    @Test
+    void probeRaisesALimitThatTheLowerTargetHasSunk() {
+        ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
+        limit.setOverloadSevere(true, nowNanos);
+        long latencyNanos = Duration.ofMillis(80).toNanos();
+        while (nowNanos < ConcurrencyLimit.PROBE_INTERVAL_NANOS - SECOND_NANOS) {
+            recordReads(limit, 500, 1, latencyNanos, limit.getLimit());
+        }
+        assertThat(limit.getLimit()).isLessThan(30);
+
+        while (nowNanos < ConcurrencyLimit.PROBE_INTERVAL_NANOS + 4 * SECOND_NANOS) {
+            recordReads(limit, 500, 1, latencyNanos, limit.getLimit());
+        }
+        assertThat(limit.getLimit()).isGreaterThan(100);
+    }
+
+    @Test
+    void loweredLimitRecoversAtLightLoad() {
+        ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
+        int initialLimit = limit.getLimit();
+        saturateCluster(limit, 100);
+        assertThat(limit.getLimit()).isEqualTo(ConcurrencyLimit.MIN_LIMIT);
+
+        recordReads(limit, 100, 2 * SECOND_NANOS, SECOND_NANOS / 100, 1);
+        assertThat(limit.getLimit()).isGreaterThanOrEqualTo(initialLimit);
+    }
+
+    @Test
+    void readsAfterAnOutageAreAdmittedBeforeTheirTimeout() {
+        AdmissionController admission = new AdmissionController();
+        List<Permit> permits = Stream.generate(() -> admission.acquirePermitAfterOutage(Deadline.startNow(10)))
+                .limit(10)
+                .toList();
+        assertThat(admission.getRunningCount()).isEqualTo(10);
+        permits.forEach(Permit::close);
+        assertThat(admission.getRunningCount()).isZero();
+    }
+
+    @Test
     void onePauseKeepsTheLimit() {
-        ConcurrencyLimit limit = new ConcurrencyLimit();
+        ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
         saturateCluster(limit, 2_000);
         int settledLimit = limit.getLimit();
 
@@ -57,7 +109,7 @@ class AdmissionTest {
 
     @Test
     void fixedWaitsWithinTheTargetDoNotLowerTheLimit() {
-        ConcurrencyLimit limit = new ConcurrencyLimit();
+        ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
         int initialLimit = limit.getLimit();
 
         recordReads(limit, 700, 10 * SECOND_NANOS, Duration.ofMillis(90).toNanos(), initialLimit);
@@ -67,7 +119,7 @@ class AdmissionTest {
 
     @Test
     void slowReadsAtLowConcurrencyKeepTheLimit() {
-        ConcurrencyLimit limit = new ConcurrencyLimit();
+        ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
         int initialLimit = limit.getLimit();
 
         recordReads(limit, 4, 250 * SECOND_NANOS, SECOND_NANOS, 4);

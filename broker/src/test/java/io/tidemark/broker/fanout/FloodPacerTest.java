@@ -33,6 +33,17 @@ class FloodPacerTest {
     }
 
     @Test
+    void slowStartDelaysWritesButRefusesNone() {
+        pacer.startSlowlyIfIdle(nowNanos);
+        assertThat(sendWrites(10)).isBetween(1.0, 1.5);
+        assertThat(pacer.reserveOperations(1000, false, nowNanos, 5)).isEqualTo(5);
+
+        sendWrites(150);
+        pacer.startSlowlyIfIdle(nowNanos);
+        assertThat(sendWrites(2)).isEqualTo(100);
+    }
+
+    @Test
     void refusedWriteReservesNothing() {
         pacer.reserveOperations(1000, true, nowNanos, 0);
 

@@ -1,17 +1,10 @@
 package io.tidemark.benchmarks.failure;
 
+import io.tidemark.benchmarks.failure.OverloadOutcomes.Outcome;
 import io.tidemark.benchmarks.goodput.Gate;
-import io.tidemark.benchmarks.goodput.LatencyDistribution;
 import io.tidemark.benchmarks.goodput.LatencySummary;
 import io.tidemark.benchmarks.goodput.TrialReport;
-import io.tidemark.benchmarks.replay.QueryLabels;
-import io.tidemark.benchmarks.replay.ReplayListener;
-import io.tidemark.benchmarks.replay.Timing;
 import io.tidemark.benchmarks.workload.WorkloadGenerator;
-import io.tidemark.client.SearchRequest;
-import io.tidemark.client.SearchResponse;
-import io.tidemark.client.TidemarkClientException;
-import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,27 +23,6 @@ final class OverloadScenario extends Scenario {
 
     private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(60);
 
-    private static final class Outcomes implements ReplayListener {
-        final LatencyDistribution answers = new LatencyDistribution();
-        final LatencyDistribution refusals = new LatencyDistribution();
-        final LatencyDistribution acknowledgments = new LatencyDistribution();
-
-        @Override
-        public void onPageAnswered(QueryLabels labels, SearchRequest request, SearchResponse response, Timing timing) {
-            answers.recordNanos(timing.endNanos() - timing.scheduledNanos());
-        }
-
-        @Override
-        public void onPageRefused(QueryLabels labels, TidemarkClientException failure, Timing timing) {
-            refusals.recordNanos(timing.endNanos() - timing.scheduledNanos());
-        }
-
-        @Override
-        public void onWriteCommitted(String collection, WriteRequest request, long commitTs, Timing timing) {
-            acknowledgments.recordNanos(timing.endNanos() - timing.scheduledNanos());
-        }
-    }
-
     @Option(names = "--documents", paramLabel = "N", defaultValue = "250000", description = "Documents to load.")
     private int documentCount;
 
@@ -62,16 +34,19 @@ final class OverloadScenario extends Scenario {
     @Override
     void runScenario(Testbed testbed, Verdict verdict) throws IOException {
         double goodput = findGoodput(testbed, verdict, 400);
+        // Otherwise the replayer grows its heap at the onset, and its page faults take cores from the cluster.
+        System.gc();
         Traffic traffic = new Traffic(testbed, verdict, OVERLOAD_FACTOR * goodput, OVERLOAD_DURATION);
-        Outcomes outcomes = new Outcomes();
+        OverloadOutcomes outcomes = new OverloadOutcomes();
         traffic.startReplay(0, List.of(outcomes));
         traffic.runPhase("overload", Set.of(Gate.STALENESS), () -> Testbed.waitFor(OVERLOAD_DURATION));
         double seconds = traffic.getElapsedSeconds();
         TrialReport report = Objects.requireNonNull(traffic.finishReplay().get("overload"));
 
-        LatencySummary answers = outcomes.answers.summarizeLatencies();
-        LatencySummary refusals = outcomes.refusals.summarizeLatencies();
-        LatencySummary acknowledgments = outcomes.acknowledgments.summarizeLatencies();
+        outcomes.writeSeries(testbed.outputDirectory.resolve("outcomes.csv"));
+        LatencySummary answers = outcomes.summarizeLatencies(Outcome.ANSWER);
+        LatencySummary refusals = outcomes.summarizeLatencies(Outcome.REFUSAL);
+        LatencySummary acknowledgments = outcomes.summarizeLatencies(Outcome.ACKNOWLEDGMENT);
         verdict.putFigure("answered_per_second", answers.count() / seconds);
         verdict.putFigure("answered", answers);
         verdict.putFigure("refused", refusals);

@@ -44,6 +44,9 @@ final class Testbed implements AutoCloseable {
     final TidemarkClient client;
 
     final SearchEngine engine;
+    /** Retries, so it is for requests that are not measured. */
+    final SearchEngine retryingEngine;
+
     final Replayer replayer;
     final ReferenceMirror mirror;
     final Predicate<String> isMirrored;
@@ -70,10 +73,10 @@ final class Testbed implements AutoCloseable {
         engine = new FailoverEngine(new TidemarkEngine(measuredClient, documentsPerPartition));
         replayer = new Replayer(engine, workload);
         mirror = new ReferenceMirror(client);
-        SearchEngine loadEngine = new TidemarkEngine(client, documentsPerPartition);
+        retryingEngine = new TidemarkEngine(client, documentsPerPartition);
         // In file order, so that every run places the collections on the same partitions.
-        workload.readCollections().forEach(loadEngine::createCollection);
-        Loader.Result load = new Loader(loadEngine, mirrorListener, LOAD_PARALLELISM).loadWorkload(workload);
+        workload.readCollections().forEach(retryingEngine::createCollection);
+        Loader.Result load = new Loader(retryingEngine, mirrorListener, LOAD_PARALLELISM).loadWorkload(workload);
         mirror.applyRecordedWrites();
         verdict.putFigure("loaded_document_count", load.documentCount());
     }

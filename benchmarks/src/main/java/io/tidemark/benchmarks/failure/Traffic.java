@@ -80,7 +80,7 @@ final class Traffic implements ReplayListener {
         this.testbed = testbed;
         this.verdict = verdict;
         this.queryRate = queryRate;
-        sampler = new AnswerSampler(testbed.engine, startNanos, expectedDuration, SAMPLES_PER_CLASS);
+        sampler = new AnswerSampler(testbed.retryingEngine, startNanos, expectedDuration, SAMPLES_PER_CLASS);
         series = new TimeSeries(Files.newBufferedWriter(testbed.outputDirectory.resolve("series.csv")));
         verdict.putFigure("rate", queryRate);
     }

@@ -104,7 +104,7 @@ final class WarmUp implements ResponseSink {
                             .toByteString());
         }
         if (!operation.getIsDelete() && usesClientVector()) {
-            operation.setVector(createClientVector());
+            operation.setVector(createClientVector()).setVectorDimensionCount(CLIENT_VECTOR_DIMENSION_COUNT);
             return new Mutation(++commitTs, CLIENT_VECTOR_COLLECTION_ID, operation.build());
         }
         return new Mutation(++commitTs, COLLECTION_ID, operation.build());

@@ -124,12 +124,131 @@ a file from `copy_file_range` or from 32 KiB writes, and the whole file after 2 
 to 2,484 µs in one unpaired run and from 2,949 to 2,797 in another; a third, with a profiler attached, showed no gain in either lane. A kernel or
 file system without large folios gains nothing.
 
+## Third round: fewer cache lines and instructions
+
+### Roofline
+
+The goal for the 1M-document cluster was 0.3 core-ms a query for everything that keyword readers do. All figures are from a
+32-vCPU AMD EPYC (Zen 5) virtual machine at a load average of 25 to 50, where `sum(i*i for i in range(10**7))` takes 1.1 s
+in Python (0.3 s on a quiet one). A C loop over 1 GiB of huge pages gave, in two runs:
+
+| Access | ns a cache line |
+|---|---:|
+| Random, each address depends on the last load | 238, 298 |
+| Random, independent, in a tight loop | 8.8, 16.0 |
+| Runs of 16 lines / of 256 lines | 20, 26 / 4.5, 7.4 |
+| Sequential | 2.1, 3.4 |
+
+Adding one posting to an array of sums took 0.65 ns in C and 1.2 to 1.7 ns in Java. We guessed that the host disables
+speculative store bypass; a C test showed that it does not. Counters gave the work of a query at k = 100:
+
+| Query (share) | Sparse postings | Dense lines | Dense probes | Candidates | Scored |
+|---|---:|---:|---:|---:|---:|
+| One word (18%) | 4,400 | 0 | 0 | 400 | 113 |
+| 2 or 3 words (53%) | 12,000 | 500 | 300 | 530 | 122 |
+| 4 to 8 words (20%) | 30,000 | 150 | 940 | 470 | 120 |
+| Identifier (4%) | 190 | 16,000 | 0 | 2,700 | 1,515 |
+| Paragraph (5%) | 307,000 | 44,000 | 8,200 | 770 | 135 |
+
+We estimate that the mean query touches about 12,000 lines, with sums, bitmaps, dictionaries and term vectors, and adds
+30,000 postings. At 10 ns a line and 1.2 ns a posting, this layout's bound on this machine is about 160 µs.
+
+### Method
+
+A throwaway harness built the generator's 1M documents in 2 partitions, and ran its queries with k = 100 between its writes,
+evicting the L2 cache before each. Each variant had its own class loader in one JVM, and they alternated every 20 queries.
+**Only figures within a row are comparable**; two copies of one variant differed by under 1%. All variants returned identical
+bytes. Sampling every 200 µs made queries 50% slower, and the profiler charged scalar loops to the next SIMD intrinsic, so
+we timed phases with `System.nanoTime` instead.
+
+### Search
+
+| Change | Queries | Before, µs | After, µs | Kept |
+|---|---|---:|---:|---|
+| Only essential terms supply candidates; `Prefetcher` for slots, records, postings and term vectors; visibility from the subtracted-rows bitmap; no sort of candidates | All | 462 | 416 | Yes |
+| Simple add and drain loops instead of branch-free fused ones (2.9 + 1.6 ns a posting against 1.3 + 0.9); four dense terms a pass; single-term blocks scored from impact and length; selective filters applied to postings | All | 353 | 318 | Yes |
+| The same | Identifier | 779 | 518 | |
+| Filter terms looked up in stages; 8-ary search of integers; bitmaps cached only when the filter repeats | Filtered | 478 | 408 | Yes |
+| SIMD decoding of postings, and interpolation search of long lists | All | 234 | 230 | Yes: less code |
+| SIMD impacts in heads of 16,384 operations | All | 325 | 305 | Yes |
+| Complement of a nearly full integer range | Range filters | 324 | 295 | Yes |
+| Start from the rows of a filter below 1/48, and sample each block's share of matches | Filtered | 260 | 265 | Sampling only |
+| Prediction at 2.5 standard deviations and 2% (3 and 3% were adopted) | All | 323 | 312 | Partly |
+| Prune before lists of 8 postings a candidate, not 2 | All | 323 | 319 | Yes |
+| Sums path from 1 posting in 32 rows, not 10; probing from 1 candidate in 96 rows, not 256; prefetch 512 bytes a list, not 2,048 | All | 323 | 324; 322; 322 | No |
+| One weight scale for the query, not for each block | All | 413 | 411 | No: too coarse for a term in nearly every row |
+| Cache a term's lookups in segments of 16 or more blocks | All, 15M, k = 6 | 2,379 | 2,092 | Yes |
+
+Where a row lists several changes, they were not timed separately. We expected 3x from the first one, counting only
+dependent misses, and got 10%: on a shared core, instructions and independent misses cost as much. The scan from a filter's
+rows is in commit a4aa6f1. Sampling stayed because a filter whose matches come first could otherwise cause a second pass (not measured).
+A bitmap test by SIMD gather (1.0 ns a posting) lost to the scalar test (0.85).
+
+### Writes
+
+| Change | Before | After |
+|---|---:|---:|
+| Heads of 4,096 / 16,384 operations, not 1,024: sealing, µs an operation | 26.2 | 16.0 / 8.9 |
+| The same: mean query, µs | 366 | 368 / 385 |
+| A term's first word in its slot, and inversion on the first query: appending, µs an operation | 10.9 | 7.6 |
+| The same: inversion that moved to queries, µs an operation | 0 | 1.3 |
+
+### Result
+
+Seed 7, which was not used for tuning, on segments that the earlier code wrote. Mean µs in three runs, before and after. The
+second column of writes includes the row store's changes and heads of 16,384 operations.
+
+| | Before | After |
+|---|---|---|
+| All queries | 539, 484, 468 | 384, 344, 328 |
+| One word, unfiltered | 229, 203, 193 | 126, 111, 105 |
+| 2 or 3 words, unfiltered | 310, 282, 269 | 221, 200, 191 |
+| 2 or 3 words, filtered | 496, 439, 418 | 329, 291, 277 |
+| Identifier, unfiltered | 943, 847, 831 | 606, 541, 530 |
+| Paragraph, unfiltered | 2,972, 2,656, 2,638 | 2,498, 2,226, 2,152 |
+| Applying and sealing one operation | 46, 34, 36 | 22, 18, 15 |
+
+With four operations a query (two changes in two replicas), that is 0.39 to 0.47 core-ms, before fetches and RPC. **The goal
+of 0.3 is missed on this machine**, and the search is at about half of its estimated bound.
+
+At 400,000 documents with 128-bit vectors, the mean query took 358 µs before and 280 after, with the same results.
+
+`benchmarks/partition --role keyword-reader --seed 7` ran alternately on one 8-vCPU machine (1.1 s on the Python loop). Each
+figure is the median of three measurements, in core-ms. The machine's speed drifted within runs, as the first column shows
+when it lies outside the other two. **The goal of 0.3 is missed by far.** A paragraph alone reads about 15 MB of postings there.
+
+| Run | All queries | Unfiltered | Filtered |
+|---|---:|---:|---:|
+| Before | 4.80 | 3.43 | 4.57 |
+| After | 1.81 | 2.40 | 2.35 |
+
+## Conditions, sorts and facets
+
+A request with any of them computes each block's exact set of matches as a bitmap, from postings and the subtracted-rows
+bitmap. The usual scan then ranks the matches that have a query term. The others tie at 1 or 0 and are taken in id order.
+The format has no positions, so a phrase is verified on stored text, and only for a row that would enter the page or must be
+counted. That turns the predicted threshold off, because unverified rows would inflate it.
+
+For prefixes we chose a SIMD scan of each term's first four bytes over a sorted dictionary. It needs no new format and no
+sort in each merge, and the array is built on the first prefix query. Short prefixes were then bound by postings, which
+order would not have helped, so their bitmaps are cached.
+
+| 1M documents, 10 hits, mean / p99 ms | First version | After the change |
+|---|---|---|
+| One-letter prefix (cached bitmaps, prefetched records) | 21.1 / 27.4 | 1.1 / 3.6 |
+| A query whose last word is cut at a random length | 6.3 / 26.4 | 2.5 / 8.1 |
+| Three facets of a query (columns, not a callback for each posting) | 15.2 / 46.2 | 6.2 / 14.0 |
+| Three facets of all documents | 27.3 / 51.7 | 11.9 / 18.9 |
+| Sort of a query's matches (index from 1 match in 512 rows, not 128) | 1.9 / 7.5 | 0.8 / 2.3 |
+| Match all; count; one excluded word; two-word phrase | | 0.5; 0.6; 0.8; 1.1 (means) |
+
 ## Open
 
-- Statistics at an old snapshot cost time in proportion to the operations since then. A cursor that carried its
-  statistics would avoid that.
-- Ties are still linear in the number of duplicates, because each row's term vector key is read. The case of 100,000
-  duplicates was not measured again.
-- Paragraphs gained only from huge pages. They add every sparse posting.
-- An uncached filter still builds a whole bitmap.
-- Nothing was measured at 15M rows or on real text.
+- One dictionary and contiguous postings for a whole segment would turn runs of 14 lines into long ones. From the phase
+  timings we estimate 20% at 1M documents; it needs a new format and an external merge of dictionaries.
+- Paragraphs are a third of the time at 1M and 40% at 15M. Their top scores are far below the sum of their terms' bounds,
+  so they read nearly every sparse posting. Clustering similar rows would give useful bounds for ranges of rows.
+- An uncached filter still builds a whole bitmap: 1.9 MB at 15M documents.
+- A phrase of common words that rarely occurs reads the text of every row that has the words.
+- Ties are linear in the number of tied rows, and statistics at an old snapshot in the operations since then.
+- Nothing was timed on real text.

@@ -1,7 +1,7 @@
 /**
- * Tokenization and the hash embedding, as specified in docs/scoring.md. Their output is stored in segments, so any
- * change in behavior requires a new format version of the keyword and vector indexes. Every public method is
- * thread-safe, and none requires the incubator vector module.
+ * Analyzers, phrase matching, the BM25 formula and the hash embedding, as specified in docs/scoring.md. Tokens and
+ * embeddings are stored in segments, so any change to them requires a new format version of the keyword and vector
+ * indexes. Static methods are thread-safe, and nothing here requires the incubator vector module.
  */
 @NullMarked
 package io.tidemark.text;

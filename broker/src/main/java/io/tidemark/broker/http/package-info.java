@@ -1,6 +1,7 @@
 /**
- * Routing, request guards, error responses and metrics. Handlers are thread-safe and run on the connection's virtual
- * thread. A response is complete in memory before its first byte is sent, so a failure never yields a partial result.
+ * Routing, API keys, request guards, batches, error responses and metrics. Handlers are thread-safe and run on the
+ * connection's virtual thread, or in a batch on one of their own. A request's result is complete in memory before its
+ * first byte is sent, so a failure never yields a partial result.
  */
 @NullMarked
 package io.tidemark.broker.http;

@@ -13,6 +13,7 @@ import javax.net.ssl.SSLException;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.ParseException;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
@@ -161,13 +162,16 @@ final class BrokerTransport implements AutoCloseable {
             throw createFailure(
                     0,
                     ApiError.NO_RESPONSE,
-                    "no response from %s%s after %d of at most %d ms: %s"
+                    "no response from %s%s after %d of at most %d ms: %s%s"
                             .formatted(
                                     broker.getUri(),
                                     call.path(),
                                     (System.nanoTime() - startNanos) / 1_000_000,
                                     timeoutMs,
-                                    e),
+                                    e,
+                                    e instanceof ParseException
+                                            ? "; if the broker has credentials, use an https URL"
+                                            : ""),
                     e);
         }
     }

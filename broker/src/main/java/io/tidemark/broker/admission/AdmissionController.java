@@ -120,7 +120,10 @@ public final class AdmissionController {
         try {
             long nowNanos = System.nanoTime();
             updateOverload(nowNanos);
-            if (detector.isSevere() && !writeBudget.tryAcquireWrite(detector.getCompletionRate(), nowNanos)) {
+            if (detector.isSevere()
+                    && !writeBudget.tryAcquireWrite(
+                            detector.getCompletionRate(), detector.getRefusalAgeNanos(nowNanos), nowNanos)) {
+                detector.recordWriteRefusal(nowNanos);
                 throw new TidemarkException(
                         ErrorCode.OVERLOADED,
                         "The cluster is at capacity, so this broker limits reads and writes; retry after the"

@@ -29,6 +29,9 @@ final class OverloadDetector {
     private static final double SEVERE_REFUSAL_SHARE = 0.2;
     private static final double SEVERE_DEMAND_FACTOR = 1.2;
     private static final double SMOOTHING_NANOS = Duration.ofMillis(200).toNanos();
+    /** A rate that was served for less than this after an overload does not count as sustainable. */
+    private static final long PEAK_HOLD_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final double PEAK_DECAY_NANOS = Duration.ofMinutes(5).toNanos();
 
     private long windowStartNanos;
@@ -47,6 +50,7 @@ final class OverloadDetector {
     private boolean hasQueue;
     private long queueStartNanos;
     private long lastRefusalNanos;
+    private long lastWriteRefusalNanos;
     private boolean isOverloaded;
     private boolean isSevere;
     private long lastOverloadNanos;
@@ -54,7 +58,8 @@ final class OverloadDetector {
     OverloadDetector(long nowNanos) {
         windowStartNanos = nowNanos;
         lastRefusalNanos = nowNanos - REFUSAL_MEMORY_NANOS;
-        lastOverloadNanos = nowNanos - OVERLOAD_MEMORY_NANOS;
+        lastWriteRefusalNanos = lastRefusalNanos;
+        lastOverloadNanos = nowNanos - PEAK_HOLD_NANOS;
     }
 
     boolean isOverloaded() {
@@ -82,6 +87,11 @@ final class OverloadDetector {
         return completionRate;
     }
 
+    /** Returns the time since a read was refused. */
+    long getRefusalAgeNanos(long nowNanos) {
+        return nowNanos - lastRefusalNanos;
+    }
+
     long getQueueAgeNanos(long nowNanos) {
         return hasQueue ? nowNanos - queueStartNanos : 0;
     }
@@ -99,6 +109,11 @@ final class OverloadDetector {
         lastRefusalNanos = nowNanos;
     }
 
+    /** The overload lasts until the writes fit too, or they would bring it back at once. */
+    void recordWriteRefusal(long nowNanos) {
+        lastWriteRefusalNanos = nowNanos;
+    }
+
     /** Call it before each decision. */
     void updateState(boolean isQueueEmpty, long nowNanos) {
         boolean hasRefused = nowNanos - lastRefusalNanos < REFUSAL_MEMORY_NANOS;
@@ -110,7 +125,9 @@ final class OverloadDetector {
             closeWindow(nowNanos);
         }
         if (isOverloaded) {
-            isOverloaded = hasQueue || (getRefusalShare() >= MIN_OVERLOAD_REFUSAL_SHARE && refusalRate >= 1);
+            isOverloaded = hasQueue
+                    || nowNanos - lastWriteRefusalNanos < REFUSAL_MEMORY_NANOS
+                    || (getRefusalShare() >= MIN_OVERLOAD_REFUSAL_SHARE && refusalRate >= 1);
         } else if (hasRecentOverload(nowNanos)) {
             isOverloaded = getQueueAgeNanos(nowNanos) > WINDOW_NANOS;
         } else {
@@ -146,7 +163,7 @@ final class OverloadDetector {
         arrivalRate += weight * (arrivalCount / seconds - arrivalRate);
         completionRate += weight * (completionCount / seconds - completionRate);
         refusalRate += weight * (refusalCount / seconds - refusalRate);
-        if (!hasQueue && !hasRecentOverload(nowNanos)) {
+        if (!hasQueue && nowNanos - lastOverloadNanos >= PEAK_HOLD_NANOS) {
             double decayedRate = peakCompletionRate * Math.exp(-elapsedNanos / PEAK_DECAY_NANOS);
             peakCompletionRate = Math.max(completionRate, decayedRate);
         }

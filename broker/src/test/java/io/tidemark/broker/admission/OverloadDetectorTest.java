@@ -90,15 +90,34 @@ class OverloadDetectorTest {
 
     @Test
     void writeBudgetFollowsTheAnsweredReadsAboveItsMinimum() {
-        assertThat(countAcceptedWrites(10)).isBetween(490, 520);
-        assertThat(countAcceptedWrites(2_000))
+        assertThat(countAcceptedWrites(10, 0)).isBetween(490, 520);
+        assertThat(countAcceptedWrites(2_000, 0))
                 .isCloseTo((int) (2_000 * WriteBudget.WRITES_PER_READ), withinPercentage(5));
     }
 
-    private static int countAcceptedWrites(double readsPerSecond) {
+    @Test
+    void writeBudgetGrowsWhileNoReadIsRefused() {
+        assertThat(countAcceptedWrites(10, 2 * WriteBudget.DOUBLING_NANOS)).isBetween(1_950, 2_050);
+    }
+
+    @Test
+    void overloadLastsWhileWritesAreRefused() {
+        simulateLoad(500, 12, 4);
+        for (int step = 0; step < 40; step++) {
+            detector.recordWriteRefusal(nowNanos);
+            simulateLoad(50, 12, 12);
+        }
+        assertThat(detector.isSevere()).isTrue();
+
+        simulateLoad(200, 12, 12);
+        assertThat(detector.isOverloaded()).isFalse();
+    }
+
+    private static int countAcceptedWrites(double readsPerSecond, long refusalAgeNanos) {
         WriteBudget budget = new WriteBudget(0);
         return (int) IntStream.range(0, 10_000)
-                .filter(index -> budget.tryAcquireWrite(readsPerSecond, index * MILLISECOND_NANOS / 10))
+                .filter(index ->
+                        budget.tryAcquireWrite(readsPerSecond, refusalAgeNanos, index * MILLISECOND_NANOS / 10))
                 .count();
     }
 }

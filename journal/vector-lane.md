@@ -6,7 +6,7 @@ Hashed embeddings are nearly isotropic, so graph indexes fail on them: in early 
 0.97 at 1M rows. The lane must reach recall 0.95 at 10 and 0.90 at 100, and replicas with different segment layouts must
 return identical pages. The targets are 0.5 core-ms for k = 100 over 1M documents (1 ms unbatched), and 1.0 core-ms for
 k = 10 on a 15M-row partition. The sections up to "Options" describe the first version, which missed all three.
-The later ones describe what changed. **The 15M target is still missed.**
+The later ones describe what changed; today's search is in "Scoring by descending estimate". **The 15M target is still missed.**
 
 ## Design
 
@@ -28,7 +28,7 @@ that score above 0.25, and none of the others. `exact` reaches every document.
 
 ## Measurements
 
-`VectorLaneBenchmark` (test sources), thread CPU, median of 5 runs of 384 queries, real partitions with 10% of the documents
+`VectorLaneBenchmark` (test sources, up to commit 3eb83e2), thread CPU, median of 5 runs of 384 queries, real partitions with 10% of the documents
 rewritten. AMD Zen 5 virtual machine, 32 cores, **load average 24 to 45**; repeated runs differ by 25% or more. One core read
 8-10 GB/s from memory at about that time, against 24 GB/s in the early experiments. Recall compares ids, so ties can count as misses.
 
@@ -166,3 +166,131 @@ The keyword lane, measured by a separate run of the benchmark on a third machine
 What remains, from a profile: the scan 30%, loading and scoring candidates 26%, building filter bitmaps 20%. At depth 6 the
 prediction has few hits to work with, so it admits about 2.6 times the candidates of the final score (calculated). A score floor
 from the broker would remove that and shorten the scan; it is not built.
+
+## Scoring by descending estimate
+
+### Problem
+
+In the 1M-document cluster the scan was only 22% of the search time. The rest followed from the rule: a margin of two standard
+deviations at every score admits about 13,000 candidates, and the page-fill check scores more. The rule also spent recall
+badly: 0.97 at both depths, where the gates are 0.95 at 10 and 0.90 at 100. I had rejected a depth-dependent margin because it
+needs the score distribution. It does not: the search can observe the scores, provided that the observation is the same in every layout.
+
+### Design
+
+- The scan keeps each candidate's table sum as a one-byte *level*. A partition scores its candidates level by level, from the
+  highest, and stops below `min(0.82 * s100 - 0.05, 0.82 * s10 - 0.085)`. `s100` and `s10` are the scores so far at the partition's share of
+  those ranks (the first at least 16), rounded down to 1/512. Whole levels are scored, so the stopping level depends only on the live matches.
+- It also continues until it has scored its share of the largest page (595 rows with two partitions). That replaces the page-fill check.
+- Below the leading hits (72 with two partitions) the old rule applies, so deep pages keep their recall and pages still join.
+- The scan predicts a level from a histogram of levels, not of scores, so it reads no vectors. Duplicates are capped in that histogram.
+  If the prediction was too high the partition is scanned again: 1-2% of the queries.
+- A row's list caps its level, so lists need no rule of their own.
+
+### Measurements
+
+Generated `whole-corpus` workload, 1M documents in 2 partitions of 7 sources, 100,000 write requests applied, k = 100, seed 7 (tuned on seed 1).
+One JVM with a class loader for each version, which take turns; median thread CPU of 15 turns in ms. The 32-core Zen 5 virtual
+machine had a load average of 27, and single turns differ by up to 3x, so compare only within a table.
+
+| Batch | 1 | 2 | 4 | 8 | 16 | 32 | 64 | 32, unfiltered | 32, filtered |
+|---|---|---|---|---|---|---|---|---|---|
+| Commit 3eb83e2 | 1.04 | 0.87 | 0.73 | 0.67 | 0.56 | 0.52 | 0.49 | 0.56 | 0.52 |
+| Now | 0.78 | 0.58 | 0.51 | 0.42 | 0.37 | **0.32** | 0.32 | 0.36 | 0.29 |
+
+| Batch 32, a separate run | Time | Rows scored | Recall at 10; 100 | Lowest query class |
+|---|---|---|---|---|
+| Commit 3eb83e2 | 1 | not counted | 0.972; 0.973 | 0.962; 0.970 |
+| Now, with the margin 0.07 | 0.78 | 3,400 | 0.998; 0.972 | |
+| Now | 0.63 | 2,200 | 0.994; 0.943 | 0.983; 0.930 |
+
+**So 0.78 is the gain at equal recall at 100, and the rest comes from moving recall from depth 100 to depth 10.** A margin of 0.045 gave 0.913 at 100 in the
+lowest class, which is too near the gate. With `-XX:UseAVX=2` a query took 1.56 ms against 1.71, and with 128-bit vectors 3.8 ms in both versions.
+Exact search of 5,000 and 50,000 documents takes 0.94 and 0.86 of its former time. Results are the same at every width; no ARM machine was available.
+
+| Change, in order (seed 1) | Effect by itself |
+|---|---|
+| The new rule, first version | **Slower**: 0.99 ms against 0.74, in separate runs. A two-line helper in the scan loop was not inlined, so each block spilled all 16 tables |
+| No call in the loop; loads through one constant segment (`NativeMemory`) | The kernel's share fell from 51% to 27%, and the total to about the old version's. In a whole process each load had tested bounds and owner thread, which the microbenchmarks never showed. Not timed apart |
+| Visibility tested only for scored rows; results appended without a copy; fewer candidates collected | 0.79 of the old version |
+| End timestamps read in batches, a score histogram in place of a sorted array, vectorized tables and filter masks | 0.93 of the previous |
+| Filter words loaded 4 KB at a time | 0.87 of the previous for filtered queries |
+| Hits buffered before the heap | 0.87 of the previous for exact search; 0.99 at 1M |
+
+| Tried | Result | Decision |
+|---|---|---|
+| Codes in registers, aligned tables streamed (the index masks are then shared by the batch) | 5.3 against 7.8 ns a block from the cache, but 11.7 against 6.9 from memory, or 7.7 after a separate pass that loads the window | Rejected: it stalls on every block |
+| Loading later codes from inside either kernel | 8.5 against 6.9 ns; 11.4 against 11.7 | Rejected |
+| One compacted log of hits for the batch | 7.2 against 5.3 ns a block | Rejected |
+| Windows of 24 and 64 blocks, against 32 | 1.01 and 1.04 | 32 blocks, in the level 1 cache |
+| Aligned native tables and levels, no mask fill, one address check | 1.00 | Not kept |
+| Fewer predictions; the histogram updated for each window | 1.00; 1.01 | Not kept |
+| Lists at 500,000 rows; the 12 subspaces with most query energy | Calculated only: each saves about as much scanning as it adds candidates | Not built |
+| Splitting one batch across cores | A lone query takes 0.8 ms, so at most 0.4 ms of the 5 ms target | Not built |
+| A score floor from the broker | The stopping level would depend on it, so it would have to be the same for every page and placement | Not built |
+
+Roofline at batch 32: 17,000 blocks of 48 vector operations on four pipes are 204,000 cycles, about 0.06 ms; the kernel alone runs at 6.4-6.9 ns a
+block on this machine (0.11 ms), and the 17 MB of codes add 0.03-0.05 ms when memory is not overlapped. The profile is now flat: scan 29%, loading
+and scoring vectors 13%, building filter bitmaps 10%, collecting candidates 6%, visibility 5%, reading the hits 5%.
+
+### Large partitions
+
+Measured on 15M documents at depth 6, seed 1. Blocks are those scanned in the two segments with lists, of 223,000.
+
+| Setting | Unfiltered: recall; blocks; second scans |
+|---|---|
+| The rule at ranks 3 and 6, as for small partitions | 0.959; not counted; 81% |
+| Twice the candidates collected, list level `1.7 * cosine + 0.32` | 0.955; 102,000; 15% |
+| The rule at rank 32, list level `1.7 * cosine + 0.26` | 0.960; 77,000; 10% |
+| The same with slopes 3 and 5 | 0.959; 73,000; 10%. 0.964; 80,000; 10%. Filtered recall falls from 0.969 to 0.956 and 0.960 |
+| Rank 40, `2.2 * cosine + 0.205`, and a prediction that treats candidates as clustered | second scans 0.5% |
+
+The second scans had two causes. The score at rank 3 varies too much to predict a level. And in list order the rows seen so far are not a
+random sample: one list near the query early in the scan raises the prediction.
+
+With all of that, the time was still 0.92 of the old version's unfiltered and 1.04 filtered. Each window's few candidates waited for their own cache
+misses when their slots were mapped to rows and tested against the filter. Two changes followed, measured at 4.2M documents:
+
+| Change | Effect by itself |
+|---|---|
+| Slots resolved 1,024 at a time, and windows of 256 blocks for lists | 0.82 unfiltered; 0.81 filtered |
+| Exact search below one match in 60 documents, not in 300 | 0.44 for a 1% filter; 0.78 for all filtered queries. One in 25 gave 0.87 |
+
+The list of a row in a source without lists is now cached, 2 bytes a row; that was not timed by itself.
+
+Lists have now run in a whole cluster: 4.2M short random documents in one partition with two replicas, under writes, before the last tuning step.
+For 60 queries each with no filter and with 10%, 1% and 0.1%, recall was at least 0.997 at 10 and 0.963 at 100, repeated requests at one snapshot
+through both brokers returned the same hits, and five pages joined into the one-page result.
+
+## Client vectors
+
+A float collection uses the same search with other codes. Training is impossible, because a level must be the same in every segment.
+
+- **Codes.** One sign bit a component after a fixed rotation (at least 256 bits), and a scale: the RaBitQ estimator. The query has 4 bits a component, so
+  a scan is four XORs and population counts for each word, with one row in each lane. Its error shrinks with `sqrt(1 - score^2)`, which is why
+  anisotropic vectors work without centring. The margins are 1.0, 2.2 and 3 standard errors. An int8 scan would allow a proven bound, but reads
+  eight times the memory (calculated, not built).
+- **Scores.** The definition sums in component order. A vectorized float64 sum is within 1e-12 of it, so if both ends of that interval round to one
+  float32, that is the defined score; otherwise the row is summed in order. Loading through the constant segment cut exact search from 28 to 15 ms at 200,000 rows
+  of 384 components, in separate runs.
+- **Exact search** is used up to 4M components (10,400 documents of 384), or 50,000 documents.
+- **Storage.** Each collection has its own table, after the embeddings in the same file, so dimensions can differ within a segment. A row also keeps 80 zero bytes of
+  embedding, which spares every other path a special case.
+
+`FloatVectorBenchmark` (test sources), one partition, k = 100, seed 7, thread CPU in ms, on the loaded 32-core machine. **The vectors are synthetic**: clusters within
+topics with a decaying spectrum, where unrelated documents score 0.15 (clustered) or 0.72 (anisotropic). No learned embeddings were measured.
+
+| Documents x dimensions | Distribution | Batch 1; 32 | Exact, batch 64 | Recall at 10; 100 |
+|---|---|---|---|---|
+| 10,000 x 384 (searched exactly) | all three | 0.9-1.3; 0.6-0.7 | | 1; 1 |
+| 10,000 x 1,536 | clustered | 1.2; 1.6 | 3.6 | 1.000; 1.000 |
+| | anisotropic | 2.1; 1.7 | 3.7 | 1.000; 0.998 |
+| | isotropic | 2.2; 1.9 | 3.8 | 0.999; 0.952 |
+| 1M x 384 | clustered | 9.4; 2.7 | 44 | 1.000; 0.998 |
+| | anisotropic | 21; 4.7 | 55 | 0.998; 0.996 |
+| | isotropic | 32; 18 | 48 | 0.991; 0.964 |
+| 1M x 1,536, on an 8-core virtual machine | clustered | 33; 6.5 | 198 | 1.000; 0.999 |
+
+The exact times at 10,000 documents include compilation. Indexing with local merges took 32-53 µs a document at 1M x 384, and 158 µs at 1M x 1,536. Isotropic vectors are the worst case:
+the scores are so close together that a few percent of the rows must be scored (calculated). The reader's warm-up has no float collection, so in a new cluster the first three
+queries on 20,000 documents took 194, 87 and 48 ms.

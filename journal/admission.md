@@ -34,3 +34,36 @@ quarter each. A read with a longer `timeout_ms` gets a proportionally longer tar
 
 The answered rate at saturation went from about 1,100 to about 1,660 a second. Part of that is larger vector batches, which the
 higher concurrency allows: the vector readers' CPU rose only from 1.6 to 2.0 cores.
+
+## Overload: telling a surge from a loss of capacity
+
+At three times the goodput, the p99 of answers was 722 ms and that of writes 1,551 ms. With a restarted reader, the same code
+refused 577 cursor pages that a longer wait would have served. One rule, "a queue of 700 ms is overload", was too slow for the
+first and too quick for the second. Each row is one run of `benchmarks/failure overload` on an 8-core VM that also ran the replayer;
+the rows are not from the same VM, and the runs marked * took their goodput from an earlier run.
+
+| Step | Offered; answered a second | p99 of answers | Refusals | Writes |
+|---|---|---:|---:|---:|
+| Before | 6,834; 1,435 | 722 ms | 795 ms | 1,551 ms |
+| Surge detection, a target that falls with the share of refusals, two writes for each read* | 6,834; 2,784 | 762 ms | 758 ms | 370 ms |
+| The same with a target of 45 ms, on a slower VM* | 6,000; 976 | 141 ms | 54 ms | 175 ms |
+| One target of 55 ms, an additive term, fast re-entry | 7,596; 2,571 | 132 ms | 37 ms | 222 ms |
+| The client's rotation fixed, half a write for each read | 5,820; 3,483 | 134 ms | 126 ms | 247 ms |
+| The same, another VM | 5,820; 2,754 | 450 ms | 167 ms | 366 ms |
+
+- **A surge is twice the peak throughput for 120 ms, with a queue.** It is shed at once and halves the limit. Any other queue may
+  stand for 3 s, or until a read times out in it. Twice is more than the loss of one of two brokers causes.
+- **The p99 of admitted reads is about twice their p90**, so a severe overload aims at 55 ms. At 45 ms the limit sank to its minimum.
+- **A target that depends on the share of refusals is unstable.** The broker that refuses less gets the higher target, takes the
+  readers and refuses still less. One target with an additive term makes the limits converge, as in AIMD.
+- **The low target could sustain an overload** on a cluster whose reads take over 55 ms without queueing. It therefore applies only
+  while demand is above the peak, and the normal target is tried every 20 s. This was tested in simulation only.
+- **Writes must be shed too.** The replayer orders the writes to one document, so at 12,000 a second the hot documents queue for
+  seconds. The budget is one write for each answered read and at least 500 a second, so a flood of reads cannot stop a trickle of
+  writes. In the last row, all reads fitted during a probe, the overload ended, and the returning writes saturated the cluster;
+  the budget now doubles each second in which no read is refused.
+- **The client sent all searches to one broker.** Batches of searches and of writes alternate, and so did the brokers. The broker
+  that saw only writes never shed them. I first blamed the exclusion of silent brokers.
+
+A load just at capacity is still served badly. At 3,714 queries/s on a VM that could answer 3,533, the queue grew to its timeout
+every 8 to 15 s, and the p99 was 680 ms. It looks exactly like a temporary loss of capacity.

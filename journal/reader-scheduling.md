@@ -13,7 +13,7 @@ Overload must end in fast refusals, and a paused broker must not grow the heap.
 | Path of a call | Event loop to one worker, which also sends the response. A call whose snapshot is not applied waits in a list, not on a thread. | Running fetches on the event loop: a page fault would stall every stream. |
 | Fetches behind searches | Lookups have their own queue, and the pool has one thread more than may run searches. | A second pool, which would need its own sizing. |
 | Vector batching | A batch starts when it is full, or 4 mean batch durations (at most 20 ms) after the previous start. | Greedy batching: with a worker for each core, batches form only once every core is busy, which on a shared machine has already starved the brokers and the log. A fixed delay: it adds latency at light load. |
-| Admission | The expected wait is queue length times mean cost. A burst may wait for its whole timeout; once the queue has not been empty for 500 ms, only a sixteenth of it (62 ms by default). | A fixed length: query cost differs by orders of magnitude between collections. |
+| Admission | The expected wait is queue length times mean cost. A burst may wait for its whole timeout; once the queue has not been empty for 3 s, only a sixteenth of it (62 ms by default). | A fixed length: query cost differs by orders of magnitude between collections. |
 | Slow broker | Responses coalesce while the transport is not ready. Above 16 MiB its calls are refused, and its requests are no longer read. | Closing the stream: one large fetch would look like a paused broker. |
 | Subscriptions | A new partition catches up on its own; subscriptions within 250 ms of the latest cut are joined. | One for each partition: 200 threads and streams. |
 

@@ -3,7 +3,7 @@
 Every figure is from one run of `benchmarks/failure` on an 8-core, 32 GiB VM that also ran the replayer. The VMs were not
 equal: one Python loop took from 0.05 to 0.18 CPU seconds on them, and the goodput on the cursor corpus was 4,428 on the
 fastest and 1,246 on a slow one. Other changes also landed between runs. So only large differences below
-mean anything. The current results, with the gates that still fail, are in [docs/failures-at-scale.md](../docs/failures-at-scale.md).
+mean anything. The current results are in [docs/failures-at-scale.md](../docs/failures-at-scale.md).
 
 ## The naive designs
 
@@ -47,25 +47,66 @@ before it). Two later runs on other VMs refused 2,681 and 4,523. A first page wi
 **A restarted reader replayed its whole delta**: 162 s for 30 million rows, during which 31% of the queries were refused. It now
 keeps a checkpoint of its runs, and serves after 11 to 13 s.
 
-**A restarted JVM is slow, and its JIT takes cores from its neighbours.** Brokers and clients now raise its share over 30 s, and it
-compiles at a low priority. I could not separate these two gains from the noise: with both, some restarts still cause
-refusals in every run.
+## A restarted reader
+
+A restarted JVM is slow, and it takes cores from the peer that now has all its load. Raising its share over 30 s was not enough.
+
+| Step, `pinned-cursors` at 1,010 to 1,100 queries/s | Failed pages | Query p99 |
+|---|---:|---:|
+| Share raised over 30 s, JIT at nice 10 | 577 | 295 ms |
+| Cold readers get copies of calls; one C2 thread; queues wait 3 s, not 0.5 to 0.7 s | 0 | 53 ms |
+| Two later builds on another VM | 0 and 0 | 70 and 68 ms |
+
+With the copies alone, the second keyword restart still refused over 1,000 queries, but a profiler was attached then.
+
+- **Copies of calls.** The broker sends a cold reader at most two copies at a time and discards the responses. After 1,000 timely
+  ones, or 20 s, its real share starts to grow. This warms it on real data and queries, and no read waits for it.
+- **Nice 10 does not protect a thread at nice 5.** During a restart the peer's search threads ran 15% of the time and waited for a
+  core 45% of it, while the new JVM used 2.7 of 8 cores. In a test of 12 threads on 3 cores, a search-like thread waited 1.5 ms for each
+  wake-up beside nice 10, 0.8 ms beside nice 19 and 0.55 ms beside `SCHED_IDLE`; a longer slice changed nothing. `SCHED_IDLE` cannot
+  be undone, and would starve the JIT of a saturated cluster for good. So the local cluster has fewer compiler threads, at nice 15,
+  and the synthetic warm-up is background work.
+- **The broker needed no change.** In these three runs, its restarts took one second's query p99 above 150 ms.
+
+At 1,585 queries/s the scenario still fails, with 1,786 failed pages (a profiler ran for 10 s) against 3,221 before these changes
+to the JIT. That is 70% of a goodput of 2,264, which one search found on that VM with the earlier build. The search runs only first pages on a smaller corpus, and in the run itself the
+BM25 counts of old snapshots take 30% of a keyword reader's CPU, so one reader and a starting JVM no longer fit in 8 cores.
+
+## Frozen partitions, a slow shard and a flood
+
+| Step, `slow-partition` | Query p99 of the frozen phase | Worst second |
+|---|---:|---:|
+| Before, 179 queries/s | 159 ms | 451 ms |
+| Lost redundancy is restored four replicas at a time; 280 queries/s | 181 ms | 372 ms |
+| Reads that waited for a replica resume three at a time; 298 queries/s | 37 ms | under 150 ms |
+
+The first step cut the two remaining readers from 4.1 to 2.2 cores, but not the p99: a second's worth of waiting reads, many of
+them over 200 partitions, still started at the same instant. The VM of the last row was also faster during that phase.
+
+**Refusals named a healthy partition**, because the step that runs out of time is often a later one. Every refusal now lists the
+partitions that had no replica during the read. The `overloaded` refusals came from a limit that a failed trial of the goodput search
+had left at 16; a lowered limit now recovers at light load.
+
+**A shard that runs for 100 ms of each second can stall every reader.** In one run of four the staleness p99 was 1,351 ms. From the
+code, the shard reported a position and was paused again before its members had pushed the entries. A log node now reports nothing
+for 250 ms after a pause of 700 ms. I did not reproduce the stall on purpose, and the first pause can still hit that window.
+
+**The first seconds of a flood were not paced**, because pacing began when readers reported lag. They took the phase's query p99
+to 163 ms at 1,950 queries/s, and refused 310 queries at 472 a second on a slow VM. A bulk load of a one-partition collection now
+starts at 1,000 documents/s for each broker while queries are running.
+
+**Slow searches waited for each other in one thread.** A batch now holds at most 6 ms of searches that share no scan. I did not
+measure this by itself.
 
 ## What did not work
 
-- **Refusals during an outage do not all name the partition.** A read that timed out named whichever call was pending; it now names
-  a partition that had an outage. Some still name a healthy one, and the brokers also refuse about a hundred unaffected queries as
-  `overloaded`. I did not find out whether the freeze or the cold new replicas cause those.
-- **Write p99 on 200 partitions is 150 to 290 ms even without a fault.** I guessed that the
-  object store's fsyncs delay the log's, but moving the object store to tmpfs did not help.
-- **Low priority does not make the drain free.** The indexer, downloads and merges run at nice 10, yet the drain of 30 million
-  rows refused 56% of the queries at 70% of goodput. The indexer used 1.8 cores, and the readers 3.1 instead of 1.9. From the
-  code, each new manifest maps the run that straddles `flushed_ts` again and resolves it and every new segment against all newer
-  runs, which is quadratic in the backlog. I did not profile it. Installing fewer manifests during a drain is the next step.
+- **Low priority did not make the drain free.** The indexer, downloads and merges run at nice 10, yet the drain of 30 million
+  rows refused 56% of the queries at 70% of goodput, because installing each manifest took time linear in the backlog.
+  [delta-store.md](delta-store.md) has the fix.
 - **30 million distinct documents do not fit in 24 GiB.** Two copies of the runs take 0.75 GB for each million five-word
   documents. With 9 million distinct ids the drain filled the disk, because runs, segments, the indexer's cache and the log
   coexist. The scenario writes 4.5 million ids six or seven times each.
 - **Readers' directories on tmpfs**, to give the log its own disk, ran the VM out of memory.
-- **Overload control sheds only reads.** At three times the goodput all writes are still accepted, and they miss 150 ms.
+- **Syncing only the uploads in steps** left the log's fsync stalls of 100 to 200 ms in place. All large files are now synced in steps.
 - **The goodput search trusts one 15 s trial.** A single fsync stall fails a trial, and once ended the search at 384 on a VM that
-  then answered 1,165 queries/s. Check the trial lines before you believe a pass.
+  then answered 1,165 queries/s. Another ended at 862 on a VM that then answered 2,501. Check the trial lines before you believe a pass.

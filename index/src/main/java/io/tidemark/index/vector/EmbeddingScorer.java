@@ -32,7 +32,7 @@ final class EmbeddingScorer implements QueryScorer {
     /** The expected estimate for a score of 1. The standard deviation of an estimate is about 0.044. */
     private static final double CODE_SLOPE = 0.82;
 
-    private static final double NARROW_MARGIN = 0.05;
+    private static final double NARROW_MARGIN = 0.07;
     private static final double WIDE_MARGIN = 0.085;
     private static final double DEEP_MARGIN = 0.09;
     /** A list's level is that of the estimate {@code LIST_SLOPE * cosine + LIST_OFFSET}. */

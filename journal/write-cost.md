@@ -27,8 +27,8 @@ Three pairs of runs; the total counts each reader twice. It includes the keyword
 | Steady, second pair: keyword reader, vector reader, indexer | 32, 16, 62 | 19, 11, 47 |
 | Bulk, total | 102, 181, 177 | 46, 83, 73 |
 
-**In a real cluster the gain is much smaller.** `import` of 1M documents into a fresh cluster on an 8-core VM took 436 CPU seconds before
-and 363 after, in all servers, one run each. The JIT compiler is 23 to 31% of that in each reader and the indexer, and the code runs
+**In a real cluster the gain is much smaller.** `import` of 1M documents into a fresh cluster on an 8-core VM took 436 and 407 CPU seconds
+before and 363 after, in all servers. At 1,000 queries/s and 2,000 changes/s there, the indexer took 0.20 cores before and 0.18 after. The JIT compiler is 23 to 31% of that in each reader and the indexer, and the code runs
 unoptimized meanwhile. OpenSearch took 1,110 and 1,680 s on other machines ([peers.md](peers.md)), so the ratio is 3 to 5, not 10.
 
 ## What each change gained

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.SegmentInfo;
@@ -27,6 +28,7 @@ import io.tidemark.text.Analyzer;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,6 +49,8 @@ class SegmentFuzzTest {
             List.of(KeywordComponent.INSTANCE, VectorComponent.INSTANCE, StoredTextComponent.INSTANCE);
     private static final int SEED_COUNT = Integer.getInteger("tidemark.seedCount", 300);
     private static final int LAST_TS = 400;
+    private static final long FLOAT_COLLECTION_ID = 2;
+    private static final int DIMENSION_COUNT = 8;
     private static final ByteString QUERY = ByteString.copyFromUtf8("d1 d2 at 17");
 
     @TempDir
@@ -61,10 +65,11 @@ class SegmentFuzzTest {
         for (int commitTs = 1; commitTs <= LAST_TS; commitTs++) {
             Mutation mutation =
                     RandomData.createConditionalMutation(random, commitTs, 1 + commitTs % 2, "d" + random.nextInt(99));
-            mutations.add(new Mutation(
-                    commitTs,
-                    mutation.collectionId(),
-                    mutation.operation().toBuilder().clearVector().build()));
+            Operation.Builder operation = mutation.operation().toBuilder().clearVector();
+            if (mutation.collectionId() == FLOAT_COLLECTION_ID) {
+                operation.setVectorDimensionCount(DIMENSION_COUNT).setVector(createVector(random));
+            }
+            mutations.add(new Mutation(commitTs, mutation.collectionId(), operation.build()));
         }
         segment = new SegmentWriter(directory, COMPONENTS)
                 .flushMutations("s", mutations, 0, LAST_TS, Retention.KEEP_ALL)
@@ -142,6 +147,9 @@ class SegmentFuzzTest {
                 .setVector(ByteString.copyFrom(Embedding.embedText(QUERY)))
                 .setHitCount(10)
                 .setCollectionPartitionCount(1);
+        if (collectionId == FLOAT_COLLECTION_ID) {
+            vector.clearVector().setFloatVector(createVector(random));
+        }
         if (random.nextBoolean()) {
             keyword.setFilter(RandomData.createFilter(random, 2));
             vector.setFilter(keyword.getFilter());
@@ -152,6 +160,15 @@ class SegmentFuzzTest {
                 List.of(snapshot.getSources(VectorComponent.INSTANCE)), collectionId, snapshotTs, vector.build())));
         snapshot.scanDocuments(
                 collectionId, ScanRequest.newBuilder().setMaxDocumentCount(1000).build());
+    }
+
+    private static ByteString createVector(Random random) {
+        ByteBuffer components =
+                ByteBuffer.allocate(Float.BYTES * DIMENSION_COUNT).order(ByteOrder.LITTLE_ENDIAN);
+        while (components.hasRemaining()) {
+            components.putFloat((float) random.nextGaussian());
+        }
+        return ByteString.copyFrom(components.flip());
     }
 
     /** Returns other bytes: truncated, extended, or with a few overwritten, often in the headers and tables at the ends. */

@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -51,12 +50,8 @@ final class RunCommand implements Callable<Integer> {
     @Mixin
     private BrokerOptions brokers;
 
-    @Option(
-            names = "--workload-directory",
-            required = true,
-            paramLabel = "DIR",
-            description = "The workload to replay.")
-    private Path directory;
+    @Mixin
+    private GoodputOptions goodputOptions;
 
     @Option(
             names = "--rate",
@@ -72,27 +67,8 @@ final class RunCommand implements Callable<Integer> {
             description = "The first rate of the goodput search.")
     private double startRate;
 
-    @Option(
-            names = "--duration",
-            defaultValue = "60s",
-            converter = DurationConverter.class,
-            description = "Measured time at each rate.")
-    private Duration duration;
-
-    @Option(
-            names = "--warm-up",
-            paramLabel = "<duration>",
-            defaultValue = "20s",
-            converter = DurationConverter.class,
-            description = "Unmeasured time before it.")
-    private Duration warmUp;
-
-    @Option(
-            names = "--documents-per-partition",
-            paramLabel = "N",
-            defaultValue = "" + TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION,
-            description = "The sizing rule for collections.")
-    private int documentsPerPartition;
+    @Mixin
+    private TrialOptions trialOptions;
 
     @Option(names = "--load-parallelism", paramLabel = "N", defaultValue = "8", description = "Load batches in flight.")
     private int loadParallelism;
@@ -101,13 +77,6 @@ final class RunCommand implements Callable<Integer> {
             names = "--skip-load",
             description = "Continue from the documents that an earlier run of this workload left.")
     private boolean skipLoad;
-
-    @Option(
-            names = "--samples-per-class",
-            paramLabel = "N",
-            defaultValue = "100",
-            description = "Answers to check in each query class at each rate.")
-    private int samplesPerClass;
 
     @Option(
             names = "--cluster-file",
@@ -123,18 +92,24 @@ final class RunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         validateOptions();
-        Workload workload = new Workload(directory);
+        Workload workload = goodputOptions.openWorkload();
         CpuMonitor cpuMonitor = new CpuMonitor(clusterFile);
         try (TidemarkClient retryingClient = brokers.createClient(ClientOptions.DEFAULT);
                 TidemarkClient measuredClient = brokers.createClient(ClientOptions.NO_RETRIES);
                 TimeSeries timeSeries = new TimeSeries(
                         timeSeriesFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timeSeriesFile))) {
-            SearchEngine engine = new TidemarkEngine(measuredClient, documentsPerPartition);
+            SearchEngine engine = new TidemarkEngine(measuredClient, goodputOptions.getDocumentsPerPartition());
             try (Replayer replayer = new Replayer(engine, workload)) {
                 ReferenceMirror mirror = new ReferenceMirror(retryingClient);
                 Loader.Result load = prepareCollections(workload, retryingClient, mirror);
                 double goodput = runTrials(new TrialRunner(
-                        engine, replayer, measuredClient::getStatus, mirror, cpuMonitor, timeSeries, samplesPerClass));
+                        engine,
+                        replayer,
+                        measuredClient::getStatus,
+                        mirror,
+                        cpuMonitor,
+                        timeSeries,
+                        goodputOptions.getSamplesPerClass()));
                 printLine(Json.MAPPER.writeValueAsString(new Result(goodput, load, trials)));
                 return goodput > 0 ? 0 : 1;
             }
@@ -142,16 +117,9 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private void validateOptions() {
-        if (rates.stream().anyMatch(rate -> rate <= 0)
-                || startRate <= 0
-                || duration.isZero()
-                || documentsPerPartition < 1
-                || loadParallelism < 1
-                || samplesPerClass < 1) {
+        if (rates.stream().anyMatch(rate -> rate <= 0) || startRate <= 0 || loadParallelism < 1) {
             throw new ParameterException(
-                    spec.commandLine(),
-                    "--rate, --start-rate, --duration, --documents-per-partition,"
-                            + " --load-parallelism and --samples-per-class must be positive");
+                    spec.commandLine(), "--rate, --start-rate and --load-parallelism must be positive");
         }
     }
 
@@ -161,7 +129,10 @@ final class RunCommand implements Callable<Integer> {
         if (skipLoad) {
             mirror.copyClusterDocuments(workload);
         } else {
-            load = new Loader(new TidemarkEngine(client, documentsPerPartition), mirror, loadParallelism)
+            load = new Loader(
+                            new TidemarkEngine(client, goodputOptions.getDocumentsPerPartition()),
+                            mirror,
+                            loadParallelism)
                     .loadWorkload(workload);
             printLine(String.format(
                     Locale.ROOT,
@@ -187,7 +158,7 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private boolean runTrial(TrialRunner runner, double rate) {
-        TrialReport report = runner.runTrial(rate, warmUp, duration);
+        TrialReport report = runner.runTrial(rate, trialOptions.getWarmUp(), trialOptions.getDuration());
         printLine(ReportFormatter.formatReport(report));
         trials.add(new Trial(Gate.listFailedGates(report), report));
         return trials.getLast().failedGates().isEmpty();

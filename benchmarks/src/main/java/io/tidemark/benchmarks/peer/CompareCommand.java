@@ -1,9 +1,9 @@
 package io.tidemark.benchmarks.peer;
 
 import io.tidemark.benchmarks.DurationConverter;
+import io.tidemark.benchmarks.GoodputOptions;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.benchmarks.goodput.Gate;
-import io.tidemark.benchmarks.replay.TidemarkEngine;
 import io.tidemark.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.lucene.util.IOUtils;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -42,12 +43,8 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--peer", required = true, paramLabel = "NAME", description = "opensearch or postgresql.")
     private String peerName;
 
-    @Option(
-            names = "--workload-directory",
-            required = true,
-            paramLabel = "DIR",
-            description = "The workload to replay.")
-    private Path workloadDirectory;
+    @Mixin
+    private GoodputOptions goodputOptions;
 
     @Option(
             names = "--work-directory",
@@ -138,28 +135,14 @@ public final class CompareCommand implements Callable<Integer> {
     private Duration firstWarmUp;
 
     @Option(
-            names = "--documents-per-partition",
-            paramLabel = "N",
-            defaultValue = "" + TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION,
-            description = "Tidemark's sizing rule for collections.")
-    private int documentsPerPartition;
-
-    @Option(
             names = "--skip-steady-state",
             description = "Excuses Tidemark from that gate, for trials too short to hold three merges.")
     private boolean skipsSteadyState;
 
-    @Option(
-            names = "--samples-per-class",
-            paramLabel = "N",
-            defaultValue = "100",
-            description = "Tidemark's answers to check in each query class at each rate.")
-    private int samplesPerClass;
-
     @Override
     public Integer call() throws IOException {
         validateOptions();
-        Workload workload = new Workload(workloadDirectory);
+        Workload workload = goodputOptions.openWorkload();
         Path peerDirectory =
                 Files.createDirectories(workDirectory.toAbsolutePath().resolve(peerName));
         Path reportFile = peerDirectory.resolve("trials.txt");
@@ -194,10 +177,10 @@ public final class CompareCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "--peer-recall takes gate or default; --start-rate also takes tidemark");
         }
-        if (runCount < 1 || samplesPerClass < 1 || duration.isZero() || firstStep <= 1 || resolution <= 1) {
+        if (runCount < 1 || duration.isZero() || firstStep <= 1 || resolution <= 1) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "--runs, --samples-per-class and --duration must be positive; --first-step and --resolution above 1");
+                    "--runs and --duration must be positive; --first-step and --resolution above 1");
         }
     }
 
@@ -235,8 +218,12 @@ public final class CompareCommand implements Callable<Integer> {
         Path directory = workDirectory.resolve("tidemark");
         IOUtils.rm(directory);
         ManagedCluster cluster = ManagedCluster.start(launcher, directory, List.of(), getPinningPrefix());
-        try (TidemarkSystem system =
-                new TidemarkSystem(cluster, workload, documentsPerPartition, samplesPerClass, getOutput())) {
+        try (TidemarkSystem system = new TidemarkSystem(
+                cluster,
+                workload,
+                goodputOptions.getDocumentsPerPartition(),
+                goodputOptions.getSamplesPerClass(),
+                getOutput())) {
             GoodputSeries tidemark = new GoodputSeries(
                     "tidemark",
                     system,

@@ -102,7 +102,7 @@ measure this by itself.
 
 - **Low priority did not make the drain free.** The indexer, downloads and merges run at nice 10, yet the drain of 30 million
   rows refused 56% of the queries at 70% of goodput, because installing each manifest took time linear in the backlog.
-  [delta-store.md](delta-store.md) has the fix.
+  [multi-version-segments.md](multi-version-segments.md) has the fix.
 - **30 million distinct documents do not fit in 24 GiB.** Two copies of the runs take 0.75 GB for each million five-word
   documents. With 9 million distinct ids the drain filled the disk, because runs, segments, the indexer's cache and the log
   coexist. The scenario writes 4.5 million ids six or seven times each.

@@ -112,7 +112,8 @@ final class BrokerTransport implements AutoCloseable {
         BrokerEndpoint broker = selectBroker(
                 reader == null
                         ? nextBrokerIndex.getAndIncrement()
-                        : nextBatchBrokerIndexes.getAndIncrement(call.timeoutMs() % BATCH_ROTATION_COUNT));
+                        : nextBatchBrokerIndexes.getAndIncrement(
+                                Math.floorMod(call.timeoutMs(), BATCH_ROTATION_COUNT)));
         BrokerConnection.Response response = null;
         broker.beginRequest();
         try {

@@ -213,7 +213,7 @@ of 0.3 is missed on this machine**, and the search is at about half of its estim
 
 At 400,000 documents with 128-bit vectors, the mean query took 358 µs before and 280 after, with the same results.
 
-`benchmarks/partition --role keyword-reader --seed 7` ran alternately on one 8-vCPU machine (1.1 s on the Python loop). Each
+`benchmarks/partition --role keyword-reader --seed 7` ran once for each version on one 8-vCPU machine (1.1 s on the Python loop). Each
 figure is the median of three measurements, in core-ms. The machine's speed drifted within runs, as the first column shows
 when it lies outside the other two. **The goal of 0.3 is missed by far.** A paragraph alone reads about 15 MB of postings there.
 
@@ -221,6 +221,8 @@ when it lies outside the other two. **The goal of 0.3 is missed by far.** A para
 |---|---:|---:|---:|
 | Before | 4.80 | 3.43 | 4.57 |
 | After | 1.81 | 2.40 | 2.35 |
+
+The harness, which cancels drift, gave 4.34 and 2.54 ms at 15M documents on seed 1, with only the first three search changes.
 
 ## Conditions, sorts and facets
 

@@ -70,13 +70,6 @@ public final class MergePolicy {
                 .orElse(List.of());
     }
 
-    /** Returns the history segments that no readable snapshot needs. An edit removes them and adds nothing. */
-    public static List<SegmentInfo> listExpiredSegments(List<SegmentInfo> segments, long gcHorizonTs) {
-        return segments.stream()
-                .filter(segment -> isExpired(segment, gcHorizonTs))
-                .toList();
-    }
-
     /** Returns true for a history segment that has no row visible at or above {@code snapshotTs}. */
     public static boolean isExpired(SegmentInfo segment, long snapshotTs) {
         return segment.getExpiresTs() != 0 && segment.getExpiresTs() <= snapshotTs;

@@ -73,7 +73,7 @@ final class PartitionFixture {
     }
 
     void mergeByPolicy() throws IOException {
-        segments.removeAll(MergePolicy.listExpiredSegments(segments, gcHorizonTs));
+        segments.removeIf(segment -> MergePolicy.isExpired(segment, gcHorizonTs));
         Optional<MergePolicy.Merge> merge = MergePolicy.selectMerge(segments, getRetention());
         if (merge.isPresent()) {
             mergeSegments(merge.get());

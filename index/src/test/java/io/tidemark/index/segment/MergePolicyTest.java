@@ -58,7 +58,9 @@ class MergePolicyTest {
         List<SegmentInfo> history = IntStream.rangeClosed(1, 36)
                 .mapToObj(timestamp -> createSegment(timestamp, 2000, timestamp))
                 .toList();
-        assertThat(MergePolicy.listExpiredSegments(history, 3)).isEqualTo(history.subList(0, 3));
+        assertThat(history)
+                .filteredOn(segment -> MergePolicy.isExpired(segment, 3))
+                .isEqualTo(history.subList(0, 3));
         assertThat(MergePolicy.selectMerge(history, new Retention(3, _ -> false)))
                 .contains(new MergePolicy.Merge(history.subList(3, 7), false));
         assertThat(MergePolicy.selectMerge(history, new Retention(4, _ -> false)))

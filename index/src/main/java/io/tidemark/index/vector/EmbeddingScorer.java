@@ -25,8 +25,8 @@ final class EmbeddingScorer implements QueryScorer {
 
     private static final int EXACT_WINDOW_BLOCK_COUNT = 8;
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
-    /** About 2% of the queries of the generated workload then need a second scan. */
-    private static final double CANDIDATE_FACTOR = 2.1;
+    /** At most 2% of the generated queries then need a second scan. A wider NARROW_MARGIN needs a larger factor. */
+    private static final double CANDIDATE_FACTOR = 3.6;
     /** Higher scores require no higher level, so that near duplicates of the query are always found. */
     private static final float SCORE_CAP = 0.7f;
     /** The expected estimate for a score of 1. The standard deviation of an estimate is about 0.044. */

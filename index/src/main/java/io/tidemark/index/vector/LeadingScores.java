@@ -25,7 +25,9 @@ final class LeadingScores {
     private final int narrowRank;
     private final int wideRank;
     private final int requiredCount;
-    private final int capacity;
+    /** It covers what a broker asks of one partition for a default query. */
+    private final int leadingHitCount;
+
     private final ScoreHistogram histogram = new ScoreHistogram();
     private long scoredCount;
 
@@ -33,18 +35,13 @@ final class LeadingScores {
         narrowRank = (int) ((usesLists ? LIST_RANK_FACTOR : 1)
                 * Math.max(MIN_NARROW_RANK, Math.ceilDiv(COLLECTION_HIT_COUNT, partitionCount)));
         wideRank = Math.ceilDiv(COLLECTION_TOP_HIT_COUNT, partitionCount);
-        capacity = computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2;
+        leadingHitCount = computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2;
         requiredCount = Math.max(MIN_SCORED_COUNT, computeShareBound(Limits.MAX_HIT_COUNT, partitionCount, 6));
     }
 
     private static int computeShareBound(int count, int partitionCount, int standardDeviations) {
         double mean = (double) count / partitionCount;
         return (int) Math.ceil(mean + standardDeviations * Math.sqrt(mean * (1 - 1.0 / partitionCount)));
-    }
-
-    /** Returns the number of leading hits. It covers what a broker asks of one partition for a default query. */
-    int getCapacity() {
-        return capacity;
     }
 
     /** Returns the rank that determines the required level, with an allowance for the variance of its score. */
@@ -59,7 +56,7 @@ final class LeadingScores {
 
     /** Returns a lower bound of the score of the last leading hit. */
     float computeLastScore() {
-        return histogram.findScore(capacity);
+        return histogram.findScore(leadingHitCount);
     }
 
     /** Counts the buffer's scores, except NaN. */

@@ -71,3 +71,16 @@ that had 1M rows a partition and took 4,000 changes/s. It is also why `steady_st
   first, then start the readers.
 - **A one-core reader needs about 90 s of traffic** before the JIT has compiled its lane. Until then it refuses calls at a quarter
   of its later rate.
+- **The first ladder on 400 readers was invalid.** Four of five clients had an old list of brokers and an old client count, so they sent
+  1.2 times the rate, most of it to five brokers. It was discarded and repeated.
+- **A cold client fails its first one or two trials**, with send delays of up to a second while it compiles and opens TLS connections.
+  Every series therefore starts with trials that are not reported.
+
+## Open
+
+- **Write latency grows with the number of nodes**, even at light load. The leader's machine used 1.9 cores, mostly outside the JVM, to
+  send each cut to 440 nodes. Followers could serve the readers' streams, because every member has the committed state. Not tried.
+- **A steady cluster still moved a replica.** At least one vector replica moved while the load rose on 400 readers. Call rates restart
+  from zero on a new host, so a move lowers its partition's weight for a minute. How many moves followed from that was not counted.
+- **Draining a reader under load refused 0.3% of the queries** on eight readers at 800 queries/s, with a third vector replica added at
+  the same time. Its zone had one other keyword reader, which took all four partitions. The drain took about 45 s.

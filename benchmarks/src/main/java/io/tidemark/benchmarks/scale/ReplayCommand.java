@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks.scale;
 
-import io.tidemark.benchmarks.DurationConverter;
+import io.tidemark.benchmarks.TrialOptions;
 import io.tidemark.benchmarks.failure.FailoverEngine;
 import io.tidemark.benchmarks.goodput.LatencyRecorder;
 import io.tidemark.benchmarks.goodput.StalenessTracker;
@@ -74,20 +74,8 @@ final class ReplayCommand implements Callable<Integer> {
             description = "When the first trial starts, in epoch seconds. It also seeds the requests.")
     private long startTime;
 
-    @Option(
-            names = "--duration",
-            defaultValue = "60s",
-            converter = DurationConverter.class,
-            description = "Measured time at each rate.")
-    private Duration duration;
-
-    @Option(
-            names = "--warm-up",
-            paramLabel = "<duration>",
-            defaultValue = "20s",
-            converter = DurationConverter.class,
-            description = "Unmeasured time before it.")
-    private Duration warmUp;
+    @Mixin
+    private TrialOptions trialOptions;
 
     @Option(names = "--fail-over", description = "Sends a request to another broker if its broker is down.")
     private boolean failsOver;
@@ -100,11 +88,8 @@ final class ReplayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (rates.stream().anyMatch(rate -> !(rate > 0))
-                || duration.isZero()
-                || (changeRate != null && !(changeRate >= 0))) {
-            throw new IllegalArgumentException(
-                    "--rate and --duration must be positive, and --change-rate not negative");
+        if (rates.stream().anyMatch(rate -> !(rate > 0)) || (changeRate != null && !(changeRate >= 0))) {
+            throw new IllegalArgumentException("--rate must be positive, and --change-rate not negative");
         }
         try (TidemarkClient client = brokers.createClient(ClientOptions.NO_RETRIES);
                 TimeSeries timeSeries = new TimeSeries(
@@ -126,7 +111,10 @@ final class ReplayCommand implements Callable<Integer> {
                             .getOut()
                             .println("This client's share of "
                                     + ClientTrial.mergeTrials(List.of(trial)).formatSummary());
-                    trialStart = trialStart.plus(warmUp).plus(duration).plus(TRIAL_GAP);
+                    trialStart = trialStart
+                            .plus(trialOptions.getWarmUp())
+                            .plus(trialOptions.getDuration())
+                            .plus(TRIAL_GAP);
                 }
             }
         }
@@ -135,15 +123,15 @@ final class ReplayCommand implements Callable<Integer> {
 
     /** A client that is late shortens its warm-up, so that all clients measure the same period. */
     private ClientTrial runTrial(Replayer replayer, StatusSampler sampler, double rate, Instant trialStart) {
-        Instant measuredStart = trialStart.plus(warmUp);
+        Instant measuredStart = trialStart.plus(trialOptions.getWarmUp());
         long startNanos = System.nanoTime()
                 + Duration.between(Instant.now(), measuredStart).toNanos();
-        long endNanos = startNanos + duration.toNanos();
+        long endNanos = startNanos + trialOptions.getDuration().toNanos();
         if (System.nanoTime() - startNanos > 0) {
             throw new IllegalStateException("the trial at rate " + rate + " had to start by " + measuredStart
                     + "; pass a later --start-time or a longer --warm-up");
         }
-        Replayer.waitUntil(startNanos - warmUp.toNanos());
+        Replayer.waitUntil(startNanos - trialOptions.getWarmUp().toNanos());
         Shard shard = options.getShard();
         double writeRate =
                 changeRate == null ? replayer.computeWriteRate(rate) : changeRate / StreamedWorkload.CHANGES_PER_WRITE;
@@ -161,8 +149,8 @@ final class ReplayCommand implements Callable<Integer> {
                 shard.index(),
                 shard.count(),
                 rate,
-                duration.toMillis(),
+                trialOptions.getDuration().toMillis(),
                 recorder.encodeLatencies(),
-                TrialReport.Backlog.of(statuses.join(), duration));
+                TrialReport.Backlog.of(statuses.join(), trialOptions.getDuration()));
     }
 }

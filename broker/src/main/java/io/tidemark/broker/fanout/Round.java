@@ -25,6 +25,14 @@ public final class Round {
     /** A call that has used this fraction of the timeout is failed over regardless of the hedge budget. */
     private static final int FAILOVER_TIMEOUT_DIVISOR = 3;
 
+    /** A round with this many calls nearly always has a straggler; see {@code journal/scaling.md}. */
+    private static final int WIDE_ROUND_CALL_COUNT = 16;
+    /** A wide round hedges early once at most this fraction of its calls is pending. */
+    private static final int STRAGGLER_DIVISOR = 8;
+
+    private static final long STRAGGLER_POLL_NANOS = Duration.ofMillis(4).toNanos();
+    private static final long STRAGGLER_PERCENT = 150;
+
     private final FanOut fanOut;
     private final Lane lane;
     private final RequestFactory requestFactory;
@@ -33,6 +41,7 @@ public final class Round {
     private final Call root;
     private boolean isAbandoned;
     private boolean isFinished;
+    private boolean hasFoundStragglers;
 
     Round(FanOut fanOut, Lane lane, BitSet partitions, RequestFactory requestFactory, boolean requiresSingleReader) {
         this.fanOut = fanOut;
@@ -62,6 +71,9 @@ public final class Round {
 
     /** Sends whatever is due, and finishes the round if it is answered. */
     void advanceCalls(long nowNanos) {
+        if (!isFinished && !hasFoundStragglers && root.replacements.size() >= WIDE_ROUND_CALL_COUNT) {
+            findStragglers(nowNanos);
+        }
         if (!isFinished && (advanceCall(root, nowNanos) || isAbandoned)) {
             cancelCalls();
         }
@@ -84,7 +96,7 @@ public final class Round {
                     "No replica of " + suspect + " serves snapshot " + fanOut.getSnapshotTs() + " after " + timeoutMs
                             + " ms; retry, and check its readers in GET /v1/status");
         }
-        if (call.reader == null || !call.isPending()) {
+        if (call.reader == null || (!call.isPending() && !call.hasSucceeded())) {
             return describeFailure(call, ErrorCode.UNAVAILABLE);
         }
         Deadline deadline = fanOut.getDeadline();
@@ -104,6 +116,22 @@ public final class Round {
 
     private static Call findFirstAttempt(Call call) {
         return call.parent == null || call.parent.reader == null ? call : findFirstAttempt(call.parent);
+    }
+
+    /** Once most calls have answered, gives the rest half as long again before they are hedged. */
+    private void findStragglers(long nowNanos) {
+        List<Call> pending = root.replacements.stream().filter(Call::isPending).toList();
+        if (pending.size() * STRAGGLER_DIVISOR > root.replacements.size()) {
+            fanOut.requestWakeup(nowNanos + STRAGGLER_POLL_NANOS);
+            return;
+        }
+        hasFoundStragglers = true;
+        for (Call call : pending) {
+            long hedgeNanos = call.startNanos + (nowNanos - call.startNanos) * STRAGGLER_PERCENT / 100;
+            if (hedgeNanos - call.reviewNanos < 0) {
+                call.reviewNanos = hedgeNanos;
+            }
+        }
     }
 
     /** Returns true if the call's partitions are answered. */

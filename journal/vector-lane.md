@@ -179,7 +179,7 @@ needs the score distribution. It does not: the search can observe the scores, pr
 ### Design
 
 - The scan keeps each candidate's table sum as a one-byte *level*. A partition scores its candidates level by level, from the
-  highest, and stops below `min(0.82 * s100 - 0.05, 0.82 * s10 - 0.085)`. `s100` and `s10` are the scores so far at the partition's share of
+  highest, and stops below `min(0.82 * s100 - 0.07, 0.82 * s10 - 0.085)`. `s100` and `s10` are the scores so far at the partition's share of
   those ranks (the first at least 16), rounded down to 1/512. Whole levels are scored, so the stopping level depends only on the live matches.
 - It also continues until it has scored its share of the largest page (595 rows with two partitions). That replaces the page-fill check.
 - Below the leading hits (72 with two partitions) the old rule applies, so deep pages keep their recall and pages still join.
@@ -196,16 +196,20 @@ machine had a load average of 27, and single turns differ by up to 3x, so compar
 | Batch | 1 | 2 | 4 | 8 | 16 | 32 | 64 | 32, unfiltered | 32, filtered |
 |---|---|---|---|---|---|---|---|---|---|
 | Commit 3eb83e2 | 1.04 | 0.87 | 0.73 | 0.67 | 0.56 | 0.52 | 0.49 | 0.56 | 0.52 |
-| Now | 0.78 | 0.58 | 0.51 | 0.42 | 0.37 | **0.32** | 0.32 | 0.36 | 0.29 |
+| With the margin 0.05 | 0.78 | 0.58 | 0.51 | 0.42 | 0.37 | 0.32 | 0.32 | 0.36 | 0.29 |
 
 | Batch 32, a separate run | Time | Rows scored | Recall at 10; 100 | Lowest query class |
 |---|---|---|---|---|
 | Commit 3eb83e2 | 1 | not counted | 0.972; 0.973 | 0.962; 0.970 |
-| Now, with the margin 0.07 | 0.78 | 3,400 | 0.998; 0.972 | |
-| Now | 0.63 | 2,200 | 0.994; 0.943 | 0.983; 0.930 |
+| **Margin 0.07 (chosen)** | **0.78** | 3,400 | 0.998; 0.972 | 0.995; 0.968 |
+| Margin 0.05 | 0.63 | 2,200 | 0.994; 0.943 | 0.983; 0.930 |
 
-**So 0.78 is the gain at equal recall at 100, and the rest comes from moving recall from depth 100 to depth 10.** A margin of 0.045 gave 0.913 at 100 in the
-lowest class, which is too near the gate. With `-XX:UseAVX=2` a query took 1.56 ms against 1.71, and with 128-bit vectors 3.8 ms in both versions.
+The margin 0.05 passes both gates, but part of its gain comes from lower recall at 100, so the product uses 0.07. The final code, in 21 turns when the machine was
+about half as fast, took **1.01 of the old time at batch 1, and 0.78, 0.80, 0.77 and 0.78 at batches of 8, 16, 32 and 64**. The margin and the number of collected
+candidates belong together: with 0.07 and the count tuned for 0.05, there were 0.88 second scans a query and no gain. The figures below, up to
+the `benchmarks/partition` table, used 0.045 or 0.05.
+
+With `-XX:UseAVX=2` a query took 1.56 ms against 1.71, and with 128-bit vectors 3.8 ms in both versions.
 Exact search of 5,000 and 50,000 documents takes 0.94 and 0.86 of its former time. Results are the same at every width; no ARM machine was available.
 
 | Change, in order (seed 1) | Effect by itself |
@@ -226,7 +230,7 @@ Exact search of 5,000 and 50,000 documents takes 0.94 and 0.86 of its former tim
 | Aligned native tables and levels, no mask fill, one address check | 1.00 | Not kept |
 | Fewer predictions; the histogram updated for each window | 1.00; 1.01 | Not kept |
 | Lists at 500,000 rows; the 12 subspaces with most query energy | Calculated only: each saves about as much scanning as it adds candidates | Not built |
-| Splitting one batch across cores | A lone query takes 0.8 ms, so at most 0.4 ms of the 5 ms target | Not built |
+| Splitting one batch across cores | A lone query takes 0.8-2.7 ms by machine state, and two cores would save at most half | Not built |
 | A score floor from the broker | The stopping level would depend on it, so it would have to be the same for every page and placement | Not built |
 
 Roofline at batch 32: 17,000 blocks of 48 vector operations on four pipes are 204,000 cycles, about 0.06 ms; the kernel alone runs at 6.4-6.9 ns a
@@ -257,6 +261,17 @@ misses when their slots were mapped to rows and tested against the filter. Two c
 | Exact search below one match in 60 documents, not in 300 | 0.44 for a 1% filter; 0.78 for all filtered queries. One in 25 gave 0.87 |
 
 The list of a row in a source without lists is now cached, 2 bytes a row; that was not timed by itself.
+
+`benchmarks/partition --role vector-reader --seed 7 --queries 4096 --threads 3`, in core-ms, on one 8-core virtual machine that was slower than both earlier ones.
+The first two rows ran at the same time, and the third afterwards.
+
+| Version | All queries | Unfiltered | Filtered | Recall: all; unfiltered; filtered |
+|---|---|---|---|---|
+| Commit 3eb83e2 | 6.69 (6.67-7.00) | 3.79 (3.65-3.99) | 8.39 (8.12-8.68) | 0.973; 0.971; 0.972 |
+| Margin 0.05 | 4.67 (4.40-4.83) | 3.35 (3.31-3.49) | 3.63 (3.42-5.76) | 0.965; 0.958; 0.971 |
+| **Margin 0.07 (chosen)** | **5.48** (5.39-5.67) | 4.30 (4.26-4.61) | 6.50 (6.26-6.76) | 0.980; 0.976; 0.979 |
+
+The targets of 1.0 and 1.5 are missed, and unfiltered queries are slower than before, at higher recall. The list constants were tuned with the margin 0.05.
 
 Lists have now run in a whole cluster: 4.2M short random documents in one partition with two replicas, under writes, before the last tuning step.
 For 60 queries each with no filter and with 10%, 1% and 0.1%, recall was at least 0.997 at 10 and 0.963 at 100, repeated requests at one snapshot
@@ -289,7 +304,7 @@ topics with a decaying spectrum, where unrelated documents score 0.15 (clustered
 | 1M x 384 | clustered | 9.4; 2.7 | 44 | 1.000; 0.998 |
 | | anisotropic | 21; 4.7 | 55 | 0.998; 0.996 |
 | | isotropic | 32; 18 | 48 | 0.991; 0.964 |
-| 1M x 1,536, on an 8-core virtual machine | clustered | 33; 6.5 | 198 | 1.000; 0.999 |
+| 1M x 1,536, on an 8-core virtual machine | clustered | 33; 6.5, and 45; 16 in a second run | 198, 148 | 1.000; 0.999 |
 
 The exact times at 10,000 documents include compilation. Indexing with local merges took 32-53 µs a document at 1M x 384, and 158 µs at 1M x 1,536. Isotropic vectors are the worst case:
 the scores are so close together that a few percent of the rows must be scored (calculated). The reader's warm-up has no float collection, so in a new cluster the first three

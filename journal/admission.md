@@ -50,6 +50,7 @@ the rows are not from the same VM, and the runs marked * took their goodput from
 | One target of 55 ms, an additive term, fast re-entry | 7,596; 2,571 | 132 ms | 37 ms | 222 ms |
 | The client's rotation fixed, half a write for each read | 5,820; 3,483 | 134 ms | 126 ms | 247 ms |
 | The same, another VM | 5,820; 2,754 | 450 ms | 167 ms | 366 ms |
+| One write for each read, raised gradually; three runs | 6,264 to 9,399; 2,319 to 3,797 | 163 to 379 ms | 151 to 418 ms | 295 to 715 ms |
 
 - **A surge is twice the peak throughput for 120 ms, with a queue.** It is shed at once and halves the limit. Any other queue may
   stand for 3 s, or until a read times out in it. Twice is more than the loss of one of two brokers causes.
@@ -60,10 +61,13 @@ the rows are not from the same VM, and the runs marked * took their goodput from
   while demand is above the peak, and the normal target is tried every 20 s. This was tested in simulation only.
 - **Writes must be shed too.** The replayer orders the writes to one document, so at 12,000 a second the hot documents queue for
   seconds. The budget is one write for each answered read and at least 500 a second, so a flood of reads cannot stop a trickle of
-  writes. In the last row, all reads fitted during a probe, the overload ended, and the returning writes saturated the cluster;
+  writes. In the 450 ms run, all reads fitted during a probe, the overload ended, and the returning writes saturated the cluster;
   the budget now doubles each second in which no read is refused.
 - **The client sent all searches to one broker.** Batches of searches and of writes alternate, and so did the brokers. The broker
   that saw only writes never shed them. I first blamed the exclusion of silent brokers.
+
+No run passed. The steady state meets 150 ms, but the first two seconds do not, with a p99 of 200 to 900 ms; I did not find out how much
+of that is the replayer on the same cores.
 
 A load just at capacity is still served badly. At 3,714 queries/s on a VM that could answer 3,533, the queue grew to its timeout
 every 8 to 15 s, and the p99 was 680 ms. It looks exactly like a temporary loss of capacity.

@@ -72,6 +72,11 @@ At 1,585 queries/s the scenario still fails, with 1,786 failed pages (a profiler
 to the JIT. That is 70% of a goodput of 2,264, which one search found on that VM with the earlier build. The search runs only first pages on a smaller corpus, and in the run itself the
 BM25 counts of old snapshots take 30% of a keyword reader's CPU, so one reader and a starting JVM no longer fit in 8 cores.
 
+The passes above owe much to low goodput searches, which single trials with a high write p99 had cut short. The final build found 1,870
+to 7,638 and failed all four runs, with 4,922 or more failed pages even at 1,309 and 1,446 queries/s. That is worse than the run at 1,585; I
+did not find out whether the VMs or a later commit caused it. Next I would move the corrections for an old snapshot out of the block's
+monitor, which every other search of that block needs, and run the restarted node on another machine.
+
 ## Frozen partitions, a slow shard and a flood
 
 | Step, `slow-partition` | Query p99 of the frozen phase | Worst second |
@@ -93,7 +98,8 @@ for 250 ms after a pause of 700 ms. I did not reproduce the stall on purpose, an
 
 **The first seconds of a flood were not paced**, because pacing began when readers reported lag. They took the phase's query p99
 to 163 ms at 1,950 queries/s, and refused 310 queries at 472 a second on a slow VM. A bulk load of a one-partition collection now
-starts at 1,000 documents/s for each broker while queries are running.
+starts at 1,000 documents/s for each broker while queries are running. The phase's query p99 was then 114, 122 and 151 ms, without a
+refusal; one run before this change had passed every gate, with 108 ms at 433 queries/s.
 
 **Slow searches waited for each other in one thread.** A batch now holds at most 6 ms of searches that share no scan. I did not
 measure this by itself.
@@ -102,10 +108,7 @@ measure this by itself.
 
 - **Low priority did not make the drain free.** The indexer, downloads and merges run at nice 10, yet the drain of 30 million
   rows refused 56% of the queries at 70% of goodput, because installing each manifest took time linear in the backlog.
-  [multi-version-segments.md](multi-version-segments.md) has the fix.
-- **30 million distinct documents do not fit in 24 GiB.** Two copies of the runs take 0.75 GB for each million five-word
-  documents. With 9 million distinct ids the drain filled the disk, because runs, segments, the indexer's cache and the log
-  coexist. The scenario writes 4.5 million ids six or seven times each.
+  [delta-backlog.md](delta-backlog.md) has the fix.
 - **Readers' directories on tmpfs**, to give the log its own disk, ran the VM out of memory.
 - **Syncing only the uploads in steps** left the log's fsync stalls of 100 to 200 ms in place. All large files are now synced in steps.
 - **The goodput search trusts one 15 s trial.** A single fsync stall fails a trial, and once ended the search at 384 on a VM that

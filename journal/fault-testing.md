@@ -99,10 +99,71 @@ The verifier had holes too. It abandoned a cursor at its first error, so none wa
 neither `cursor_ttl_ms` nor `document_count`. Its clients rotated over the brokers, so a 3.6 s gap in the trial was only
 all of them waiting for a cut-off broker. It also reported the end of its own traffic as a gap, which is left out above.
 
+## The second check: TLS, batches and the new log
+
+The log, the Raft transport, placement, the index formats and the client had all changed, so another independent check
+repeated the test. Runs 1 to 3 above were on release 0.1.0.
+
+13 slow virtual machines with 24 cores: 3 controller and log nodes and 2 brokers (2 cores each), 6 readers on four 2-core
+machines, 2 indexers and MinIO (1 core each), and a 3-core client. All nodes had credentials. The settings and the `verify` command
+were those above: about 1,250 writes/s and 230 reads/s, with one `/v1/batch` request for every 6 to 8 writes.
+
+| Promise | Checked by |
+|---|---|
+| P1 to P7; patches, versions, scans, the change feed; a new collection is usable on every broker | `verify` |
+| P8, and no failed request during a drain, a change of the replica count or a new log shard | Matching each error and gap with the faults; polling `/v1/status` and `/readyz`; the log nodes' output |
+| A pin keeps its snapshot past the retention | 12 exact searches, repeated for 150 s on each pin while a collection of 16,407 documents changed |
+| P3's refusal arrives within `timeout_ms` | A search with a future `min_ts` and `timeout_ms` 300, every second |
+
+| Run | Commit | Traffic | Faults | Acknowledged writes | Checked answers | Result |
+|---|---|---|---|---|---|---|
+| 4 | `8a5f78d` | 10 min | 21 | 712,245 | 131,796 | No violation of P1 to P7. **Slow rejoins.** |
+| 5 | `8a5f78d`, 16 readers, 32 writers | 260 s | 9 kills and pauses of log nodes | 98,719 | 22,123 | No violation and no failed request |
+| 6 | `aea26eb` | 14 min | 41 | 1,016,761 | 190,133 | No violation of P1 to P7. **14 wrong refusals (bug 7), and slow rejoins.** |
+
+Run 5 had more than 16 subscribers, which makes followers serve the log. Run 6 repeated run 4's seeded schedule of kills,
+SIGTERMs, pauses and empty, old, corrupt or truncated disks, and added 9 power losses and 8 partitions. A restore of an old disk
+that had no earlier copy left it empty. No node exited by itself.
+
+At the end of run 6, `verify` exhausted its 10 GiB heap and gave no verdict. Its history file lacked only a last buffer, so a separate program
+loaded that and called the same `HistoryChecker`, with compressed pointers, which ZGC lacks.
+
+| Fault in run 6 | Count | Longest write gap | Failed requests | Rejoin |
+|---|---|---|---|---|
+| Log node | 19 | **1.02 s** (power loss) | 0 | 4.0 to 7.7 s |
+| Reader | 11 | none | 0 | 4.9 to **11.7 s** alone on its machine, 9.5 to **27.3 s** beside another reader |
+| Indexer | 3 | none | 0 | 5.7 to 8.6 s |
+| Object store | 2 | none | 0 | |
+| Broker | 4 | none | those sent to it | 5.3 to 9.0 s |
+| A log node, a reader and a broker cut off together | 1 | 0.75 s | 265 | |
+| Power loss of everything, for about 7 s | 1 | 18.9 s | all | Reads resumed after 28 s |
+
+Only the last had a read gap. All 1,704 answers at a pin were unchanged. None of the 814 `min_ts` refusals was an answer; the client
+saw three take over 500 ms, at most 899 ms, each just after a broker's restart.
+
+7. **A cut-off broker refused valid writes with `invalid_request`** (run 6). A collection was dropped and re-created with client
+   vectors through the other broker. The cut-off one checked vectors against the old settings, and clients do not retry that
+   code. This is not fixed; confirming a refused vector at a fresh cut would do it.
+
+### Readers miss P8's 10 s on small machines
+
+This is not fixed. In run 4 readers took 10 to 15 s, and one broker 10.5 s. A reader alone on its machine was then restarted under
+the same load, one or two times for each option:
+
+| JVM | Until it serves all partitions | CPU | Of which JIT compilers | Segment installation | Main thread |
+|---|---|---|---|---|---|
+| As shipped | 8.1, 8.7 s | 13.8, 15.0 s | 4.8, 5.2 s | 1.7, 2.3 s | 2.0, 1.9 s |
+| With a class-data archive | 7.1, 8.3 s | 12.3, 14.4 s | 3.6, 4.0 s | 2.2, 2.5 s | 1.4, 1.4 s |
+| C1 only | 7.4 s | 10.6 s | 1.8 s | 1.9 s | 1.7 s |
+
+Both cores are busy with a cold JVM, and no option gains much more than a second. Beside a loaded reader the restarted one also
+yields the CPU, by design. After a power loss it finds 50 or more short cache files, and starts a manifest's installation again for
+each; comparing all sizes first would avoid that, but was not measured.
+
 ## Not covered
 
-- A file that is damaged while its process runs. Segment files are verified when they are opened, and a Raft leader that
-  cannot read an old log segment cannot catch a follower up until it restarts or loses the leadership.
+- A file that is damaged while its process runs. A Raft leader that cannot read an old log segment cannot catch a follower up
+  until it restarts or loses the leadership.
 - `raft-meta.conf` has no checksum, so damage that still parses goes unnoticed.
-- Large indexes: the collection has 3,000 ids, so every download and merge is short.
-- That a `min_ts` refusal arrives within `timeout_ms`, and a lost object store.
+- Large indexes: the largest collection has 16,407 documents, so every download and merge is short.
+- A lost object store. Runs 4 to 6 had no full disk and no clock step.

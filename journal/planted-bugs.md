@@ -29,6 +29,9 @@ One run of each, on a shared 32-core machine.
 | `premature-history-deletion` | History segments leave the manifest at once | P2: a hit differs from the reference | 36 | 6,392 |
 | `premature-file-deletion` | Files of live segments are deleted from the object store | The final read of every document: "did not recover within 3 minutes" | | |
 
+All six were caught again on `2f0afde`, by the same promises, and the unpatched build passed. Only `stale-statistics` needed a new
+patch, because its code had moved.
+
 ## What this showed
 
 - **Premature deletion needed two patches.** Deleting live objects gives no wrong answer: readers keep their copies, and

@@ -143,7 +143,10 @@ saw three take over 500 ms, at most 899 ms, each just after a broker's restart.
 
 7. **A cut-off broker refused valid writes with `invalid_request`** (run 6). A collection was dropped and re-created with client
    vectors through the other broker. The cut-off one checked vectors against the old settings, and clients do not retry that
-   code. This is not fixed; confirming a refused vector at a fresh cut would do it.
+   code. A refused vector is now confirmed at a fresh cut, so that broker answers `unavailable`. On the same machines a scripted
+   reproduction went from 400 to 503, and to 200 once the partition ended; the whole run was not repeated. Test:
+   `checksVectorsAgainstTheRecreatedCollectionBeforeRefusingThem`. A search is still checked against the collection at its
+   snapshot, which may be 2 s old.
 
 ### Readers miss P8's 10 s on small machines
 

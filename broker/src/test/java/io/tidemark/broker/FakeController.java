@@ -71,6 +71,14 @@ public final class FakeController implements ControllerClient, ClusterView {
                         .build());
     }
 
+    synchronized void setVectorDimensionCount(String name, int dimensionCount) {
+        collections.computeIfPresent(
+                name,
+                (_, collection) -> collection.toBuilder()
+                        .setVectorDimensionCount(dimensionCount)
+                        .build());
+    }
+
     synchronized void dropCollection(long collectionId) {
         collections.values().removeIf(collection -> collection.getId() == collectionId);
         droppedTimestamps.put(collectionId, advanceTimestamp(1));

@@ -118,6 +118,23 @@ class HttpApiTest extends BrokerFixture {
     }
 
     @Test
+    void checksVectorsAgainstTheRecreatedCollectionBeforeRefusingThem() {
+        String write = "{\"upserts\": [{\"id\": \"a\", \"text\": \"\", \"vector\": [1, 2]}]}";
+        sendRequest("POST", TICKETS + "/write", write).requireError(400, "invalid_request");
+        long oldId = controller.findCollection("tickets").getId();
+        controller.freshCutAction = () -> {
+            controller.dropCollection(oldId);
+            controller.createCollection("tickets", 1);
+            controller.setVectorDimensionCount("tickets", 2);
+        };
+
+        sendRequest("POST", TICKETS + "/write", write).requireSuccess();
+
+        assertThat(log.changes).hasSize(1);
+        assertThat(log.changes.getFirst().record().getCollectionId()).isNotEqualTo(oldId);
+    }
+
+    @Test
     void neverReturnsTheChangesOfADroppedCollectionFromALaggingView() {
         loadDocuments(20, 1);
         long oldId = controller.findCollection("tickets").getId();

@@ -53,7 +53,7 @@ public final class WriteService {
     public long commitWrite(String name, WriteRequest request, Deadline deadline) {
         admission.admitWrite();
         while (true) {
-            Collection collection = collections.getCollection(name, deadline);
+            Collection collection = bindCollection(name, request, deadline);
             try {
                 return appendRecord(createRecord(collection, request, deadline), deadline);
             } catch (TidemarkException e) {
@@ -78,8 +78,19 @@ public final class WriteService {
         }
     }
 
+    /** A lagging view may hold the settings of a dropped collection, so a refusal is confirmed at a fresh cut. */
+    private Collection bindCollection(String name, WriteRequest request, Deadline deadline) {
+        Collection collection = collections.getCollection(name, deadline);
+        try {
+            request.bindCollection(collection);
+        } catch (TidemarkException _) {
+            collection = collections.getCurrentCollection(name, deadline);
+            request.bindCollection(collection);
+        }
+        return collection;
+    }
+
     private WriteRecord createRecord(Collection collection, WriteRequest request, Deadline deadline) {
-        request.bindCollection(collection);
         WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
         int clusterPartitionCount = view.getPartitionCount();
         Multiset<Integer> partitions = HashMultiset.create();

@@ -130,3 +130,24 @@ replayer took about one core. These are short trials, and fewer than the three a
   over half of 1,385 queries/s. B ran after we shrank OpenSearch's heaps from 3 to 2 GiB. Tidemark held 14 GiB there, OpenSearch 6.
 
 Not measured: `tenants`, 10M documents, and default recall with float vectors.
+
+## Three alternating runs: 13x
+
+Commit `23de93b`, seed 11, servers on 8 vCPUs and the replayer on 8 others of a busy machine, 45 s trials.
+[The figures](../docs/performance.md#against-peers) give pairs of 16.4, 10.2 and 14.6 at the recall gate. Tidemark's passing
+trials used 5.2 to 6.0 cores, so latency limited it before CPU did. One trial at 1,360 queries/s also refused over 1% of its
+writes; we did not find out why.
+
+A first attempt was stopped after one failed trial at 2,400 queries/s, because its build gained speed from a lower recall at 100.
+Widening the margin restored the recall, but without more candidates it made 88% of the vector queries scan twice. These runs
+have that mistake; `aea26eb` removes it, and has not been compared.
+
+On `tenants`, OpenSearch alone passed 338 queries/s and failed 507 in 15 s trials. There is no side-by-side run.
+
+These experiments on one 8-core machine changed nothing in the product:
+
+| Experiment | Result |
+|---|---|
+| Scheduler slices of 0.3 ms for RPC threads, or 20 ms for searches | Median of each second's write p99: 117 and 116 ms, against 118 |
+| `SCHED_IDLE` for searches and merges | Write p99 100 ms, but query p99 140 against 120 |
+| One partition for 1M documents, not two (single runs) | Keyword readers 0.97 against 1.05 core-ms a query; vector readers 0.99 against 0.98 |

@@ -2,6 +2,7 @@ package io.tidemark.broker;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
@@ -42,6 +43,8 @@ public final class Broker implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Broker.class);
     private static final long REFRESH_INTERVAL_MS = 200;
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(2);
+    private static final Duration MAX_READINESS_WAIT = Duration.ofSeconds(3);
+    private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ClusterView view;
     private final ReaderPool readers;
@@ -52,6 +55,7 @@ public final class Broker implements AutoCloseable {
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("broker-refresh").daemon().factory());
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
     private Broker(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
         NodeConfig config = context.getConfig();
         view = controller.getView();
@@ -78,19 +82,35 @@ public final class Broker implements AutoCloseable {
         metrics = new BrokerMetrics(controller, readers, admission, freshness, credentials);
         routes.add(metrics.createRoute());
         authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
+        scheduler.scheduleWithFixedDelay(this::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
         WarmUp.exerciseCodecs();
+        awaitReadiness(selector);
         server = HttpServer.start(config, credentials, routes, authenticator, metrics);
     }
 
     /** Returns once the HTTP port is open; {@code /readyz} tells when searches can succeed. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
     public static Broker start(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
         Broker broker = new Broker(context, controller, log);
         if (context.getCredentials() == null) {
             WarmUp.exerciseListener(context.getConfig().host(), broker.getHttpPort());
         }
-        broker.scheduler.scheduleWithFixedDelay(broker::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
         return broker;
+    }
+
+    /**
+     * A client without a load balancer takes an open port for readiness. The wait is bounded, because operators need the
+     * status of a cluster that is not ready.
+     */
+    private static void awaitReadiness(SnapshotSelector selector) {
+        long deadlineNanos = System.nanoTime() + MAX_READINESS_WAIT.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+            try {
+                selector.checkReady();
+                return;
+            } catch (TidemarkException notReady) {
+                Uninterruptibles.sleepUninterruptibly(READINESS_POLL_INTERVAL);
+            }
+        }
     }
 
     public int getHttpPort() {

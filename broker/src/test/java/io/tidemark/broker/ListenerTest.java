@@ -33,5 +33,13 @@ class ListenerTest extends BrokerFixture {
         Response response = sendSearch(Map.of());
         response.requireSuccess();
         assertThat(response.raw().headers().allValues("Connection")).containsExactly("close");
+        Response batch = sendRequest(createRequest("/v1/batch")
+                .expectContinue(true)
+                .POST(BodyPublishers.ofString("{\"path\":\"" + TICKETS + "/write\"}\n{\"deletes\":[\"a\"]}\n")));
+        assertThat(batch.raw().body()).contains("commit_ts");
+        for (Response announcement : List.of(response, batch)) {
+            assertThat(announcement.raw().headers().allValues("Tidemark-Stopping"))
+                    .containsExactly("true");
+        }
     }
 }

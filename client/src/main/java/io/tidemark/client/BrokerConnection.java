@@ -20,6 +20,7 @@ import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
 import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,14 @@ final class BrokerConnection implements AutoCloseable {
     }
 
     private final SocketChannel channel;
-    private final DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
+    private final DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT) {
+        // Makes the executor wait for 100 Continue. Otherwise it sends the body when the broker closes the socket.
+        @Override
+        public boolean isDataAvailable(Timeout timeout) {
+            return true;
+        }
+    };
+    private boolean isBrokerStopping;
 
     BrokerConnection(URI broker, ClientOptions options) throws IOException {
         boolean usesTls = broker.getScheme().equals("https");
@@ -88,6 +96,7 @@ final class BrokerConnection implements AutoCloseable {
             throws IOException, HttpException {
         HttpCoreContext context = HttpCoreContext.create();
         try (ClassicHttpResponse response = EXECUTOR.execute(request, connection, context)) {
+            isBrokerStopping = response.containsHeader("Tidemark-Stopping");
             if (reader != null && response.getCode() == 200 && response.getEntity() != null) {
                 reader.readContent(response.getEntity().getContent());
             }
@@ -99,6 +108,11 @@ final class BrokerConnection implements AutoCloseable {
             boolean hasDelay = retryAfter != null && retryAfter.getValue().matches("\\d{1,6}");
             return new Response(response.getCode(), hasDelay ? Long.parseLong(retryAfter.getValue()) * 1000 : 0, body);
         }
+    }
+
+    /** Returns whether the last response announced that the broker is about to close its port. */
+    boolean isBrokerStopping() {
+        return isBrokerStopping;
     }
 
     @Override

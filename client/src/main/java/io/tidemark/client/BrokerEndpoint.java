@@ -15,6 +15,9 @@ final class BrokerEndpoint implements AutoCloseable {
     /** A restarted broker is slow until its JIT has compiled the request path, so its share grows over this time. */
     private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Longer than a broker keeps its port open after it has announced its stop. */
+    private static final long STOP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     static final Duration MAX_SILENCE = Duration.ofMillis(100);
 
     private final URI uri;
@@ -26,6 +29,7 @@ final class BrokerEndpoint implements AutoCloseable {
     private boolean isFailing;
     private long silentSinceNanos;
     private long excludedUntilNanos = System.nanoTime() - SLOW_START_NANOS;
+    private long stoppingUntilNanos = System.nanoTime();
 
     BrokerEndpoint(URI uri) {
         if (uri.getHost() == null || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
@@ -74,6 +78,20 @@ final class BrokerEndpoint implements AutoCloseable {
     /** A batch ends only with its slowest call, which can take longer than {@link #MAX_SILENCE} on a healthy broker. */
     synchronized void recordResponseStart() {
         silentSinceNanos = System.nanoTime();
+    }
+
+    synchronized void recordStopAnnouncement() {
+        stoppingUntilNanos = System.nanoTime() + STOP_NANOS;
+        excludedUntilNanos = stoppingUntilNanos;
+    }
+
+    synchronized boolean isStopping() {
+        return System.nanoTime() - stoppingUntilNanos < 0;
+    }
+
+    /** Returns true if the broker is stopping, or its last request got no response. */
+    synchronized boolean isDown() {
+        return isFailing || isStopping();
     }
 
     synchronized void endRequest(boolean hasResponse) {

@@ -11,10 +11,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import javax.net.ssl.SSLException;
 import org.apache.hc.core5.http.ClassicHttpRequest;
-import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.ParseException;
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -151,8 +149,13 @@ final class BrokerTransport implements AutoCloseable {
         long timeoutMs = call.timeoutMs() + options.responseMargin().toMillis();
         Future<?> deadline = DEADLINE_TIMER.schedule(connection::close, timeoutMs, TimeUnit.MILLISECONDS);
         long startNanos = System.nanoTime();
+        RequestBody entity = new RequestBody(body);
         try {
-            BrokerConnection.Response response = connection.exchangeRequest(createRequest(broker, call, body), reader);
+            BrokerConnection.Response response =
+                    connection.exchangeRequest(createRequest(broker, call, entity), reader);
+            if (connection.isBrokerStopping()) {
+                broker.recordStopAnnouncement();
+            }
             if (deadline.cancel(false)) {
                 broker.releaseConnection(connection);
             }
@@ -160,6 +163,13 @@ final class BrokerTransport implements AutoCloseable {
         } catch (IOException | HttpException e) {
             deadline.cancel(false);
             connection.close();
+            if (entity.isUnsent()) {
+                throw createFailure(
+                        0,
+                        ApiError.CONNECTION_FAILED,
+                        "the connection to " + broker.getUri() + " ended before the request's body was sent: " + e,
+                        e);
+            }
             throw createFailure(
                     0,
                     ApiError.NO_RESPONSE,
@@ -177,16 +187,20 @@ final class BrokerTransport implements AutoCloseable {
         }
     }
 
-    private ClassicHttpRequest createRequest(BrokerEndpoint broker, Call call, byte[] body) {
+    private ClassicHttpRequest createRequest(BrokerEndpoint broker, Call call, RequestBody body) {
         ClassicHttpRequest request = new BasicClassicHttpRequest(call.method(), null, null, call.path());
         request.addHeader("Host", broker.getUri().getRawAuthority());
         if (options.bearerToken() != null) {
             request.addHeader("Authorization", "Bearer " + options.bearerToken());
         }
-        if (body.length > 0) {
+        if (body.getContentLength() > 0) {
             request.addHeader("Content-Type", "application/json");
-            request.addHeader("Content-Length", body.length);
-            request.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));
+            request.addHeader("Content-Length", body.getContentLength());
+            request.setEntity(body);
+            if (broker.isStopping()) {
+                // The broker answers every request whose body it has asked for, and any other can be repeated.
+                request.addHeader("Expect", "100-continue");
+            }
         }
         return request;
     }
@@ -196,13 +210,17 @@ final class BrokerTransport implements AutoCloseable {
         if (brokers.get(firstIndex).isWarmingUp()) {
             firstIndex = (firstIndex + 1) % brokers.size();
         }
+        BrokerEndpoint fallback = brokers.get(firstIndex);
         for (int offset = 0; offset < brokers.size(); offset++) {
             BrokerEndpoint broker = brokers.get((firstIndex + offset) % brokers.size());
             if (!broker.isExcluded()) {
                 return broker;
             }
+            if (fallback.isDown() && !broker.isDown()) {
+                fallback = broker;
+            }
         }
-        return brokers.get(firstIndex);
+        return fallback;
     }
 
     private static <T> T parseResponse(Call call, BrokerConnection.Response response, Class<T> responseType) {

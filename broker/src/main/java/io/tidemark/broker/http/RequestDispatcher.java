@@ -37,6 +37,9 @@ final class RequestDispatcher implements Handler {
     static final Header JSON_CONTENT_TYPE = HeaderValues.createCached(HeaderNames.CONTENT_TYPE, "application/json");
     private static final Header RETRY_AFTER = HeaderValues.createCached(HeaderNames.RETRY_AFTER, 1);
     private static final Header BEARER_CHALLENGE = HeaderValues.createCached(HeaderNames.WWW_AUTHENTICATE, "Bearer");
+    /** Unlike {@code Connection: close}, it tells a client not to open another connection. */
+    private static final Header STOPPING = HeaderValues.createCached("Tidemark-Stopping", "true");
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
 
     static final String UNROUTED_OPERATION = "none";
@@ -81,7 +84,7 @@ final class RequestDispatcher implements Handler {
             Method method = request.prologue().method();
             String path = request.prologue().uriPath().rawPath();
             if (isDraining) {
-                response.header(HeaderValues.CONNECTION_CLOSE);
+                response.header(HeaderValues.CONNECTION_CLOSE).header(STOPPING);
                 if (path.equals("/readyz")) {
                     throw new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is stopping; use another");
                 }

@@ -2,6 +2,7 @@
 """Writes the archive that UpgradeTest opens: a data directory, and the responses of the release that wrote it.
 
 Usage: create-fixture.py RELEASE_DIRECTORY/bin/tidemark OUTPUT.zip
+It uses the features of the newest release. An older archive came from this script at that archive's commit.
 """
 
 import json
@@ -19,6 +20,15 @@ NODE_NAMES = ["log-0", "log-1", "log-2", "indexer-0", "keyword-reader-0", "vecto
 # Outside the range from which other local clusters pick their ports.
 FIRST_RPC_PORT = 9410
 WORDS = "refund order late charged twice login password café 請求 invoice crash printer".split()
+QUERY_VECTOR = [1, 0.5, -0.25, 0, 2]
+COLLECTIONS = {
+    "tickets": {"partitions": 2},
+    "tenant": {"partitions": 1},
+    "articles": {"partitions": 2, "analyzer": "english", "vector_dimensions": len(QUERY_VECTOR)},
+    "dropped": {"partitions": 2},
+}
+MAX_VERSION = 100
+TOPOLOGY_FIELDS = ["partition_count", "log_shard_count", "keyword_replica_count", "vector_replica_count"]
 generator = random.Random(1)
 TEXTS = [" ".join(generator.choices(WORDS, k=generator.randint(0, 7))) for _ in range(40)]
 
@@ -33,68 +43,100 @@ def send_request(url, method, path, body=None):
         return error.code, json.load(error)
 
 
+def generate_upsert(collection, document_id):
+    attributes = {"priority": generator.randrange(4), "tags": generator.sample(WORDS[:3], 1), "open": True}
+    upsert = {"id": document_id, "text": generator.choice(TEXTS), "attributes": attributes}
+    if generator.random() < 0.3:
+        upsert["version"] = generator.randrange(MAX_VERSION)
+    if "vector_dimensions" in COLLECTIONS[collection] and generator.random() < 0.9:
+        upsert["vector"] = [generator.randint(-4, 4) / 4 for _ in QUERY_VECTOR]
+    return upsert
+
+
 def write_batch(url, collection, id_count, operation_count):
-    ids = [f"t-{number}" for number in generator.sample(range(id_count), operation_count)]
-    delete_count = operation_count // 6
-    upserts = [
-        {
-            "id": document_id,
-            "text": generator.choice(TEXTS),
-            "attributes": {"priority": generator.randrange(4), "tags": generator.sample(WORDS[:3], 1), "open": True},
-        }
-        for document_id in ids[delete_count:]
-    ]
-    body = {"upserts": upserts, "deletes": ids[:delete_count], "timeout_ms": 30000}
+    body = {"upserts": [], "deletes": [], "patches": [], "timeout_ms": 30000}
+    for index, number in enumerate(generator.sample(range(id_count), operation_count)):
+        document_id = f"t-{number}"
+        if index % 12 == 0:
+            body["deletes"].append(document_id)
+        elif index % 12 == 1:
+            body["deletes"].append({"id": document_id, "version": generator.randrange(MAX_VERSION)})
+        elif index % 12 < 4:
+            attributes = {"priority": generator.randrange(4), "open": None, "group": "billing"}
+            body["patches"].append({"id": document_id, "attributes": attributes})
+        else:
+            body["upserts"].append(generate_upsert(collection, document_id))
     status, response = send_request(url, "POST", f"/v1/collections/{collection}/write", body)
     assert status == 200, response
     return response["commit_ts"]
 
 
 def write_history(url):
-    """Leaves merged, flushed and history segments, runs with a checkpoint, and unflushed log records."""
-    for collection, partition_count in [("tickets", 2), ("tenant", 1), ("dropped", 2)]:
-        send_request(url, "PUT", f"/v1/collections/{collection}", {"partitions": partition_count})
+    """Leaves merged, flushed and history segments, runs with a checkpoint, unflushed records, a pin and a topology."""
+    for collection, settings in COLLECTIONS.items():
+        send_request(url, "PUT", f"/v1/collections/{collection}", settings)
     write_batch(url, "dropped", 20, 20)
     timestamps = [write_batch(url, "tenant", 40, 30)]
     send_request(url, "DELETE", "/v1/collections/dropped")
-    timestamps += [write_batch(url, "tenant", 40, 40) for _ in range(40)][::20]
+    assert send_request(url, "POST", "/v1/admin/log-shards", {"count": 3})[0] == 200
+    assert send_request(url, "POST", "/v1/admin/replicas", {"keyword": 2, "vector": 3})[0] == 200
+    timestamps += [write_batch(url, "tenant", 40, 40) for _ in range(10)][::5]
     for id_count, operation_count in [(4000, 4000), (4200, 100), (4200, 100)]:
         time.sleep(5)
+        write_batch(url, "articles", 300, 200)
         timestamps.append(write_batch(url, "tickets", id_count, operation_count))
+    for _ in range(8):
+        write_batch(url, "tickets", 600, 600)
     time.sleep(5)
     send_request(url, "POST", "/v1/admin/indexing", {"paused": True})
     time.sleep(2)
     for operation_count in [2200, 50]:
+        write_batch(url, "articles", 300, 100)
         timestamps.append(write_batch(url, "tickets", 4400, operation_count))
     timestamps.append(write_batch(url, "tenant", 50, 12))
-    time.sleep(2)
+    assert send_request(url, "POST", "/v1/pins", {"snapshot_ts": timestamps[0], "ttl_ms": 86400000})[0] == 200
+    time.sleep(5)
     return timestamps
 
 
-def list_requests(timestamps):
+def list_requests(timestamps, pin_id):
+    # A renewal also restores a pin that has expired since the archive was written.
+    yield "PUT", f"/v1/pins/{pin_id}", {}
+    yield "GET", "/v1/status", None
+    yield "GET", "/v1/collections", None
     yield "GET", "/v1/collections/dropped", None
-    yield "GET", f"/v1/collections/tenant/changes?after_ts={timestamps[2]}&limit=3", None
-    for collection, id_count in [("tickets", 4400), ("tenant", 50)]:
+    for collection, id_count in [("tickets", 4400), ("tenant", 50), ("articles", 300)]:
         path = f"/v1/collections/{collection}"
         yield "GET", path, None
+        yield "GET", f"{path}/changes?after_ts={timestamps[1 if collection == 'tenant' else 3]}&limit=2", None
         for snapshot_ts in timestamps:
             common = {"snapshot_ts": snapshot_ts, "timeout_ms": 30000}
             is_whole = snapshot_ts in (timestamps[4], timestamps[-1])
             ids = [f"t-{number}" for number in range(id_count if is_whole else 50)]
             for start in range(0, len(ids), 1000):
                 yield "POST", path + "/get", {"ids": ids[start : start + 1000], **common}
+            if collection == "tenant":
+                yield "POST", path + "/scan", common
             for mode in ["keyword", "vector", "hybrid"]:
-                search = {"query": "refund café 請求", "mode": mode, "exact": True, "limit": 5, **common}
+                search = {"query": "refund charges café 請求", "mode": mode, "exact": True, "limit": 5, **common}
+                if mode != "keyword" and "vector_dimensions" in COLLECTIONS[collection]:
+                    search["vector"] = QUERY_VECTOR
+                if mode == "keyword":
+                    search |= {"count": True, "facets": ["group", "tags"]}
                 yield "POST", path + "/search", search
                 yield "POST", path + "/search", {"filter": {"field": "priority", "eq": 2}, **search}
+            yield "POST", path + "/search", {"query": "late p", "prefix": True, "sort": {"field": "priority"}, **common}
 
 
 def record_exchanges(url, timestamps):
     exchanges = []
-    for method, path, body in list_requests(timestamps):
+    pin_id = send_request(url, "GET", "/v1/pins")[1]["pins"][0]["pin_id"]
+    for method, path, body in list_requests(timestamps, pin_id):
         status, response = send_request(url, method, path, body)
         assert status in (200, 404), response
-        for volatile_field in ["next_cursor", "took_ms", "staleness_ms"]:
+        if path == "/v1/status":
+            response = {name: response[name] for name in TOPOLOGY_FIELDS}
+        for volatile_field in ["next_cursor", "expires_ts"]:
             response.pop(volatile_field, None)
         exchanges.append({"method": method, "path": path, "body": body, "status": status, "response": response})
     return exchanges

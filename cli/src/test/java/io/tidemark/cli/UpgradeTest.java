@@ -20,9 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -39,9 +40,10 @@ class UpgradeTest {
     private final HttpClient httpClient = HttpClient.newHttpClient();
     private URI broker;
 
-    @Test
-    void everySnapshotOfTheFirstReleaseSurvivesOpeningAndMerging() throws Exception {
-        extractArchive("/upgrade/release-0.1.0.zip");
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void everySnapshotOfAReleaseSurvivesOpeningAndMerging(String release) throws Exception {
+        extractArchive("/upgrade/release-" + release + ".zip");
         JsonNode exchanges = JsonMapper.shared().readTree(directory.resolve("exchanges.json"));
         // The directory fixes the RPC ports, so builds on one machine take turns.
         Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-upgrade-test.lock");

@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Limits;
 import io.tidemark.cli.importer.AttributeColumn;
@@ -10,6 +11,7 @@ import io.tidemark.cli.importer.ColumnMapping;
 import io.tidemark.cli.importer.DocumentReader;
 import io.tidemark.cli.importer.FeedColumns;
 import io.tidemark.cli.importer.ImportException;
+import io.tidemark.cli.importer.ImportInput;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.CollectionSettings;
@@ -18,7 +20,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +40,6 @@ import picocli.CommandLine.Spec;
         description = "Loads NDJSON, CSV or export files, plain or gzip, into a collection.",
         sortOptions = false)
 public final class ImportCommand implements Callable<Integer> {
-    private static final String STANDARD_INPUT = "-";
-
     private static final int MAX_CONCURRENCY = 64;
 
     @Spec
@@ -126,18 +125,23 @@ public final class ImportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         checkRange("--batch-size", batchSize, Limits.MAX_OPERATION_COUNT);
         checkRange("--concurrency", concurrency, MAX_CONCURRENCY);
-        for (String file : files) {
-            if (!file.equals(STANDARD_INPUT)
-                    && (!Files.isReadable(Path.of(file)) || Files.isDirectory(Path.of(file)))) {
-                throw new ImportException(file, "there is no readable file at this path");
-            }
+        try (Closer closer = Closer.create()) {
+            importInputs(files.stream()
+                    .map(file -> closer.register(new ImportInput(file, System.in)))
+                    .toList());
         }
+        return 0;
+    }
+
+    private void importInputs(List<ImportInput> inputs) throws IOException {
         ColumnMapping mapping = new ColumnMapping(
                 idColumn,
                 textColumns.isEmpty() ? ColumnMapping.DEFAULT.textColumns() : textColumns,
                 attributes.stream().map(AttributeColumn::parseOption).toList(),
                 ignoredColumns,
                 new FeedColumns(versionColumn, vectorColumn, deletedColumn));
+        DocumentReader reader = new DocumentReader(mapping, charset);
+        reader.checkIgnoredColumns(inputs);
         CollectionImport.Options options = new CollectionImport.Options(
                 collection,
                 new CollectionSettings(partitionCount, analyzer, dimensionCount),
@@ -145,7 +149,6 @@ public final class ImportCommand implements Callable<Integer> {
                 checkpointFile);
         PrintWriter errors = spec.commandLine().getErr();
         try (TidemarkClient client = brokers.createInteractiveClient()) {
-
             BatchWriter writer = new BatchWriter(
                     request -> client.write(collection, request),
                     Uninterruptibles::sleepUninterruptibly,
@@ -153,7 +156,7 @@ public final class ImportCommand implements Callable<Integer> {
                     concurrency);
             Stopwatch stopwatch = Stopwatch.createStarted();
             try (CollectionImport target = new CollectionImport(client, options, writer, errors::println)) {
-                writeFiles(new DocumentReader(mapping, charset), target, writer);
+                writeFiles(inputs, reader, target, writer);
                 target.finishImport();
             }
             spec.commandLine()
@@ -166,7 +169,6 @@ public final class ImportCommand implements Callable<Integer> {
                             stopwatch.elapsed().toMillis() / 1e3,
                             writer.getLastCommitTs());
         }
-        return 0;
     }
 
     private void checkRange(String option, int value, int maximum) {
@@ -176,16 +178,14 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private void writeFiles(DocumentReader reader, CollectionImport target, BatchWriter writer) throws IOException {
+    private void writeFiles(
+            List<ImportInput> inputs, DocumentReader reader, CollectionImport target, BatchWriter writer)
+            throws IOException {
         PrintWriter errors = spec.commandLine().getErr();
         try (ProgressReporter _ = new ProgressReporter(errors, writer::getCommittedRowCount)) {
             try {
-                for (String file : files) {
-                    if (file.equals(STANDARD_INPUT)) {
-                        reader.readOperations("<stdin>", System.in, target);
-                    } else {
-                        reader.readOperations(file, Files.newInputStream(Path.of(file)), target);
-                    }
+                for (ImportInput input : inputs) {
+                    reader.readOperations(input.getName(), input.openStream(), target);
                 }
             } finally {
                 // Also after a bad row, so that exactly the rows before it are imported.

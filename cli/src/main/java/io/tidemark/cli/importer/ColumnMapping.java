@@ -46,6 +46,10 @@ public record ColumnMapping(
         return names.stream().anyMatch(name::equalsIgnoreCase);
     }
 
+    static boolean isAttributeObject(String name, JsonNode value) {
+        return name.equalsIgnoreCase("attributes") && value.isObject();
+    }
+
     /** Throws {@link ImportException} if {@code row} is not a valid document or delete. */
     Operation mapRow(Row row) {
         try {
@@ -138,7 +142,7 @@ public record ColumnMapping(
     private Map<String, Object> mapAttributes(Map<String, JsonNode> fields) {
         Map<String, Object> attributes = new LinkedHashMap<>();
         fields.forEach((name, value) -> {
-            if (name.equalsIgnoreCase("attributes") && value.isObject() && !containsColumn(ignoredColumns, name)) {
+            if (isAttributeObject(name, value) && !containsColumn(ignoredColumns, name)) {
                 value.forEachEntry((memberName, member) -> addAttribute(attributes, memberName, member));
             } else {
                 addAttribute(attributes, name, value);

@@ -8,6 +8,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
@@ -30,7 +31,25 @@ public record DocumentReader(ColumnMapping mapping, Charset charset) {
 
     /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
     public void readOperations(String fileName, InputStream input, OperationSink sink) {
-        Consumer<Row> rowSink = row -> sink.addOperation(mapping.mapRow(row));
+        readRows(fileName, input, row -> sink.addOperation(mapping.mapRow(row)), sink);
+    }
+
+    /**
+     * Throws {@link ImportException} if no row has one of the ignored columns, because a misspelt name would import the
+     * column that was meant. A JSON field can first appear in any row, so this reads until it has seen them all.
+     */
+    public void checkIgnoredColumns(List<ImportInput> inputs) throws IOException {
+        IgnoredColumnSearch search = new IgnoredColumnSearch(mapping.ignoredColumns());
+        for (ImportInput input : inputs) {
+            if (!search.isComplete()) {
+                InputStream preview = input.openPreview();
+                search.searchRows(rowSink -> readRows(input.getName(), preview, rowSink, _ -> {}));
+            }
+        }
+        search.checkResult();
+    }
+
+    private void readRows(String fileName, InputStream input, Consumer<Row> rowSink, OperationSink exportSink) {
         try (BufferedReader reader = openReader(fileName, input)) {
             String start = peekText(reader).stripLeading();
             if (ExportFileReader.HEADER_START.matcher(start).lookingAt()) {
@@ -38,7 +57,7 @@ public record DocumentReader(ColumnMapping mapping, Charset charset) {
                     throw new ImportException(
                             fileName, "an export file is restored as it is; remove the column options");
                 }
-                ExportFileReader.readOperations(fileName, reader, sink);
+                ExportFileReader.readOperations(fileName, reader, exportSink);
             } else if (JSON_START.matcher(start).lookingAt()) {
                 JsonRowReader.readRows(fileName, reader, rowSink);
             } else if (!start.isEmpty()) {

@@ -92,6 +92,34 @@ class DocumentReaderTest {
                         new Document("3", "e\n\nf"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {CSV, "{\"id\":1,\"text\":\"\",\"attributes\":{\"team\":\"app\"}}"})
+    void refusesAnIgnoredColumnThatNoRowHas(String content) {
+        assertThatThrownBy(() -> readWithoutColumn("taem", content))
+                .hasMessageContainingAll("--ignore-column", "[taem]", "team]");
+    }
+
+    @Test
+    void readsAWholePipeAfterFindingAnIgnoredFieldInALateRow() throws IOException {
+        String rows = "{\"id\":1,\"text\":\"\"}\n".repeat(20_000);
+
+        assertThat(readWithoutColumn("TEAM", rows + "{\"id\":1,\"text\":\"\",\"team\":1}" + rows))
+                .hasSize(40_001)
+                .allMatch(new Document("1", "")::equals);
+        assertThat(readWithoutColumn("team", "")).isEmpty();
+    }
+
+    private static List<Document> readWithoutColumn(String column, String content) throws IOException {
+        DocumentReader reader = new DocumentReader(
+                new ColumnMapping("id", List.of("text"), List.of(), List.of(column), FeedColumns.NONE), UTF_8);
+        List<Document> documents = new ArrayList<>();
+        try (ImportInput input = new ImportInput("-", new ByteArrayInputStream(content.getBytes(UTF_8)))) {
+            reader.checkIgnoredColumns(List.of(input));
+            reader.readOperations("file", input.openStream(), operation -> documents.add(operation.document()));
+        }
+        return documents;
+    }
+
     @Test
     void mapsAndConvertsColumns() {
         ColumnMapping mapping = new ColumnMapping(

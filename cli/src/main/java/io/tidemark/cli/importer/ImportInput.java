@@ -1,0 +1,75 @@
+package io.tidemark.cli.importer;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.commons.io.input.CloseShieldInputStream;
+import org.apache.commons.io.input.TeeInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A file or a pipe whose start can be read once before the import reads all of it. */
+public final class ImportInput implements Closeable {
+    private static final String STANDARD_INPUT = "-";
+
+    private final String argument;
+    private final InputStream standardInput;
+    private @Nullable Preview preview;
+
+    /** A pipe, and a temporary file with the bytes that were read from it. */
+    private record Preview(InputStream pipe, FileChannel copy) {}
+
+    /** @param argument a path, or {@code -} for {@code standardInput} */
+    public ImportInput(String argument, InputStream standardInput) {
+        this.argument = argument;
+        this.standardInput = standardInput;
+        if (!isStandardInput() && (!Files.isReadable(Path.of(argument)) || Files.isDirectory(Path.of(argument)))) {
+            throw new ImportException(argument, "there is no readable file at this path");
+        }
+    }
+
+    public String getName() {
+        return isStandardInput() ? "<stdin>" : argument;
+    }
+
+    /** Returns the whole content, also after {@link #openPreview}. */
+    public InputStream openStream() throws IOException {
+        if (preview != null) {
+            return new SequenceInputStream(
+                    Channels.newInputStream(preview.copy().position(0)), preview.pipe());
+        }
+        return isStandardInput() ? standardInput : Files.newInputStream(Path.of(argument));
+    }
+
+    InputStream openPreview() throws IOException {
+        if (!isStandardInput() && Files.isRegularFile(Path.of(argument))) {
+            return openStream();
+        }
+        preview = new Preview(
+                openStream(),
+                FileChannel.open(
+                        Files.createTempFile("tidemark-import", null),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE));
+        return new TeeInputStream(
+                CloseShieldInputStream.wrap(preview.pipe()), Channels.newOutputStream(preview.copy()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (preview != null) {
+            preview.copy().close();
+            preview.pipe().close();
+        }
+    }
+
+    private boolean isStandardInput() {
+        return argument.equals(STANDARD_INPUT);
+    }
+}

@@ -20,6 +20,7 @@ import io.tidemark.api.proto.SetPin;
 import io.tidemark.api.proto.ShardReport;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -154,6 +155,11 @@ public final class FakeController implements ControllerClient, ClusterView {
     @Override
     public ByteString getCursorKey() {
         return ByteString.copyFromUtf8("the cursor key of the test cluster");
+    }
+
+    @Override
+    public Iterable<Collection> listCollections(String afterName) {
+        return new TreeMap<>(collections).tailMap(afterName, false).values();
     }
 
     @Override

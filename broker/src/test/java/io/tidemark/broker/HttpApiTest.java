@@ -283,4 +283,18 @@ class HttpApiTest extends BrokerFixture {
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
     }
+
+    @Test
+    void listsCollectionsInPagesByName() {
+        controller.createCollection("articles", 1);
+
+        JsonNode first = sendRequest("GET", "/v1/collections?limit=1", null).requireSuccess();
+        JsonNode last = sendRequest("GET", "/v1/collections?limit=1&after=articles", null)
+                .requireSuccess();
+
+        assertThat(first.findValuesAsString("name")).containsExactly("articles");
+        assertThat(first.get("next_after").asString()).isEqualTo("articles");
+        assertThat(last.findValuesAsString("name")).containsExactly("tickets");
+        assertThat(last.get("next_after").isNull()).isTrue();
+    }
 }

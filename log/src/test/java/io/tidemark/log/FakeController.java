@@ -212,6 +212,11 @@ final class FakeController implements ControllerClient, ClusterView {
     }
 
     @Override
+    public Iterable<Collection> listCollections(String afterName) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Collection findCollection(String name) {
         throw new UnsupportedOperationException();
     }

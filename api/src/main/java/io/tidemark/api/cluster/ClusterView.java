@@ -25,9 +25,7 @@ public interface ClusterView {
     Collection findCollection(String name);
 
     /** Returns the live collections whose names follow {@code afterName}, in order of name, without copying them. */
-    default Iterable<Collection> listCollections(String afterName) {
-        throw new UnsupportedOperationException(getClass() + " cannot list collections");
-    }
+    Iterable<Collection> listCollections(String afterName);
 
     /** Returns true only if the collection was created and then dropped. */
     boolean isCollectionDropped(long collectionId);

@@ -234,6 +234,11 @@ public final class FakeController implements ControllerClient, ClusterView {
     }
 
     @Override
+    public Iterable<Collection> listCollections(String afterName) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Collection findCollection(String name) {
         throw new UnsupportedOperationException();
     }

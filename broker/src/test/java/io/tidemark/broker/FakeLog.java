@@ -1,6 +1,7 @@
 package io.tidemark.broker;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.AttributePatches;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.LogClient;
@@ -32,14 +33,33 @@ final class FakeLog implements LogClient {
             if (change.commitTs() <= snapshotTs && change.record().getCollectionId() == collectionId) {
                 change.record()
                         .getOperationsList()
-                        .forEach(operation -> documents.put(
-                                operation.getId(), new Mutation(change.commitTs(), collectionId, operation)));
+                        .forEach(operation -> documents.compute(
+                                operation.getId(),
+                                (_, previous) -> resolveMutation(
+                                        previous, new Mutation(change.commitTs(), collectionId, operation))));
             }
         }
         return documents.values().stream()
                 .filter(document -> !document.operation().getIsDelete()
                         && partitions.contains(document.operation().getPartition()))
                 .toList();
+    }
+
+    private static Mutation resolveMutation(Mutation previous, Mutation next) {
+        if (!next.operation().getIsPatch()) {
+            return next;
+        }
+        ByteString patch = next.operation().getAttributes();
+        if (previous == null
+                || AttributePatches.exceedsLimits(previous.operation().getAttributes(), patch)) {
+            return previous;
+        }
+        ByteString patched = AttributePatches.applyPatch(previous.operation().getAttributes(), patch)
+                .toByteString();
+        return new Mutation(
+                next.commitTs(),
+                next.collectionId(),
+                previous.operation().toBuilder().setAttributes(patched).build());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.client.Analyzer;
@@ -15,6 +16,7 @@ import io.tidemark.client.ScanResponse;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.WriteResolver;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -150,6 +152,32 @@ class ClientCommandsTest {
             assertThat(runCommand("import", "--collection=imported", file).errors())
                     .contains("exists with analyzer");
         }
+    }
+
+    @Test
+    void clusterAndReferenceAgreeOnTheLargestPatchedDocument() {
+        WriteRequest upsert = WriteRequest.ofUpserts(List.of(new Document(
+                "t", "", Map.of("a", "é".repeat(5 << 20), "", true, "n", Long.MIN_VALUE, "l", List.of("", "x")))));
+        WriteResolver reference = new WriteResolver();
+        reference.resolveWrite(1, upsert);
+        int maxLength = (10 << 20) - 74;
+        assertThat(reference.resolveWrite(2, createPatch(maxLength + 1)).upserts())
+                .isEmpty();
+        assertThat(reference.resolveWrite(3, createPatch(maxLength)).upserts()).hasSize(1);
+
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            client.createCollection("large", new CollectionSettings(1, null, null));
+            client.write("large", upsert.withTimeoutMs(30_000));
+
+            assertThatThrownBy(() -> client.write("large", createPatch(maxLength + 1)))
+                    .hasMessageContaining("In 'patches', the patch of id 't' would leave");
+            assertThat(client.write("large", createPatch(maxLength))).isPositive();
+        }
+    }
+
+    private static WriteRequest createPatch(int length) {
+        return WriteRequest.ofPatches(List.of(new Patch("t", Map.of("b", "x".repeat(length)))))
+                .withTimeoutMs(30_000);
     }
 
     /** Strings, unlike maps, differ when the order of attributes does. */

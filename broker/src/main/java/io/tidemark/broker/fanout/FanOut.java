@@ -28,6 +28,7 @@ public final class FanOut implements AutoCloseable {
     private final AtomicInteger pendingCallCount = new AtomicInteger();
     private volatile boolean wakesOnEveryResponse;
     private long wakeupNanos;
+    private boolean isQuery = true;
 
     /** {@code stallListener} is called, maybe repeatedly, when a partition has no working replica to wait for. */
     public FanOut(ReaderPool pool, long collectionId, long snapshotTs, Deadline deadline, Runnable stallListener) {
@@ -40,6 +41,11 @@ public final class FanOut implements AutoCloseable {
 
     public long getSnapshotTs() {
         return snapshotTs;
+    }
+
+    /** Writes are paced while queries run, so the reads of a write must not count as queries. */
+    public void excludeFromQueryActivity() {
+        isQuery = false;
     }
 
     public Round startRound(Lane lane, BitSet partitions, RequestFactory requestFactory) {
@@ -68,6 +74,12 @@ public final class FanOut implements AutoCloseable {
     @Override
     public void close() {
         rounds.forEach(Round::cancelCalls);
+    }
+
+    void countRound() {
+        if (isQuery) {
+            pool.countRound();
+        }
     }
 
     ReaderPool getPool() {

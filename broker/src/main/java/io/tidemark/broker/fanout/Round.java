@@ -50,7 +50,7 @@ public final class Round {
         this.requiresSingleReader = requiresSingleReader;
         this.hedgePolicy = fanOut.getPool().getHedgePolicy(lane);
         this.root = new Call(null, null, partitions, System.nanoTime());
-        fanOut.getPool().countRound();
+        fanOut.countRound();
     }
 
     /** Returns true if the round requires a single reader, and had to stop because none could serve it. */

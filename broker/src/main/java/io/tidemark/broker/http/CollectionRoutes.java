@@ -16,6 +16,7 @@ import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.json.WriteParser;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.GetRequest;
+import io.tidemark.broker.search.PatchGuard;
 import io.tidemark.broker.search.ScanRequest;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.broker.search.SearchService;
@@ -110,7 +111,8 @@ public record CollectionRoutes(
         String name = exchange.getCollectionName();
         WriteRequest request = WriteParser.parseWrite(exchange.readBody());
         // The timeout starts after the upload, so that a slow link cannot use it up.
-        long commitTs = writes.commitWrite(name, request, Deadline.startNow(request.timeoutMs()));
+        long commitTs = new PatchGuard(view, collections, writes, documents)
+                .commitWrite(name, request, Deadline.startNow(request.timeoutMs()), exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.broker.search;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
@@ -10,6 +11,7 @@ import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Reads that need only the keyword lane: documents by id, scans, and document counts. */
 public final class DocumentService {
@@ -28,11 +30,32 @@ public final class DocumentService {
     public Documents getDocuments(String name, GetRequest request, Deadline deadline, Reservation memory) {
         return opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read = opener.openRead(
-                    name, request.snapshot(), LANES, deadline, collection -> listPartitions(collection, request))) {
+                    name,
+                    request.snapshot(),
+                    LANES,
+                    deadline,
+                    collection -> listPartitions(collection, request.ids()))) {
                 return new Documents(
                         read.getSnapshotTs(),
                         read.createFetcher(request.fields()).fetchDocuments(request.ids(), memory),
                         request.fields());
+            }
+        });
+    }
+
+    /** Passes the live documents among {@code ids}, without text or vector, to {@code visitor} on behalf of a write. */
+    void visitAttributes(
+            String name,
+            List<ByteString> ids,
+            SnapshotRequest snapshot,
+            Deadline deadline,
+            Consumer<StoredDocument> visitor) {
+        opener.retryAfterDrop(name, deadline, () -> {
+            try (SnapshotRead read =
+                    opener.openRead(name, snapshot, LANES, deadline, collection -> listPartitions(collection, ids))) {
+                read.getFanOut().excludeFromQueryActivity();
+                read.createFetcher(FieldSelection.ATTRIBUTES).visitDocuments(ids, visitor);
+                return read.getSnapshotTs();
             }
         });
     }
@@ -50,13 +73,12 @@ public final class DocumentService {
         });
     }
 
-    private BitSet listPartitions(Collection collection, GetRequest request) {
-        if (request.ids().isEmpty()) {
+    private BitSet listPartitions(Collection collection, List<ByteString> ids) {
+        if (ids.isEmpty()) {
             return opener.listPartitions(collection);
         }
         BitSet partitions = new BitSet();
-        request.ids()
-                .forEach(id -> partitions.set(Partitioning.getPartition(collection, id, view.getPartitionCount())));
+        ids.forEach(id -> partitions.set(Partitioning.getPartition(collection, id, view.getPartitionCount())));
         return partitions;
     }
 

@@ -1,16 +1,10 @@
 package io.tidemark.index.segment;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.api.AttributePatches;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.api.proto.Attribute;
-import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Operation;
-import io.tidemark.api.proto.Value;
 import io.tidemark.index.stored.StoredText;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResolvedMutation(
         DocumentKey key, Mutation mutation, @Nullable SourceRow patchedRow) {
-    // Without them, patches could grow a document until no node can replay the log. One upsert never reaches them. They
-    // decide what a logged patch does, so a change needs a new log format.
-    static final int MAX_PATCHED_ATTRIBUTE_BYTES = 20 << 20;
-    static final int MAX_PATCHED_VALUE_COUNT = 200_000;
-
     public record SourceRow(RowSource source, int row) {}
 
     public static DocumentKey createKey(Mutation mutation) {
@@ -52,7 +41,9 @@ public record ResolvedMutation(
         Operation operation = mutation.operation();
         if (operation.getIsPatch()) {
             SourceRow liveRow = findLiveRow(key, newestFirst);
-            return liveRow == null || exceedsLimits(liveRow, operation.getAttributes())
+            return liveRow == null
+                            || AttributePatches.exceedsLimits(
+                                    liveRow.source().getAttributes(liveRow.row()), operation.getAttributes())
                     ? null
                     : new ResolvedMutation(key, mutation, liveRow);
         }
@@ -65,20 +56,6 @@ public record ResolvedMutation(
             }
         }
         return new ResolvedMutation(key, mutation, null);
-    }
-
-    private static boolean exceedsLimits(SourceRow liveRow, ByteString patch) {
-        ByteString attributes = liveRow.source().getAttributes(liveRow.row());
-        // A value takes more than one byte.
-        if (attributes.size() + patch.size() <= MAX_PATCHED_VALUE_COUNT) {
-            return false;
-        }
-        Attributes patched = patchAttributes(attributes, patch);
-        long valueCount = patched.getEntriesList().stream()
-                .mapToLong(attribute ->
-                        Math.max(1, attribute.getValue().getStringList().getValuesCount()))
-                .sum();
-        return patched.getSerializedSize() > MAX_PATCHED_ATTRIBUTE_BYTES || valueCount > MAX_PATCHED_VALUE_COUNT;
     }
 
     /** The newest source with an operation on the key decides, so a row need not have its end from a newer source. */
@@ -126,31 +103,13 @@ public record ResolvedMutation(
         }
         Operation.Builder upsert = operation.toBuilder()
                 .clearIsPatch()
-                .setAttributes(
-                        patchAttributes(patchedRow.source().getAttributes(patchedRow.row()), operation.getAttributes())
-                                .toByteString());
+                .setAttributes(AttributePatches.applyPatch(
+                                patchedRow.source().getAttributes(patchedRow.row()), operation.getAttributes())
+                        .toByteString());
         StoredText stored = patchedRow.source().findStoredText();
         if (stored != null) {
             upsert.setText(stored.getText(patchedRow.row())).setVector(stored.getVector(patchedRow.row()));
         }
         return upsert.build();
-    }
-
-    private static Attributes patchAttributes(ByteString attributes, ByteString patch) {
-        Map<String, Attribute> entries = new LinkedHashMap<>();
-        try {
-            for (Attribute attribute :
-                    Attributes.parseFrom(attributes.concat(patch)).getEntriesList()) {
-                if (attribute.getValue().getKindCase() == Value.KindCase.KIND_NOT_SET) {
-                    entries.remove(attribute.getName());
-                } else {
-                    entries.put(attribute.getName(), attribute);
-                }
-            }
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalArgumentException(
-                    "The attributes of a patch or its document are not an Attributes message", exception);
-        }
-        return Attributes.newBuilder().addAllEntries(entries.values()).build();
     }
 }

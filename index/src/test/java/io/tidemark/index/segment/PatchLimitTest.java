@@ -3,6 +3,7 @@ package io.tidemark.index.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.AttributePatches;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
@@ -19,7 +20,7 @@ class PatchLimitTest {
     @Test
     void patchBeyondTheSizeLimitDoesNotApply() {
         checkThirdValueIsRefused(Value.newBuilder()
-                .setStringValue("x".repeat(ResolvedMutation.MAX_PATCHED_ATTRIBUTE_BYTES / 3 + 1))
+                .setStringValue("x".repeat(AttributePatches.MAX_PATCHED_ATTRIBUTE_BYTES / 3 + 1))
                 .build());
     }
 
@@ -27,7 +28,7 @@ class PatchLimitTest {
     void patchBeyondTheValueLimitDoesNotApply() {
         checkThirdValueIsRefused(Value.newBuilder()
                 .setStringList(StringList.newBuilder()
-                        .addAllValues(Collections.nCopies(ResolvedMutation.MAX_PATCHED_VALUE_COUNT / 2, "")))
+                        .addAllValues(Collections.nCopies(AttributePatches.MAX_PATCHED_VALUE_COUNT / 2, "")))
                 .build());
     }
 

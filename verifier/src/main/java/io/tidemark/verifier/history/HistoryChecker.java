@@ -9,6 +9,7 @@ import io.tidemark.client.ScanResponse;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.StoredDocument;
+import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.reference.ReferenceFields;
 import io.tidemark.verifier.reference.ResponseChecker;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class HistoryChecker {
     public static List<String> checkHistory(History history) {
         HistoryChecker checker = new HistoryChecker(history);
         WriteChecker.checkWrites(history, checker.acknowledgments, checker.violations::add);
+        history.writes().forEach(checker::checkPatches);
         history.streamReads().forEach(checker::checkOutcome);
         history.searches().forEach(checker::checkSearch);
         history.gets().forEach(checker::checkGet);
@@ -55,6 +57,18 @@ public final class HistoryChecker {
         history.counts().forEach(checker::checkCount);
         checker.replayer.runChecks(List.copyOf(history.changes()));
         return List.copyOf(checker.violations);
+    }
+
+    private void checkPatches(Exchange<WriteRequest, Long> write) {
+        Long commitTs = write.response();
+        if (commitTs != null && !write.request().patches().isEmpty()) {
+            replayer.addStateCheck(commitTs, state -> {
+                if (state.hasOversizedPatch(commitTs)) {
+                    violations.add(
+                            "P1: the write acknowledged at " + commitTs + " has a patch that is too large to apply");
+                }
+            });
+        }
     }
 
     private void checkOutcome(Exchange<?, ?> read) {

@@ -7,15 +7,18 @@ import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies write requests in commit order, under the rules for versions and patches. One thread uses an instance. */
 public final class WriteResolver {
     private final Map<String, StoredDocument> documents = new HashMap<>();
     private final Map<String, Long> recordedVersions = new HashMap<>();
+    private final Set<Long> oversizedPatchTimestamps = new HashSet<>();
 
     /** Returns the effect of {@code request}: whole documents with their recorded versions, and unconditional deletes. */
     public WriteRequest resolveWrite(long commitTs, WriteRequest request) {
@@ -30,7 +33,12 @@ public final class WriteResolver {
             if (target != null) {
                 Map<String, Object> attributes = new LinkedHashMap<>(target.attributes());
                 patch.attributes().forEach((name, value) -> attributes.compute(name, (_, _) -> value));
-                upserts.add(new Document(target.id(), target.text(), attributes, target.version(), target.vector()));
+                if (AttributeLimits.isWithinLimits(attributes)) {
+                    upserts.add(
+                            new Document(target.id(), target.text(), attributes, target.version(), target.vector()));
+                } else {
+                    oversizedPatchTimestamps.add(commitTs);
+                }
             }
         }
         List<String> deletes = new ArrayList<>();
@@ -52,6 +60,11 @@ public final class WriteResolver {
                             upsert.vector()));
         }
         return new WriteRequest(upserts, deletes);
+    }
+
+    /** Returns true if the write at {@code commitTs} had a patch that did not apply because of the size of its result. */
+    public boolean hasOversizedPatch(long commitTs) {
+        return oversizedPatchTimestamps.contains(commitTs);
     }
 
     /** Returns the live documents, with their attributes in stored order. */

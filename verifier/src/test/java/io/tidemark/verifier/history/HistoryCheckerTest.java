@@ -10,6 +10,7 @@ import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.GetResponse;
 import io.tidemark.client.Json;
+import io.tidemark.client.Patch;
 import io.tidemark.client.ScanRequest;
 import io.tidemark.client.ScanResponse;
 import io.tidemark.client.SearchRequest;
@@ -17,6 +18,7 @@ import io.tidemark.client.SearchResponse;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -158,5 +160,17 @@ class HistoryCheckerTest {
         addGet(GetRequest.of(List.of("t")), 5, 1, 1);
         addGet(GetRequest.of(List.of("t")).withMinTs(2), 3, 1, 1);
         assertThat(listBrokenPromises()).containsExactly("P4", "P3");
+    }
+
+    @Test
+    void detectsAnAcknowledgedPatchThatCannotApply() {
+        commitWrite(1);
+        WriteRequest write = new WriteRequest(List.of(), List.of(History.MARKER_PREFIX))
+                .withPatches(List.of(new Patch("t", Map.of("a", Collections.nCopies(200_001, "")))));
+        history.changes().add(new Change(2, write));
+        history.writes().add(new Exchange<>(write, 2 * SECOND, 2 * SECOND, 2L, null));
+        addGet(GetRequest.of(List.of("t")), 3, 2, 1);
+
+        assertThat(listBrokenPromises()).containsExactly("P1");
     }
 }

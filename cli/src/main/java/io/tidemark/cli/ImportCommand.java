@@ -15,6 +15,8 @@ import io.tidemark.cli.importer.ImportInput;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.GetRequest;
+import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -151,6 +153,7 @@ public final class ImportCommand implements Callable<Integer> {
         try (TidemarkClient client = brokers.createInteractiveClient()) {
             BatchWriter writer = new BatchWriter(
                     request -> client.write(collection, request),
+                    (id, snapshotTs) -> readVersion(client, id, snapshotTs),
                     Uninterruptibles::sleepUninterruptibly,
                     batchSize,
                     concurrency);
@@ -169,6 +172,16 @@ public final class ImportCommand implements Callable<Integer> {
                             stopwatch.elapsed().toMillis() / 1e3,
                             writer.getLastCommitTs());
         }
+    }
+
+    private @Nullable Long readVersion(TidemarkClient client, String id, long snapshotTs) {
+        GetRequest request = GetRequest.of(List.of(id))
+                .withSnapshotTs(snapshotTs)
+                .withFields(List.of())
+                .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
+        List<StoredDocument> documents =
+                client.getDocuments(collection, request).documents();
+        return documents.isEmpty() ? null : documents.getFirst().version();
     }
 
     private void checkRange(String option, int value, int maximum) {

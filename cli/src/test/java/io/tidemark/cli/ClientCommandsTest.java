@@ -151,6 +151,13 @@ class ClientCommandsTest {
             assertThat(client.listPins()).isEmpty();
             assertThat(runCommand("import", "--collection=imported", file).errors())
                     .contains("exists with analyzer");
+
+            client.write("restored", WriteRequest.ofUpserts(List.of(new Document("grown", "newer").withVersion(1L))));
+            List<String> expected = describeCollection(client, "restored");
+            runCommand("import", "--collection=restored", file).requireSuccess();
+            assertThat(describeCollection(client, "restored"))
+                    .as("a higher version stays unpatched")
+                    .isEqualTo(expected);
         }
     }
 

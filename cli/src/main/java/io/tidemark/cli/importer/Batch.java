@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on distinct ids that have the same effect as the rows that were added, in their order. */
@@ -37,6 +38,11 @@ final class Batch {
 
     long getCharacterCount() {
         return characterCount;
+    }
+
+    @Nullable
+    Long getVersion(String id) {
+        return Objects.requireNonNull(operations.get(id)).document().version();
     }
 
     /** Returns false if the id has an operation that {@code operation} cannot be merged with: one of them has no version. */

@@ -34,7 +34,14 @@ public final class BatchWriter {
         void sleepFor(Duration delay);
     }
 
+    public interface VersionReader {
+        /** Returns null if the id has no live document at {@code snapshotTs}, or no version. */
+        @Nullable
+        Long readVersion(String id, long snapshotTs);
+    }
+
     private final ToLongFunction<WriteRequest> writeRequest;
+    private final VersionReader versionReader;
     private final Sleeper sleeper;
     private final int batchSize;
     private final List<BatchQueue> queues;
@@ -46,8 +53,14 @@ public final class BatchWriter {
     private volatile InputPosition position = InputPosition.START;
 
     /** {@code writeRequest} returns the commit timestamp, and itself retries a few times as {@code Retry-After} says. */
-    public BatchWriter(ToLongFunction<WriteRequest> writeRequest, Sleeper sleeper, int batchSize, int concurrency) {
+    public BatchWriter(
+            ToLongFunction<WriteRequest> writeRequest,
+            VersionReader versionReader,
+            Sleeper sleeper,
+            int batchSize,
+            int concurrency) {
         this.writeRequest = writeRequest;
+        this.versionReader = versionReader;
         this.sleeper = sleeper;
         this.batchSize = batchSize;
         this.queues = Stream.generate(BatchQueue::new).limit(concurrency).toList();
@@ -95,13 +108,25 @@ public final class BatchWriter {
     }
 
     private void commitBatch(Batch batch) {
+        long commitTs = 0;
         for (WriteRequest request : batch.createRequests()) {
-            long commitTs = commitRequest(
+            if (patchesNewerVersion(batch, request, commitTs)) {
+                continue;
+            }
+            commitTs = commitRequest(
                     request.withTimeoutMs(WRITE_TIMEOUT_MS), "the batch that starts at " + batch.getFirstLocation());
             lastCommitTs.accumulateAndGet(commitTs, Math::max);
         }
         committedRowCount.addAndGet(batch.getRowCount());
         pendingStarts.remove(batch.getStart().rowCount());
+    }
+
+    /** A patch has no version, so it would apply even though a higher version made the upsert before it void. */
+    private boolean patchesNewerVersion(Batch batch, WriteRequest request, long snapshotTs) {
+        return request.patches().stream().anyMatch(patch -> {
+            Long version = batch.getVersion(patch.id());
+            return version != null && !version.equals(versionReader.readVersion(patch.id(), snapshotTs));
+        });
     }
 
     private long commitRequest(WriteRequest request, String location) {

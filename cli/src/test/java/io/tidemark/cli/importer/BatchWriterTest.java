@@ -48,7 +48,7 @@ class BatchWriterTest {
     @Test
     void lastRowOfEachIdWinsDespiteLateCommits() {
         FaultyCluster cluster = new FaultyCluster();
-        BatchWriter writer = new BatchWriter(cluster::commitWrite, _ -> {}, 5, 4);
+        BatchWriter writer = new BatchWriter(cluster::commitWrite, (_, _) -> null, _ -> {}, 5, 4);
         Random random = new Random(2);
         Map<String, Document> expected = new HashMap<>();
         for (int version = 0; version < 2000; version++) {
@@ -77,6 +77,7 @@ class BatchWriterTest {
                         actual.resolveWrite(1, request);
                         return 1;
                     },
+                    (_, _) -> null,
                     _ -> {},
                     50,
                     1);
@@ -108,6 +109,7 @@ class BatchWriterTest {
                     }
                     return 1;
                 },
+                (_, _) -> null,
                 _ -> {},
                 1,
                 4);
@@ -123,6 +125,7 @@ class BatchWriterTest {
                 _ -> {
                     throw createFailure("invalid_request", null);
                 },
+                (_, _) -> null,
                 _ -> {},
                 5,
                 1);

@@ -19,7 +19,20 @@ import zipfile
 NODE_NAMES = ["log-0", "log-1", "log-2", "indexer-0", "keyword-reader-0", "vector-reader-0", "broker-0"]
 # Outside the range from which other local clusters pick their ports.
 FIRST_RPC_PORT = 9410
-WORDS = "refund order late charged twice login password café 請求 invoice crash printer".split()
+WORDS = [
+    "refund",
+    "order",
+    "late",
+    "charged",
+    "twice",
+    "login",
+    "password",
+    "café",
+    "請求",
+    "invoice",
+    "crash",
+    "printer",
+]
 QUERY_VECTOR = [1, 0.5, -0.25, 0, 2]
 COLLECTIONS = {
     "tickets": {"partitions": 2},
@@ -146,7 +159,9 @@ def main(launcher, output_path):
     with tempfile.TemporaryDirectory() as directory_name:
         directory = pathlib.Path(directory_name)
         ports = {name: FIRST_RPC_PORT + index for index, name in enumerate(NODE_NAMES)}
-        (directory / "layout.json").write_text(json.dumps({"format_version": 1, "partition_count": 2, "rpc_ports": ports}))
+        (directory / "layout.json").write_text(
+            json.dumps({"format_version": 1, "partition_count": 2, "rpc_ports": ports})
+        )
         command = [launcher, "cluster", "up", "--port=0", "--partitions=2", "--replicas=1"]
         command += [f"--data-directory={directory}", "--set=flush_interval=2s"]
         command += ["--set=snapshot_retention=876000h", "--set=log_retention=876000h"]

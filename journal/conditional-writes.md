@@ -41,10 +41,45 @@ installations, horizons and restarts; half of its seeds use patches, versions an
 default 48 seeds: discarding the last version at the horizon (24 failed), and stopping the lookup at an operation that a run hides
 (8 failed). `IndexerTest` repeats the comparison with an indexer that lost its disk, and `ReaderServingTest` with both lanes.
 
+## Patches whose result is too large
+
+Consumers skip a patch that would leave over 20 MiB of attributes or 200,000 values. Without a bound, the seventh 15 MB patch of one
+id ended both readers and the indexer at 448 MiB of heap. A first bound of 32 MiB and 500,000 values still ended the readers, with
+60-byte array elements. Release 0.2.0 acknowledged such a patch and told nobody, which lost an acknowledged write.
+
+Only the document's state at the commit decides, and only readers know it. I built the last option; the others are rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Always apply | A document that no node can replay stops its partition for good. |
+| Check before the commit, then always apply | Two brokers can each pass a 16 MiB patch, which exceeds the 32 MiB that ended the readers. |
+| Check before the commit only | Concurrent patches are still lost silently: all 20 of the concurrent ones below passed that check. |
+| Answer 200 with a list of skipped ids | Existing clients ignore the field, and every oversized request would commit in part. |
+| Void the whole request | A consumer holds only its own partitions, so it cannot know that another one skipped a patch. |
+| Lock the id, or make the log's appends conditional | Exact, but needs per-id state in the controller for a case that takes megabytes of attributes. |
+| **Check before, and confirm at the commit** | Chosen: `PatchGuard`. |
+
+The check refuses the whole request. The confirmation reads the patched ids at `commit_ts`: a live document with an older timestamp was
+skipped. The answer is then `commit_unknown`, the one outcome that is neither an acknowledgment nor a refusal, so P1 and P7 hold and
+no client needs a change. The rest of such a request has committed, so **that race still breaks atomicity**, but not silently.
+
+In each of ten trials, one empty document got four concurrent patches of 90,000 values and then a fifth; two fit.
+
+| Patches that did not apply | Release 0.2.0 | With `PatchGuard` |
+|---|---|---|
+| 20 concurrent | 200 | 504 `commit_unknown` |
+| 10 sequential | 200 | 400 `invalid_request` |
+
+All 20 that applied got 200 in both builds. The price is that a request with patches needs a keyword reader of their partitions, and
+waits for it. These are medians in ms from one sequential client, on a cold cluster with two partitions and one reader a lane, on 8 cores
+that builds were also using. The builds alternated, two runs each.
+
+| Operations in a request | Upsert, 0.2.0 | Patch, 0.2.0 | Upsert | Patch |
+|---|---|---|---|---|
+| 1 | 12.4, 15.6 | 12.1, 15.3 | 13.1, 13.3 | 18.4, 18.4 |
+| 1,000 | 25.1, 31.4 | 26.1, 31.0 | 15.3, 21.7 | 34.6, 47.0 |
+
 ## Limits
 
-- A patch does not apply if it would leave over 20 MiB of attributes or 200,000 values. A broker cannot refuse it, because only
-  the document's state at the commit decides. Without a bound, the seventh 15 MB patch of one id ended both readers and the indexer
-  at 448 MiB of heap. A first bound of 32 MiB and 500,000 values still ended the readers, with 60-byte array elements.
 - An indexer that receives conditional writes needs the partition's segments on its disk, and downloads them before its first flush.
 - A scan call skips deleted keys without a version one by one, so a call after millions of recent deletes is slow.

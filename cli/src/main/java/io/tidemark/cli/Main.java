@@ -7,6 +7,9 @@ import io.tidemark.cli.node.ExcludeMemberCommand;
 import io.tidemark.cli.node.NodeCommand;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.verifier.VerifyCommand;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import picocli.CommandLine;
@@ -17,7 +20,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "tidemark",
         description = "Keyword, vector and hybrid search in which every answer reflects one exact moment.",
-        version = "Tidemark 0.1.0",
+        versionProvider = Main.VersionProvider.class,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {
@@ -36,6 +39,15 @@ public final class Main {
             ExcludeMemberCommand.class,
             BenchCommand.class,
             VerifyCommand.class);
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() throws IOException {
+            try (InputStream input = Main.class.getResourceAsStream("version.txt")) {
+                return new String[] {new String(input.readAllBytes(), StandardCharsets.UTF_8).strip()};
+            }
+        }
+    }
 
     private Main() {}
 

@@ -28,18 +28,32 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         if status != 0:
             self.send_response_only(status)
             self.send_header("Content-Length", str(len(body)))
+            if self.server.is_stopping:
+                self.send_header("Tidemark-Stopping", "true")
             self.end_headers()
             self.wfile.write(body.encode())
 
 
 class TransportTest(unittest.TestCase):
     def setUp(self):
-        self.server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
-        self.server.requests, self.server.replies, self.server.connections = [], [], []
-        threading.Thread(target=self.server.serve_forever, args=(0.01,)).start()
-        self.addCleanup(self.server.shutdown)
-        self.url = f"http://127.0.0.1:{self.server.server_port}"
+        self.server, self.url = self.start_server(is_stopping=False)
         self.client = self.enterContext(Client(self.url))
+
+    def start_server(self, *, is_stopping):
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
+        server.requests, server.replies, server.connections, server.is_stopping = [], [], [], is_stopping
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.shutdown)
+        return server, f"http://127.0.0.1:{server.server_port}"
+
+    def test_avoids_broker_that_announces_its_stop(self):
+        stopping_server, stopping_url = self.start_server(is_stopping=True)
+        self.server.replies += [COMMITTED] * 6
+        stopping_server.replies += [COMMITTED] * 6
+        with Client([self.url, stopping_url]) as client:
+            for _ in range(6):
+                client.write("c")
+        self.assertEqual(len(stopping_server.requests), 1)
 
     def test_retries_refused_write(self):
         self.server.replies += [format_error(429, "overloaded"), format_error(503, "unavailable"), COMMITTED]

@@ -61,7 +61,8 @@ class BrokerEndpoint:
                 delay = reply.getheader("Retry-After", "")
                 response = Response(reply.status, int(delay) if delay.isdecimal() else 0, reply.read())
                 is_reusable = not reply.will_close
-            self.excluded_until = 0.0
+                is_stopping = reply.getheader("Tidemark-Stopping") is not None
+            self.excluded_until = time.monotonic() + _EXCLUSION_SECONDS if is_stopping else 0.0
             return response
         except (OSError, http.client.HTTPException) as error:
             raise self._record_failure(NO_RESPONSE, f"no response from {self.url}{path}: {error!r}") from error

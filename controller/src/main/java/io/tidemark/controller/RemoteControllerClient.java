@@ -6,6 +6,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.node.EventLoop;
 import io.tidemark.api.node.NodeContext;
+import io.tidemark.api.node.TimeSlices;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
@@ -67,6 +68,7 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     /** Blocks until the first view has arrived or the thread is interrupted: nodes may start in any order. */
     public static RemoteControllerClient connect(NodeContext context) throws IOException {
         RemoteControllerClient client = new RemoteControllerClient(context);
+        client.loop.submitTask(TimeSlices::shortenThreadSlice);
         client.loop.repeatTask(client::maintainCalls, RECONNECT_INTERVAL_MICROS);
         client.reporter.repeatTask(client::sendHeartbeats, ClientProtocol.HEARTBEAT_INTERVAL_MICROS);
         try {

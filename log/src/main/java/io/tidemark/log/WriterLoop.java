@@ -4,6 +4,7 @@ import io.grpc.Channel;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.node.TimeSlices;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.AppendRequest;
@@ -97,6 +98,7 @@ final class WriterLoop implements AutoCloseable {
     }
 
     private void runLoop() {
+        TimeSlices.shortenThreadSlice();
         try {
             while (!Thread.interrupted()) {
                 isBatchWaiting = false;

@@ -170,7 +170,9 @@ public final class ControllerMember {
                 || current.pending.hasDemand()
                 || current.newPlacement != null
                 || !current.newLogShards.isEmpty();
-        long dueMicros = hasDemand ? pacer.scheduleDemandCut(nowMicros) : pacer.getNextIdleCutMicros();
+        long dueMicros = hasDemand
+                ? pacer.scheduleDemandCut(nowMicros, current.pending.countReportedEntries())
+                : pacer.getNextIdleCutMicros();
         if (nowMicros < dueMicros) {
             return dueMicros;
         }
@@ -232,11 +234,15 @@ public final class ControllerMember {
             sessions.forEach((session, heartbeat) -> subscribeSession(current, committed, session, heartbeat));
             return;
         }
-        pacer.refundUnusedInterval(proposal.commands().size()
-                + proposal.freshCutRequests().size()
-                + transition.changes().getCut().getRangesList().stream()
-                        .mapToLong(ShardRange::getRecordCount)
-                        .sum());
+        long requestCount =
+                (long) proposal.commands().size() + proposal.freshCutRequests().size();
+        long entryCount = 0;
+        for (ShardRange range : transition.changes().getCut().getRangesList()) {
+            requestCount += range.getRecordCount();
+            entryCount += range.getLastIndex() - range.getAfterIndex();
+        }
+        pacer.refundUnusedInterval(requestCount);
+        pacer.recordSequencedEntries(entryCount);
         Map<Session, List<Reply>> replies = new HashMap<>();
         for (int i = 0; i < proposal.commands().size(); i++) {
             replies.computeIfAbsent(proposal.commands().get(i).session(), _ -> new ArrayList<>())

@@ -1,5 +1,8 @@
 package io.tidemark.controller.leader;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
  * A token bucket: occasional demand gets a cut at once, and sustained demand one cut for each interval. A cut that serves
  * few requests costs only part of a token, because waiting batches nothing for a sequential client.
@@ -9,25 +12,53 @@ final class CutPacer {
     static final long MICROS_PER_REQUEST = 10_000;
     static final long IDLE_INTERVAL_MICROS = 400_000;
     static final int BURST_CUT_COUNT = 10;
-    /** Under load all brokers send their batches together, and the reports of the shards arrive within about this time. */
-    static final long GATHER_MICROS = 6_000;
+    /**
+     * Under load all brokers send their batches together. A cut waits for as many log entries as their previous round
+     * had, but at most this long.
+     */
+    static final long MAX_GATHER_MICROS = 10_000;
+
+    /** Longer than one interval between the brokers' rounds, and shorter than two. */
+    private static final long ROUND_WINDOW_MICROS = 80_000;
 
     private static final long NO_DEMAND = Long.MIN_VALUE;
 
+    private record RecentCut(long proposedMicros, long entryCount) {}
+
+    private final Deque<RecentCut> recentCuts = new ArrayDeque<>();
+    private long recentEntryCount;
     private long nextTokenMicros = Long.MIN_VALUE;
     private long nextIdleCutMicros = Long.MIN_VALUE;
     private long firstDemandMicros = NO_DEMAND;
     private long loadEndMicros = Long.MIN_VALUE;
     private long lastCutMicros;
 
-    /** Called while there is demand. Returns the time at which to propose its cut. */
-    long scheduleDemandCut(long nowMicros) {
+    /**
+     * Called while there is demand. Returns the time at which to propose its cut.
+     *
+     * @param pendingEntryCount the log entries that the cut would sequence now
+     */
+    long scheduleDemandCut(long nowMicros, long pendingEntryCount) {
         if (firstDemandMicros == NO_DEMAND) {
             firstDemandMicros = nowMicros;
+            expireRecentCuts(nowMicros);
         }
-        return firstDemandMicros < loadEndMicros
-                ? Math.max(nextTokenMicros, firstDemandMicros + GATHER_MICROS)
+        return firstDemandMicros < loadEndMicros && pendingEntryCount < Math.max(1, recentEntryCount)
+                ? Math.max(nextTokenMicros, firstDemandMicros + MAX_GATHER_MICROS)
                 : nextTokenMicros;
+    }
+
+    /** Called once the cut of {@link #recordCut} has committed. */
+    void recordSequencedEntries(long entryCount) {
+        expireRecentCuts(lastCutMicros);
+        recentCuts.add(new RecentCut(lastCutMicros, entryCount));
+        recentEntryCount += entryCount;
+    }
+
+    private void expireRecentCuts(long nowMicros) {
+        while (!recentCuts.isEmpty() && recentCuts.element().proposedMicros() < nowMicros - ROUND_WINDOW_MICROS) {
+            recentEntryCount -= recentCuts.remove().entryCount();
+        }
     }
 
     long getNextIdleCutMicros() {

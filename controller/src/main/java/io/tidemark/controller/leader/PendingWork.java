@@ -45,6 +45,15 @@ final class PendingWork {
         reportsByShard.values().removeIf(isUnsequenced.negate());
     }
 
+    /** May be too high, because a shard can report before it has seen the latest cut. */
+    long countReportedEntries() {
+        long entryCount = 0;
+        for (ShardReport report : reportsByShard.values()) {
+            entryCount += report.getLastIndex() - report.getAfterIndex();
+        }
+        return entryCount;
+    }
+
     boolean hasDemand() {
         return hasUrgentRequest || !reportsByShard.isEmpty() || !commands.isEmpty();
     }

@@ -17,7 +17,6 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -36,11 +35,15 @@ public final class ControllerServer implements AutoCloseable {
     private static final long PROPOSAL_TIMEOUT_SECONDS = 10;
 
     private final EventLoop loop = new EventLoop("controller");
-    // Raft calls can block, and the Raft apply thread waits for `loop`, so they need threads of their own.
+    // Raft calls can block, and the Raft apply thread waits for the lock of `member`, so they need threads of their
+    // own.
     private final EventLoop proposer = new EventLoop("controller-proposer");
     private final EventLoop compactor = new EventLoop("controller-compactor");
     private final AtomicBoolean isCompacting = new AtomicBoolean();
+
+    /** Guarded by its own monitor. */
     private final ControllerMember member;
+
     private volatile @Nullable RaftMember raft;
     /** The earliest pending wake-up; confined to {@code loop}. */
     private long timerMicros = Long.MAX_VALUE;
@@ -77,15 +80,25 @@ public final class ControllerServer implements AutoCloseable {
         }
     }
 
+    private boolean isLeader() {
+        RaftMember current = raft;
+        return current != null && current.isLeader();
+    }
+
     private void dispatchAction(Consumer<ControllerMember> action) {
         loop.submitTask(() -> {
-            action.accept(member);
+            synchronized (member) {
+                action.accept(member);
+            }
             runTimers();
         });
     }
 
     private void runTimers() {
-        long dueMicros = member.runTimers();
+        long dueMicros;
+        synchronized (member) {
+            dueMicros = member.runTimers();
+        }
         if (dueMicros < timerMicros) {
             timerMicros = dueMicros;
             loop.scheduleTask(
@@ -103,28 +116,24 @@ public final class ControllerServer implements AutoCloseable {
         @Override
         public ByteString applyEntry(long term, long index, ByteString command) {
             Entry entry = StoredFormat.parseEntry(command);
-            awaitTransition(() -> member.applyEntry(term, index, entry));
+            runTransition(() -> member.applyEntry(term, index, entry));
             return ByteString.EMPTY;
         }
 
         @Override
         public void restoreState(long term, long index, ByteString state) {
             StateSnapshot snapshot = StoredFormat.parseSnapshot(state);
-            awaitTransition(() -> member.restoreState(snapshot));
+            runTransition(() -> member.restoreState(snapshot));
         }
 
-        /** Waits, so that a replay is throttled and a failure reaches Raft, which stops the process. */
-        private void awaitTransition(Runnable transition) {
-            CompletableFuture.runAsync(transition, task -> {
-                        boolean isAccepted = loop.submitTask(() -> {
-                            task.run();
-                            runTimers();
-                        });
-                        if (!isAccepted) {
-                            throw new RejectedExecutionException("The controller is closed");
-                        }
-                    })
-                    .join();
+        /** Runs on Raft's thread, so that a replay is throttled and a failure stops the process. */
+        private void runTransition(Runnable transition) {
+            synchronized (member) {
+                transition.run();
+            }
+            if (isLeader()) {
+                loop.submitTask(ControllerServer.this::runTimers);
+            }
         }
     }
 
@@ -148,8 +157,7 @@ public final class ControllerServer implements AutoCloseable {
 
         @Override
         public boolean isLeader() {
-            RaftMember current = raft;
-            return current != null && current.isLeader();
+            return ControllerServer.this.isLeader();
         }
 
         @Override

@@ -10,6 +10,7 @@ import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.ControllerGrpc;
 import io.tidemark.controller.proto.ServerMessage;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,13 +18,16 @@ import org.slf4j.LoggerFactory;
 /** A node's stream to one controller member. All methods except the gRPC callbacks run on the client's loop. */
 final class WatchCall implements MemberStream, ClientResponseObserver<ClientMessage, ServerMessage> {
     private static final Logger LOG = LoggerFactory.getLogger(WatchCall.class);
+    private static final int MAX_QUEUED_BYTES = 64 << 10;
 
     private final String address;
     private final EventLoop loop;
     private final ClientProtocol protocol;
     private final SendBudget budget = new SendBudget(() -> getRequests().isReady());
+    private final AtomicLong queuedBytes = new AtomicLong();
     private @Nullable ClientCallStreamObserver<ClientMessage> requests;
     private boolean isClosed;
+    private boolean hasFailed;
 
     private WatchCall(String address, EventLoop loop, ClientProtocol protocol) {
         this.address = address;
@@ -70,12 +74,31 @@ final class WatchCall implements MemberStream, ClientResponseObserver<ClientMess
 
     @Override
     public void onNext(ServerMessage message) {
+        int sizeBytes = message.getSerializedSize();
+        boolean isQueueFull = queuedBytes.addAndGet(sizeBytes) > MAX_QUEUED_BYTES;
+        if (!isQueueFull) {
+            // A request from the client's loop would wake this thread again.
+            getRequests().request(1);
+        }
         loop.submitTask(() -> {
-            if (!isClosed) {
-                protocol.handleMessage(this, message);
-                getRequests().request(1);
+            if (!isClosed && !hasFailed) {
+                handleMessage(message);
+                queuedBytes.addAndGet(-sizeBytes);
+                if (isQueueFull) {
+                    getRequests().request(1);
+                }
             }
         });
+    }
+
+    /** After a refused update, such as one of another cluster, the stream's later replies must not be trusted. */
+    private void handleMessage(ServerMessage message) {
+        try {
+            protocol.handleMessage(this, message);
+        } catch (RuntimeException e) {
+            hasFailed = true;
+            throw e;
+        }
     }
 
     @Override

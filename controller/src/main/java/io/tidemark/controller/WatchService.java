@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Adapts gRPC streams to the sessions of a {@link ControllerMember}. */
 final class WatchService extends ControllerGrpc.ControllerImplBase {
-    /** Runs an action on the member's thread. */
+    /** Runs an action later, with the member's lock held. */
     private final Consumer<Consumer<ControllerMember>> dispatcher;
 
     WatchService(Consumer<Consumer<ControllerMember>> dispatcher) {
@@ -24,7 +24,7 @@ final class WatchService extends ControllerGrpc.ControllerImplBase {
         return new GrpcSession((ServerCallStreamObserver<ServerMessage>) responses);
     }
 
-    /** {@code isClosed} and the outbound stream are confined to the member's thread. */
+    /** {@code isClosed} and the outbound stream are guarded by the member's lock. */
     private final class GrpcSession implements Session, StreamObserver<ClientMessage> {
         private final ServerCallStreamObserver<ServerMessage> responses;
         private final SendBudget budget;

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 final class LocalObjectStore implements ObjectStore {
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
     private static final String UPLOAD_PREFIX = ".upload-";
+    private static final int MIN_WRITE_BACK_BYTES = 256 << 10;
 
     private final Path directory;
 
@@ -45,6 +46,7 @@ final class LocalObjectStore implements ObjectStore {
         Path object = resolveKey(key);
         Path upload = resolveUpload(key);
         try {
+            writeBackCopy(source);
             copyFile(source, upload);
             syncPath(upload);
             Files.move(upload, object, ATOMIC_MOVE);
@@ -56,6 +58,17 @@ final class LocalObjectStore implements ObjectStore {
     @Override
     public void getObject(String key, Path target) throws IOException {
         copyFile(resolveKey(key), target);
+        writeBackCopy(target);
+    }
+
+    /**
+     * A cached copy needs no durability. But the kernel would write all dirty copies in one burst, which delays the
+     * fsyncs of a log on the same disk (journal/write-path-cost.md).
+     */
+    private static void writeBackCopy(Path copy) throws IOException {
+        if (Files.size(copy) >= MIN_WRITE_BACK_BYTES) {
+            syncPath(copy);
+        }
     }
 
     private static void copyFile(Path source, Path target) throws IOException {

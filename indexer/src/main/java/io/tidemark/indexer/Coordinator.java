@@ -59,6 +59,10 @@ final class Coordinator {
     private final List<PartitionState> states;
     private final Multiset<Task.Kind> runningTaskKinds = EnumMultiset.create(Task.Kind.class);
     private final BitSet staleCachePartitions = new BitSet();
+
+    /** Partitions whose latest flush was part of a bulk load. The ordinary policy would rewrite them after most flushes. */
+    private final BitSet loadingPartitions = new BitSet();
+
     private BitSet assignedPartitions = new BitSet();
     private @Nullable LogBuffer buffer;
     private long segmentSequence;
@@ -146,6 +150,7 @@ final class Coordinator {
                 ? MergePolicy.listOrdinarySegments(manifest.getSegmentsList()).reversed()
                 : List.of();
         schedule.setDue(slice.partition(), false);
+        loadingPartitions.set(slice.partition(), slice.isBulkLoad(manifest.getSegmentsList()));
         String name = createSegmentName(slice.partition());
         ManifestEdit.Builder edit = createEdit(slice.partition(), List.of())
                 .setExpectedFlushedTs(slice.afterTs())
@@ -166,8 +171,12 @@ final class Coordinator {
                 .filter(manifest -> manifest.getSegmentsCount() > 0)
                 .sorted(Comparator.comparingInt(manifest -> -manifest.getSegmentsCount()))
                 .forEachOrdered(manifest -> states.get(manifest.getPartition())
-                        .selectMerge(manifest.getSegmentsList(), retention, hasBacklog(manifest.getPartition()))
+                        .selectMerge(manifest.getSegmentsList(), retention, isMergedLazily(manifest.getPartition()))
                         .ifPresent(merge -> startMerge(manifest.getPartition(), merge, nowNanos)));
+    }
+
+    private boolean isMergedLazily(int partition) {
+        return loadingPartitions.get(partition) || hasBacklog(partition);
     }
 
     /** Readers defer the manifests of a backlog, so its segments are merged lazily, and not kept for a merge. */

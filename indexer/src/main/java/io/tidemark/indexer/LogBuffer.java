@@ -5,6 +5,8 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.ResolvedMutation;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,12 @@ final class LogBuffer implements LogClient.LogConsumer {
     /** A timed wait only rechecks; a committed flush or closing wakes the subscription at once. */
     private static final long RECHECK_MILLIS = 1000;
 
+    private static final int MIN_BULK_MUTATION_COUNT = 4096;
+    private static final int MIN_BULK_MUTATIONS_PER_REQUEST = 4;
+
+    /** Bounds the number of segments that a bulk load leaves unmerged. */
+    private static final int BULK_GROWTH_DIVISOR = 8;
+
     private final BitSet partitions;
     private final long maxBytes;
     private final Runnable fullListener;
@@ -41,6 +50,22 @@ final class LogBuffer implements LogClient.LogConsumer {
 
     /** All mutations of a partition in (afterTs, throughTs]. */
     record Slice(int partition, List<Mutation> mutations, long afterTs, long throughTs, long sizeBytes) {
+        /** Returns true if the slice has large write requests and is a large part of {@code segments}, its partition. */
+        boolean isBulkLoad(List<SegmentInfo> segments) {
+            long partitionSize =
+                    segments.stream().mapToLong(MergePolicy::getSize).sum();
+            return mutations.size() >= Math.max(MIN_BULK_MUTATION_COUNT, partitionSize / BULK_GROWTH_DIVISOR)
+                    && mutations.size() >= MIN_BULK_MUTATIONS_PER_REQUEST * countRequests();
+        }
+
+        private long countRequests() {
+            return IntStream.range(0, mutations.size())
+                    .filter(index -> index == 0
+                            || mutations.get(index).commitTs()
+                                    != mutations.get(index - 1).commitTs())
+                    .count();
+        }
+
         boolean hasConditionalMutations() {
             return mutations.stream().map(Mutation::operation).anyMatch(ResolvedMutation::isConditional);
         }

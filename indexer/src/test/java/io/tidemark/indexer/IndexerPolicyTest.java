@@ -2,8 +2,10 @@ package io.tidemark.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
@@ -60,5 +62,25 @@ class IndexerPolicyTest {
         schedule.advanceTime(Duration.ofSeconds(16).toNanos());
         assertThat(IntStream.range(0, 20).filter(partition -> !schedule.isDue(partition)))
                 .containsExactly(0);
+    }
+
+    @Test
+    void onlyLargeRequestsThatGrowAPartitionQuicklyAreABulkLoad() {
+        List<SegmentInfo> smallPartition =
+                List.of(SegmentInfo.newBuilder().setRowCount(50_000).build());
+        List<SegmentInfo> largePartition =
+                List.of(SegmentInfo.newBuilder().setRowCount(500_000).build());
+
+        assertThat(createSlice(20_000, 100).isBulkLoad(smallPartition)).isTrue();
+        assertThat(createSlice(20_000, 100).isBulkLoad(largePartition)).isFalse();
+        assertThat(createSlice(20_000, 1).isBulkLoad(smallPartition)).isFalse();
+        assertThat(createSlice(0, 100).isBulkLoad(List.of())).isFalse();
+    }
+
+    private static LogBuffer.Slice createSlice(int mutationCount, int mutationsPerRequest) {
+        List<Mutation> mutations = IntStream.range(0, mutationCount)
+                .mapToObj(index -> new Mutation(1 + index / mutationsPerRequest, 1, Operation.getDefaultInstance()))
+                .toList();
+        return new LogBuffer.Slice(0, mutations, 0, mutationCount, 0);
     }
 }

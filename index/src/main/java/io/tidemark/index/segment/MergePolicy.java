@@ -20,6 +20,9 @@ public final class MergePolicy {
     private static final double RUN_SIZE_RATIO = 1.25;
     /** While writes matter more than queries: about nine segments of one size are merged at a time. */
     private static final double LAZY_SIZE_RATIO = 1.0 / 8;
+
+    /** In a bulk load, a flush normally replaces the runs before there are more, so merging them would be wasted. */
+    private static final int MAX_UNMERGED_RUN_COUNT = 24;
     /**
      * Below this size, the fixed cost of a source outweighs the cost of rewriting it. Every flush rewrites a partition of
      * up to three times this size.
@@ -63,6 +66,9 @@ public final class MergePolicy {
 
     /** Returns the inputs of the next merge among a delta's adjacent {@code runs}, or an empty list. */
     public static List<SegmentInfo> selectRunMerge(List<SegmentInfo> runs, long gcHorizonTs, boolean isLazy) {
+        if (isLazy && runs.size() <= MAX_UNMERGED_RUN_COUNT) {
+            return List.of();
+        }
         double ratio = isLazy ? LAZY_SIZE_RATIO : RUN_SIZE_RATIO;
         return selectTieredMerge(runs, ratio, ratio)
                 .or(() -> selectHistoryMerge(runs, gcHorizonTs))

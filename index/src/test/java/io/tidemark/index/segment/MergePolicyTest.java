@@ -54,6 +54,18 @@ class MergePolicyTest {
     }
 
     @Test
+    void bulkLoadMergesRunsOnlyWhenThereAreMany() {
+        List<SegmentInfo> runs = IntStream.rangeClosed(1, 25)
+                .mapToObj(timestamp -> createSegment(timestamp, 8192, 0))
+                .toList();
+        List<SegmentInfo> fewerRuns = runs.subList(0, 24);
+        assertThat(MergePolicy.selectRunMerge(fewerRuns, 0, /* isLazy= */ true)).isEmpty();
+        assertThat(MergePolicy.selectRunMerge(fewerRuns, 0, /* isLazy= */ false))
+                .isEqualTo(fewerRuns);
+        assertThat(MergePolicy.selectRunMerge(runs, 0, /* isLazy= */ true)).isEqualTo(runs);
+    }
+
+    @Test
     void mergesOnlyUnexpiredHistory() {
         List<SegmentInfo> history = IntStream.rangeClosed(1, 36)
                 .mapToObj(timestamp -> createSegment(timestamp, 2000, timestamp))

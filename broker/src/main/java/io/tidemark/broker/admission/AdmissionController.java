@@ -122,7 +122,7 @@ public final class AdmissionController {
             updateOverload(nowNanos);
             if (detector.isSevere()
                     && !writeBudget.tryAcquireWrite(
-                            detector.getCompletionRate(), detector.getRefusalAgeNanos(nowNanos), nowNanos)) {
+                            detector.getCompletionRate(), detector.estimateExcessShare(), nowNanos)) {
                 detector.recordWriteRefusal(nowNanos);
                 throw new TidemarkException(
                         ErrorCode.OVERLOADED,
@@ -142,7 +142,7 @@ public final class AdmissionController {
                 limit.halveLimit();
             }
         }
-        limit.setOverloadSevere(detector.isSevere(), nowNanos);
+        limit.setOverload(isOverloaded, detector.isSevere(), nowNanos);
     }
 
     /** Outside overload, a read that has used a third of its timeout goes first, so that none is starved into a refusal. */

@@ -15,10 +15,13 @@ final class ConcurrencyLimit {
 
     static final long TARGET_LATENCY_NANOS = Duration.ofMillis(110).toNanos();
     /**
-     * The target under overload. Throughput then matters less than the slowest admitted reads, which take
+     * The target under severe overload. Throughput then matters less than the slowest admitted reads, which take
      * about twice the 90th percentile.
      */
-    static final long OVERLOAD_TARGET_LATENCY_NANOS = Duration.ofMillis(55).toNanos();
+    static final long SEVERE_TARGET_LATENCY_NANOS = Duration.ofMillis(55).toNanos();
+
+    /** The target under any other overload. */
+    static final long OVERLOAD_TARGET_LATENCY_NANOS = Duration.ofMillis(75).toNanos();
 
     /** A read with a longer timeout is expected to be slower, in proportion. */
     private static final long REFERENCE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -48,14 +51,15 @@ final class ConcurrencyLimit {
     private int windowIndex;
     private int peakConcurrency;
     private long windowStartNanos;
-    private boolean isOverloadSevere;
-    /** During a severe overload, the start of the current or next probe. */
+    private boolean isOverloaded;
+    private long overloadTargetNanos = OVERLOAD_TARGET_LATENCY_NANOS;
+    /** During an overload, the start of the current or next probe. */
     private long probeStartNanos;
 
-    private long lastSevereNanos;
+    private long lastOverloadNanos;
 
     ConcurrencyLimit(long nowNanos) {
-        lastSevereNanos = nowNanos - PROBE_INTERVAL_NANOS;
+        lastOverloadNanos = nowNanos - PROBE_INTERVAL_NANOS;
         Arrays.fill(windowEstimates, INITIAL_LIMIT);
     }
 
@@ -63,15 +67,16 @@ final class ConcurrencyLimit {
         return limit;
     }
 
-    void setOverloadSevere(boolean isSevere, long nowNanos) {
-        if (isSevere) {
+    void setOverload(boolean isOverloaded, boolean isSevere, long nowNanos) {
+        if (isOverloaded) {
             // An overload that returns at once is the same one, so a probe continues.
-            if (nowNanos - lastSevereNanos > OverloadDetector.OVERLOAD_MEMORY_NANOS) {
+            if (nowNanos - lastOverloadNanos > OverloadDetector.OVERLOAD_MEMORY_NANOS) {
                 probeStartNanos = nowNanos + PROBE_INTERVAL_NANOS;
             }
-            lastSevereNanos = nowNanos;
+            lastOverloadNanos = nowNanos;
         }
-        isOverloadSevere = isSevere;
+        this.isOverloaded = isOverloaded;
+        overloadTargetNanos = isSevere ? SEVERE_TARGET_LATENCY_NANOS : OVERLOAD_TARGET_LATENCY_NANOS;
     }
 
     /** For the start of a surge, whose refusals and writes take capacity before any latency shows it. */
@@ -84,9 +89,9 @@ final class ConcurrencyLimit {
         if (sampleCount == 0) {
             windowStartNanos = endNanos;
         }
-        boolean isProbing = isOverloadSevere && windowStartNanos - probeStartNanos >= 0;
-        boolean isStrict = isOverloadSevere && !isProbing;
-        double targetNanos = (isStrict ? OVERLOAD_TARGET_LATENCY_NANOS : TARGET_LATENCY_NANOS)
+        boolean isProbing = isOverloaded && windowStartNanos - probeStartNanos >= 0;
+        boolean isStrict = isOverloaded && !isProbing;
+        double targetNanos = (isStrict ? overloadTargetNanos : TARGET_LATENCY_NANOS)
                 * Math.max(1, (double) timeoutNanos / REFERENCE_TIMEOUT_NANOS);
         readEstimates[sampleCount++] = limitAtStart * targetNanos / Math.max(1, endNanos - startNanos);
         peakConcurrency = Math.max(peakConcurrency, concurrency);

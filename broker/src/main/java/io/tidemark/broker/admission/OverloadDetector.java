@@ -15,6 +15,11 @@ final class OverloadDetector {
 
     /** Clients move between brokers, so an overload that has just ended here often returns. */
     static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+    /** A load just above capacity overloads the cluster repeatedly, and only its first queue is waited out. */
+    private static final long RECURRENCE_NANOS = Duration.ofSeconds(20).toNanos();
+
+    private static final long RECURRING_QUEUE_NANOS = Duration.ofMillis(150).toNanos();
+
     /** A queue that empties only because its reads were refused has not drained. */
     private static final long REFUSAL_MEMORY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -59,7 +64,7 @@ final class OverloadDetector {
         windowStartNanos = nowNanos;
         lastRefusalNanos = nowNanos - REFUSAL_MEMORY_NANOS;
         lastWriteRefusalNanos = lastRefusalNanos;
-        lastOverloadNanos = nowNanos - PEAK_HOLD_NANOS;
+        lastOverloadNanos = nowNanos - RECURRENCE_NANOS;
     }
 
     boolean isOverloaded() {
@@ -87,9 +92,9 @@ final class OverloadDetector {
         return completionRate;
     }
 
-    /** Returns the time since a read was refused. */
-    long getRefusalAgeNanos(long nowNanos) {
-        return nowNanos - lastRefusalNanos;
+    /** Returns the share of the reads that find no capacity. At the start of a surge they are queued, not yet refused. */
+    double estimateExcessShare() {
+        return Math.max(getRefusalShare(), isSurge() ? 1 - 1 / SURGE_FACTOR : 0);
     }
 
     long getQueueAgeNanos(long nowNanos) {
@@ -131,8 +136,7 @@ final class OverloadDetector {
         } else if (hasRecentOverload(nowNanos)) {
             isOverloaded = getQueueAgeNanos(nowNanos) > WINDOW_NANOS;
         } else {
-            isOverloaded = isSurge()
-                    || getQueueAgeNanos(nowNanos) > (hasRefused ? EXPIRING_QUEUE_NANOS : STANDING_QUEUE_NANOS);
+            isOverloaded = isSurge() || getQueueAgeNanos(nowNanos) > getMaxQueueAgeNanos(hasRefused, nowNanos);
         }
         if (isOverloaded) {
             lastOverloadNanos = nowNanos;
@@ -141,6 +145,13 @@ final class OverloadDetector {
         } else if (!hasRecentOverload(nowNanos)) {
             isSevere = false;
         }
+    }
+
+    private long getMaxQueueAgeNanos(boolean hasRefused, long nowNanos) {
+        if (nowNanos - lastOverloadNanos < RECURRENCE_NANOS) {
+            return RECURRING_QUEUE_NANOS;
+        }
+        return hasRefused ? EXPIRING_QUEUE_NANOS : STANDING_QUEUE_NANOS;
     }
 
     private boolean hasRecentOverload(long nowNanos) {

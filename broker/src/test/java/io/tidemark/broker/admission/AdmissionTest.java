@@ -52,16 +52,26 @@ class AdmissionTest {
     void severeOverloadLowersTheLatencyTarget() {
         ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
         saturateCluster(limit, 2_000);
-        limit.setOverloadSevere(true, nowNanos);
+        limit.setOverload(true, true, nowNanos);
         recordSaturatedReads(limit, 2_000, 2_000);
 
         assertThat(limit.getLimit()).isBetween(110, 125);
     }
 
     @Test
+    void mildOverloadLowersTheLatencyTargetLess() {
+        ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
+        saturateCluster(limit, 2_000);
+        limit.setOverload(true, false, nowNanos);
+        recordSaturatedReads(limit, 2_000, 2_000);
+
+        assertThat(limit.getLimit()).isBetween(150, 165);
+    }
+
+    @Test
     void probeRaisesALimitThatTheLowerTargetHasSunk() {
         ConcurrencyLimit limit = new ConcurrencyLimit(nowNanos);
-        limit.setOverloadSevere(true, nowNanos);
+        limit.setOverload(true, true, nowNanos);
         long latencyNanos = Duration.ofMillis(80).toNanos();
         while (nowNanos < ConcurrencyLimit.PROBE_INTERVAL_NANOS - SECOND_NANOS) {
             recordReads(limit, 500, 1, latencyNanos, limit.getLimit());

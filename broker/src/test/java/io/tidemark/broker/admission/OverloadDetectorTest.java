@@ -89,15 +89,32 @@ class OverloadDetectorTest {
     }
 
     @Test
-    void writeBudgetFollowsTheAnsweredReadsAboveItsMinimum() {
-        assertThat(countAcceptedWrites(10, 0)).isBetween(490, 520);
-        assertThat(countAcceptedWrites(2_000, 0))
-                .isCloseTo((int) (2_000 * WriteBudget.WRITES_PER_READ), withinPercentage(5));
+    void shedsARecurringQueueEarlyForALimitedTime() {
+        simulateLoad(4_000, 3, 2);
+        simulateLoad(8_000, 3, 4);
+        assertThat(detector.isOverloaded()).isFalse();
+        simulateLoad(200, 3, 2);
+        assertThat(detector.isOverloaded()).isTrue();
+
+        simulateLoad(25_000, 3, 4);
+        simulateLoad(1_000, 3, 2);
+        assertThat(detector.isOverloaded()).isFalse();
     }
 
     @Test
-    void writeBudgetGrowsWhileNoReadIsRefused() {
-        assertThat(countAcceptedWrites(10, 2 * WriteBudget.DOUBLING_NANOS)).isBetween(1_950, 2_050);
+    void writeBudgetFollowsTheAnsweredReadsAboveItsMinimum() {
+        WriteBudget budget = new WriteBudget(nowNanos);
+        assertThat(countAcceptedWrites(budget, 2_000, 0.125)).isCloseTo(8_000, withinPercentage(5));
+        assertThat(countAcceptedWrites(budget, 2_000, 0.5)).isCloseTo(2_000, withinPercentage(5));
+        assertThat(countAcceptedWrites(budget, 10, 0.99)).isBetween(490, 520);
+    }
+
+    @Test
+    void writeBudgetDoublesEachSecondInWhichNoReadIsRefused() {
+        WriteBudget budget = new WriteBudget(nowNanos);
+        countAcceptedWrites(budget, 10, 0.5);
+        assertThat(countAcceptedWrites(budget, 10, 0)).isBetween(700, 740);
+        assertThat(countAcceptedWrites(budget, 10, 0)).isBetween(1_400, 1_480);
     }
 
     @Test
@@ -113,11 +130,13 @@ class OverloadDetectorTest {
         assertThat(detector.isOverloaded()).isFalse();
     }
 
-    private static int countAcceptedWrites(double readsPerSecond, long refusalAgeNanos) {
-        WriteBudget budget = new WriteBudget(0);
-        return (int) IntStream.range(0, 10_000)
-                .filter(index ->
-                        budget.tryAcquireWrite(readsPerSecond, refusalAgeNanos, index * MILLISECOND_NANOS / 10))
-                .count();
+    /** Offers 10,000 writes over one second. */
+    private int countAcceptedWrites(WriteBudget budget, double readsPerSecond, double refusalShare) {
+        int acceptedCount = 0;
+        for (int i = 0; i < 10_000; i++) {
+            nowNanos += MILLISECOND_NANOS / 10;
+            acceptedCount += budget.tryAcquireWrite(readsPerSecond, refusalShare, nowNanos) ? 1 : 0;
+        }
+        return acceptedCount;
     }
 }

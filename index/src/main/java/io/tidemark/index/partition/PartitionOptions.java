@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  * @param retention returns the current GC horizon and dropped collections without blocking; every snapshot calls it
  * @param sealExecutor runs seals and small merges, which take milliseconds; may be a direct executor
  * @param mergeExecutor runs large merges of runs, which can take minutes; may be a direct executor
+ * @param unmapExecutor unmaps replaced files, which frees their pages and disk blocks; may be a direct executor
  * @param headOperationLimit a head is sealed once it holds this many upserts and deletes
  */
 public record PartitionOptions(
@@ -20,6 +21,7 @@ public record PartitionOptions(
         Supplier<Retention> retention,
         Executor sealExecutor,
         Executor mergeExecutor,
+        Executor unmapExecutor,
         int headOperationLimit) {
     public static final int DEFAULT_HEAD_OPERATION_LIMIT = 1024;
 
@@ -28,5 +30,15 @@ public record PartitionOptions(
         if (headOperationLimit < 1) {
             throw new IllegalArgumentException("headOperationLimit must be positive, but is " + headOperationLimit);
         }
+    }
+
+    /** Unmaps a file on the thread that closes its last snapshot. */
+    public PartitionOptions(
+            List<IndexComponent<?>> components,
+            Supplier<Retention> retention,
+            Executor sealExecutor,
+            Executor mergeExecutor,
+            int headOperationLimit) {
+        this(components, retention, sealExecutor, mergeExecutor, Runnable::run, headOperationLimit);
     }
 }

@@ -33,7 +33,7 @@ final class PartitionState {
     private static final int BULK_HEAD_FACTOR = 8;
 
     private final PartitionOptions options;
-    private volatile SourceList sources = new SourceList(0, List.of(), List.of(), List.of());
+    private volatile SourceList sources;
     private volatile long appliedTs;
     private volatile boolean isClosed;
     private volatile int largeHeadOperationLimit;
@@ -48,6 +48,7 @@ final class PartitionState {
 
     PartitionState(PartitionOptions options) {
         this.options = options;
+        sources = new SourceList(0, List.of(), List.of(), List.of(), options.unmapExecutor());
     }
 
     static String createSourceName() {
@@ -155,7 +156,7 @@ final class PartitionState {
         HeadSource head = new HeadSource(createSourceName(), afterTs, options.components());
         List<HeadSource> heads = new ArrayList<>(sources.heads);
         heads.add(head);
-        swapSources(new SourceList(sources.flushedTs, sources.segments, sources.runs, heads));
+        swapSources(sources.flushedTs, sources.segments, sources.runs, heads);
         activeHead = head;
         return head;
     }
@@ -238,19 +239,19 @@ final class PartitionState {
         if (heads.isEmpty()) {
             activeHead = null;
         }
-        swapSources(new SourceList(flushedTs, segments, runs, heads));
+        swapSources(flushedTs, segments, runs, heads);
         appliedTs = Math.max(appliedTs, throughTs);
     }
 
     synchronized void close() {
         isClosed = true;
         activeHead = null;
-        swapSources(new SourceList(sources.flushedTs, List.of(), List.of(), List.of()));
+        swapSources(sources.flushedTs, List.of(), List.of(), List.of());
     }
 
-    private void swapSources(SourceList replacement) {
+    private void swapSources(long flushedTs, List<Segment> segments, List<Segment> runs, List<HeadSource> heads) {
         SourceList previous = sources;
-        sources = replacement;
+        sources = new SourceList(flushedTs, segments, runs, heads, options.unmapExecutor());
         previous.close();
     }
 

@@ -5,6 +5,7 @@ import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -25,9 +26,16 @@ final class SourceList implements AutoCloseable {
     /** No history segment has a row that is visible at or above this timestamp. */
     private final long historyEndTs;
 
+    private final Executor unmapExecutor;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    SourceList(long flushedTs, List<Segment> segments, List<Segment> runs, List<HeadSource> heads) {
+    SourceList(
+            long flushedTs,
+            List<Segment> segments,
+            List<Segment> runs,
+            List<HeadSource> heads,
+            Executor unmapExecutor) {
+        this.unmapExecutor = unmapExecutor;
         this.flushedTs = flushedTs;
         this.segments = sortByTimestamp(segments);
         this.runs = sortByTimestamp(runs);
@@ -71,8 +79,10 @@ final class SourceList implements AutoCloseable {
     @Override
     public void close() {
         if (referenceCount.decrementAndGet() == 0) {
-            segments.forEach(Segment::close);
-            runs.forEach(Segment::close);
+            unmapExecutor.execute(() -> {
+                segments.forEach(Segment::close);
+                runs.forEach(Segment::close);
+            });
         }
     }
 }

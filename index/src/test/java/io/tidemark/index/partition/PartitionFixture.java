@@ -27,6 +27,7 @@ final class PartitionFixture {
     final Set<Long> droppedCollections = ConcurrentHashMap.newKeySet();
     final Path segmentDirectory;
     final Path runDirectory;
+    Executor unmapExecutor = Runnable::run;
     volatile long gcHorizonTs;
     volatile List<SegmentInfo> recordedRuns = List.of();
 
@@ -46,7 +47,8 @@ final class PartitionFixture {
         return new PartitionIndex(
                 segmentDirectory,
                 runDirectory,
-                new PartitionOptions(COMPONENTS, this::getRetention, sealExecutor, mergeExecutor, headOperationLimit),
+                new PartitionOptions(
+                        COMPONENTS, this::getRetention, sealExecutor, mergeExecutor, unmapExecutor, headOperationLimit),
                 (_, runs) -> recordedRuns = runs);
     }
 

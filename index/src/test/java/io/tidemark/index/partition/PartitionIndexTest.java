@@ -125,6 +125,24 @@ class PartitionIndexTest {
     }
 
     @Test
+    void unmapsSegmentsOnlyOnTheUnmapExecutor() throws IOException {
+        appendLog(5, timestamp -> createUpsert(timestamp, "t" + timestamp));
+        fixture.flushThrough(5);
+        List<Runnable> unmapTasks = new ArrayList<>();
+        fixture.unmapExecutor = unmapTasks::add;
+        Rows rows;
+        try (PartitionIndex index = openIndex(16)) {
+            index.installManifest(fixture.getManifest());
+            try (PartitionSnapshot snapshot = index.acquireSnapshot(5)) {
+                rows = listSources(snapshot).getFirst().rows();
+            }
+        }
+        assertThat(rows.getId(0).toStringUtf8()).isEqualTo("t1");
+        unmapTasks.forEach(Runnable::run);
+        assertThatThrownBy(() -> rows.getId(0)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
     void sealsOnTheWriterIfTheExecutorStalls() throws IOException {
         appendLog(3000, timestamp -> createUpsert(timestamp, "t" + timestamp));
         try (PartitionIndex index = fixture.openIndex(_ -> {}, Runnable::run, 32)) {

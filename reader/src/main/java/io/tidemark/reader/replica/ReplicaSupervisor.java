@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -61,6 +62,16 @@ public final class ReplicaSupervisor implements AutoCloseable {
             Thread.ofPlatform().daemon().name("reader-seal-", 0).factory());
     private final ForkJoinPool bulkPool = BackgroundThreads.createForkJoinPool(divideProcessors(1));
     private final ExecutorService mergeExecutor = createBackgroundPool("reader-merge-", divideProcessors(4));
+    /** A snapshot can outlive the supervisor, and then unmaps its files itself. */
+    private final ExecutorService unmapExecutor = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            BackgroundThreads.createSearchFactory("reader-unmap-"),
+            (task, _) -> task.run());
+
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("reader-supervisor").unstarted(this::runLoop);
@@ -100,6 +111,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 () -> new Retention(view.getGcHorizonTs(), view::isCollectionDropped),
                 this::submitSeal,
                 mergeExecutor,
+                unmapExecutor,
                 PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
     }
 
@@ -222,5 +234,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
             executor.shutdownNow();
             var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
         }
+        unmapExecutor.shutdown();
     }
 }

@@ -10,7 +10,8 @@ public final class TidemarkClientException extends RuntimeException {
     private final transient ApiError error;
 
     public TidemarkClientException(int httpStatus, ApiError error, @Nullable Throwable cause) {
-        super(error.code() + ": " + error.message(), cause);
+        // An overloaded cluster refuses thousands of requests a second, so those have no stack trace.
+        super(error.code() + ": " + error.message(), cause, true, httpStatus != 429);
         this.httpStatus = httpStatus;
         this.error = error;
     }

@@ -18,7 +18,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.apache.lucene.util.IOUtils;
 
 /** A {@code tidemark cluster up} process and its nodes, which all end on close or when the JVM exits. Thread-safe. */
 public final class ManagedCluster implements AutoCloseable {
@@ -135,16 +134,6 @@ public final class ManagedCluster implements AutoCloseable {
 
     public void resumeNodes(List<String> names) {
         sendSignal("CONT", names);
-    }
-
-    /** Kills the node and deletes its data directory. */
-    public void wipeNode(String name) {
-        killNode(name);
-        try {
-            IOUtils.rm(Path.of(getNode(name).dataDirectory()));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** Kills the node if it runs, and starts it again without waiting until it serves. */

@@ -24,7 +24,9 @@ final class OverloadOutcomes implements ReplayListener {
     enum Outcome {
         ANSWER,
         REFUSAL,
-        ACKNOWLEDGMENT
+        ACKNOWLEDGMENT,
+        /** The part of a query's latency that passed in the replayer before it was sent. */
+        SEND_DELAY
     }
 
     private record Key(Outcome outcome, long second) {}
@@ -37,11 +39,13 @@ final class OverloadOutcomes implements ReplayListener {
     @Override
     public void onPageAnswered(QueryLabels labels, SearchRequest request, SearchResponse response, Timing timing) {
         recordLatency(Outcome.ANSWER, timing);
+        recordLatency(Outcome.SEND_DELAY, timing);
     }
 
     @Override
     public void onPageRefused(QueryLabels labels, TidemarkClientException failure, Timing timing) {
         recordLatency(Outcome.REFUSAL, timing);
+        recordLatency(Outcome.SEND_DELAY, timing);
     }
 
     @Override
@@ -54,7 +58,8 @@ final class OverloadOutcomes implements ReplayListener {
     }
 
     void writeSeries(Path file) throws IOException {
-        List<String> rows = new ArrayList<>(List.of("elapsed_s,answer_p99_ms,refusal_p99_ms,acknowledgment_p99_ms"));
+        List<String> rows = new ArrayList<>(
+                List.of("elapsed_s,answer_p99_ms,refusal_p99_ms,acknowledgment_p99_ms,send_delay_p99_ms"));
         long lastSecond =
                 distributions.keySet().stream().mapToLong(Key::second).max().orElse(ALL_SECONDS);
         for (long second = 0; second <= lastSecond; second++) {
@@ -69,7 +74,8 @@ final class OverloadOutcomes implements ReplayListener {
     }
 
     private void recordLatency(Outcome outcome, Timing timing) {
-        long latencyNanos = timing.endNanos() - timing.scheduledNanos();
+        long latencyNanos =
+                (outcome == Outcome.SEND_DELAY ? timing.sentNanos() : timing.endNanos()) - timing.scheduledNanos();
         getDistribution(outcome, ALL_SECONDS).recordNanos(latencyNanos);
         getDistribution(outcome, TimeUnit.NANOSECONDS.toSeconds(timing.endNanos() - startNanos))
                 .recordNanos(latencyNanos);

@@ -41,7 +41,7 @@ final class OverloadScenario extends Scenario {
         traffic.startReplay(0, List.of(outcomes));
         traffic.runPhase("overload", Set.of(Gate.STALENESS), () -> Testbed.waitFor(OVERLOAD_DURATION));
         double seconds = traffic.getElapsedSeconds();
-        TrialReport report = Objects.requireNonNull(traffic.finishReplay().get("overload"));
+        traffic.stopReplay();
 
         outcomes.writeSeries(testbed.outputDirectory.resolve("outcomes.csv"));
         LatencySummary answers = outcomes.summarizeLatencies(Outcome.ANSWER);
@@ -51,6 +51,7 @@ final class OverloadScenario extends Scenario {
         verdict.putFigure("answered", answers);
         verdict.putFigure("refused", refusals);
         verdict.putFigure("acknowledged", acknowledgments);
+        TrialReport report = Objects.requireNonNull(traffic.finishReplay().get("overload"));
         verdict.putFigure("send_delay", report.sendDelay());
         verdict.checkGate("answered_rate", answers.count() / seconds >= MIN_ANSWERED_SHARE * goodput);
         verdict.checkGate("answered_latency", answers.p99Ms() <= MAX_P99_MS);

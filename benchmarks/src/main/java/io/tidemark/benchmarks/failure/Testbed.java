@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster that holds a workload's documents, with its clients, its replayer and the reference. */
@@ -33,6 +34,7 @@ final class Testbed implements AutoCloseable {
     static final Set<Gate> REQUEST_GATES = Set.of(Gate.QUERY_LATENCY, Gate.WRITE_ACKNOWLEDGMENT, Gate.STALENESS);
 
     private static final int LOAD_PARALLELISM = 8;
+    private static final int TRIALS_PER_RATE = 2;
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(90);
     private static final Duration SETTLE_DURATION = Duration.ofSeconds(3);
     private static final Duration TRIAL_DURATION = Duration.ofSeconds(15);
@@ -85,9 +87,13 @@ final class Testbed implements AutoCloseable {
         replayer.replayWorkload(rate, WARM_UP_DURATION, List.of(mirrorListener));
     }
 
-    /** Short trials that check only {@link #REQUEST_GATES} can overestimate the goodput, which makes a scenario harder. */
+    /**
+     * A rate fails only in two consecutive trials, because one stall would otherwise end the search far below the goodput. This
+     * can overestimate the goodput, which makes a scenario harder.
+     */
     double searchGoodput(double startRate) {
-        double goodput = GoodputSearch.findGoodput(startRate, this::runTrial);
+        double goodput = GoodputSearch.findGoodput(
+                startRate, rate -> IntStream.range(0, TRIALS_PER_RATE).anyMatch(_ -> runTrial(rate)));
         if (goodput == 0) {
             throw new IllegalStateException("no rate passes the gates, even without a fault");
         }

@@ -144,10 +144,15 @@ final class Traffic implements ReplayListener {
         return Testbed.computeSecondsSince(startNanos);
     }
 
-    /** Stops the replay, checks the sampled answers and each phase's gates, and returns the reports by phase. */
-    Map<String, TrialReport> finishReplay() throws IOException {
+    /** Returns when every request has ended. */
+    void stopReplay() {
         isStopped = true;
         background.close();
+    }
+
+    /** Stops the replay, checks the sampled answers and each phase's gates, and returns the reports by phase. */
+    Map<String, TrialReport> finishReplay() throws IOException {
+        stopReplay();
         series.close();
         Files.write(testbed.outputDirectory.resolve("phases.csv"), phaseRows);
         testbed.mirror.applyRecordedWrites();

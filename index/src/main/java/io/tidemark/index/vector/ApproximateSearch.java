@@ -116,7 +116,7 @@ final class ApproximateSearch {
             leadingLevel = leadingScores.computeRequiredLevel(scorer);
             if (leadingLevel >= endLevel) {
                 isInLeadingLevels = false;
-                lastLeadingScore = leadingScores.computeLastScore();
+                lastLeadingScore = leadingScores.getLastScore();
             }
         }
         return true;
@@ -126,7 +126,6 @@ final class ApproximateSearch {
         if (isInLeadingLevels) {
             return leadingLevel;
         }
-        hits.updateMinimumScore();
         return hits.getMinimumScore() >= lastLeadingScore
                 ? END_LEVEL
                 : scorer.computeMinimumLevel(hits.getMinimumScore(), Margin.DEEP);
@@ -140,37 +139,28 @@ final class ApproximateSearch {
                 if (buffer.count == 0) {
                     break;
                 }
-                scan.layout.source().removeInvisibleRows(buffer);
-                if (isInLeadingLevels) {
-                    offerLeadingRows(scan.layout.source());
-                } else {
-                    offerDeepRows(scan.layout.source(), level);
-                }
+                offerRows(scan.layout.source(), level);
             }
         }
     }
 
-    private void offerLeadingRows(SourceRows source) {
-        scorer.scoreRows(source, Float.NEGATIVE_INFINITY, buffer);
-        leadingScores.addScores(buffer);
-        for (int i = 0; i < buffer.count; i++) {
-            float score = buffer.scores[i];
-            if (score >= hits.getMinimumScore()) {
-                hits.offerHit(score, source, buffer.rows[i]);
-            }
+    /** Far more rows are visible than score high enough to matter, so the score is tested first. */
+    private void offerRows(SourceRows source, int level) {
+        float minimumScore = isInLeadingLevels
+                ? Math.min(leadingScores.getMinimumScore(), hits.getMinimumScore())
+                : hits.getMinimumScore();
+        scorer.scoreRows(source, minimumScore, buffer);
+        if (buffer.count == 0) {
+            return;
         }
-    }
-
-    private void offerDeepRows(SourceRows source, int level) {
-        scorer.scoreRows(source, hits.getMinimumScore(), buffer);
-        for (int i = 0; i < buffer.count; i++) {
-            float score = buffer.scores[i];
-            if (score >= hits.getMinimumScore()
-                    && score < lastLeadingScore
-                    && level >= scorer.computeMinimumLevel(score, Margin.DEEP)) {
-                hits.offerHit(score, source, buffer.rows[i]);
-            }
+        source.removeInvisibleRows(buffer);
+        if (isInLeadingLevels) {
+            leadingScores.addScores(buffer);
+        } else {
+            buffer.retainRows(i -> buffer.scores[i] < lastLeadingScore
+                    && level >= scorer.computeMinimumLevel(buffer.scores[i], Margin.DEEP));
         }
+        hits.offerHits(source, buffer);
     }
 
     private void removeCandidatesBelow(int level) {
@@ -225,23 +215,8 @@ final class ApproximateSearch {
         }
 
         @Override
-        public Object getScanKey() {
-            return layout.getScanKey();
-        }
-
-        @Override
-        public int getFirstBlock() {
-            return layout.getFirstBlock();
-        }
-
-        @Override
-        public int getEndBlock() {
-            return layout.getEndBlock();
-        }
-
-        @Override
-        public int getWindowBlockCount() {
-            return layout.getWindowBlockCount();
+        public ScanRange getScanRange() {
+            return layout.getScanRange();
         }
 
         @Override

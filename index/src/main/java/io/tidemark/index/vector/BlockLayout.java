@@ -4,17 +4,7 @@ package io.tidemark.index.vector;
 sealed interface BlockLayout permits RowLayout, ListLayout, FloatLayout {
     SourceRows source();
 
-    /** Returns an object that equals that of every layout with the same memory and blocks. */
-    Object getScanKey();
-
-    int getFirstBlock();
-
-    int getEndBlock();
-
-    /** Returns the number of blocks that the queries of a batch scan in turn. */
-    default int getWindowBlockCount() {
-        return BlockMasks.CAPACITY;
-    }
+    ScanRange getScanRange();
 
     /**
      * Appends to {@code candidates} the slots of at most {@link BlockMasks#CAPACITY} blocks that may be in the filter's bit

@@ -3,7 +3,6 @@ package io.tidemark.index.vector;
 import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -56,7 +55,9 @@ final class BlockMasks {
                     startSlot % BLOCK_ROW_COUNT);
         }
         activeBlocks = createRangeMask(0, blockCount);
-        Arrays.fill(masks, -1L);
+        for (int i = 0; i < CAPACITY; i += LONGS.length()) {
+            LongVector.broadcast(LONGS, -1L).intoArray(masks, i);
+        }
         if (firstBlock == startSlot / BLOCK_ROW_COUNT) {
             masks[0] = -1L << startSlot;
         }
@@ -67,9 +68,7 @@ final class BlockMasks {
     }
 
     private int selectMatches(long[] words, int firstWord, int blockCount, int shift) {
-        if (firstWord % PREFETCH_WORD_COUNT < blockCount) {
-            prefetchWords(words, firstWord);
-        }
+        prefetchWords(words, firstWord, blockCount);
         if (blockCount == CAPACITY && firstWord > 0 && firstWord + CAPACITY <= words.length) {
             return selectInnerMatches(words, firstWord, shift);
         }
@@ -89,7 +88,10 @@ final class BlockMasks {
     }
 
     /** A window has too few words for the processor to prefetch, and each would wait for its own cache miss. */
-    private void prefetchWords(long[] words, int firstWord) {
+    void prefetchWords(long[] words, int firstWord, int wordCount) {
+        if (firstWord % PREFETCH_WORD_COUNT >= wordCount) {
+            return;
+        }
         long checksum = 0;
         int endWord = Math.min(words.length, firstWord + PREFETCH_WORD_COUNT + CAPACITY);
         for (int i = firstWord; i < endWord; i += VectorStorage.CACHE_LINE_BYTES / Long.BYTES) {

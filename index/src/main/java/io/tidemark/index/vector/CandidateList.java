@@ -37,7 +37,7 @@ final class CandidateList {
             for (long mask = selection.masks[i]; mask != 0; mask &= mask - 1) {
                 int lane = Long.numberOfTrailingZeros(mask);
                 rows[index] = firstSlot + lane;
-                levels[index++] = buffer.blockLevels[i * BLOCK_ROW_COUNT + lane];
+                levels[index++] = buffer.getLevel(i * BLOCK_ROW_COUNT + lane);
             }
         }
         count = index;
@@ -50,6 +50,24 @@ final class CandidateList {
             if (isKept.test(i)) {
                 rows[keptCount] = rows[i];
                 levels[keptCount++] = levels[i];
+            }
+        }
+        count = keptCount;
+    }
+
+    /** Keeps the rows from {@code startIndex} on whose bit is set. The loads have no branch, so their cache misses overlap. */
+    void retainMatches(int startIndex, long[] words, int startRow) {
+        int keptCount = startIndex;
+        for (int start = startIndex; start < count; start += Long.SIZE) {
+            long matches = 0;
+            for (int i = 0; i < Math.min(Long.SIZE, count - start); i++) {
+                int bit = rows[start + i] - startRow;
+                matches |= ((words[bit >> 6] >>> bit) & 1) << i;
+            }
+            for (; matches != 0; matches &= matches - 1) {
+                int index = start + Long.numberOfTrailingZeros(matches);
+                rows[keptCount] = rows[index];
+                levels[keptCount++] = levels[index];
             }
         }
         count = keptCount;

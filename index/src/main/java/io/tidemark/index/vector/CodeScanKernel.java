@@ -2,6 +2,7 @@ package io.tidemark.index.vector;
 
 import static io.tidemark.index.vector.NativeMemory.ADDRESS_MASK;
 import static io.tidemark.index.vector.NativeMemory.ALL;
+import static io.tidemark.index.vector.ProductQuantizer.AXIS_COUNT;
 import static io.tidemark.index.vector.ProductQuantizer.ENTRY_COUNT;
 import static io.tidemark.index.vector.ProductQuantizer.SUBSPACE_COUNT;
 import static io.tidemark.index.vector.VectorStorage.BLOCK_BYTES;
@@ -15,119 +16,140 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Computes the levels of embeddings: wrapping byte sums of table entries, the same at every vector width. */
 final class CodeScanKernel {
-    static final VectorSpecies<Byte> BYTES =
-            ByteVector.SPECIES_PREFERRED.length() > ENTRY_COUNT ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED.length() > BLOCK_ROW_COUNT
+            ? ByteVector.SPECIES_512
+            : ByteVector.SPECIES_PREFERRED;
     private static final int LANE_COUNT = BYTES.length();
+    private static final int PASS_SUBSPACE_COUNT = SUBSPACE_COUNT / 2;
     private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
 
     private CodeScanKernel() {}
 
     /** Removes the slots below {@code minimumLevel} from the buffer's selection, and sets its block levels. */
-    static void scanBlocks(MemorySegment codes, byte[] tables, byte minimumLevel, RowBuffer buffer) {
+    static void scanBlocks(MemorySegment codes, long tableAddress, byte minimumLevel, RowBuffer buffer) {
         BlockMasks selection = buffer.selection;
+        if (selection.activeBlocks == 0) {
+            return;
+        }
         long address = selection.getAddress(codes, BLOCK_BYTES);
-        if (LANE_COUNT == ENTRY_COUNT) {
+        if (LANE_COUNT == BLOCK_ROW_COUNT) {
+            scanWithWholeTables(
+                    address,
+                    tableAddress,
+                    0,
+                    minimumLevel,
+                    selection.activeBlocks,
+                    selection.masks,
+                    buffer.levelAddress);
             selection.activeBlocks = scanWithWholeTables(
-                    address, tables, minimumLevel, selection.activeBlocks, selection.masks, buffer.blockLevels);
+                    address,
+                    tableAddress,
+                    PASS_SUBSPACE_COUNT,
+                    minimumLevel,
+                    selection.activeBlocks,
+                    selection.masks,
+                    buffer.levelAddress);
         } else {
             for (long blocks = selection.activeBlocks; blocks != 0; blocks &= blocks - 1) {
                 int i = Long.numberOfTrailingZeros(blocks);
                 selection.masks[i] &= scanWithSplitTables(
                         address + (long) i * BLOCK_BYTES,
-                        tables,
+                        tableAddress,
                         minimumLevel,
-                        buffer.blockLevels,
-                        i * BLOCK_ROW_COUNT);
+                        buffer.levelAddress + (long) i * BLOCK_ROW_COUNT);
             }
         }
     }
 
     /**
-     * Unrolled so that the 16 tables stay in registers; each lookup is one permute for 64 rows. Call no other
-     * method here: the compiler stops inlining at this size, and would spill every table or allocate a vector.
+     * Sums half of the subspaces, whose tables fit in 16 registers; each lookup is one permute for 64 rows. The second
+     * half completes the levels and returns the blocks that keep a slot. Call no other method here: the compiler stops
+     * inlining at this size, and would spill every table or allocate a vector.
      */
     private static long scanWithWholeTables(
-            long address, byte[] tables, byte minimumLevel, long activeBlocks, long[] masks, byte[] levels) {
-        ByteVector table0 = ByteVector.fromArray(BYTES, tables, 0 * ENTRY_COUNT);
-        ByteVector table1 = ByteVector.fromArray(BYTES, tables, 1 * ENTRY_COUNT);
-        ByteVector table2 = ByteVector.fromArray(BYTES, tables, 2 * ENTRY_COUNT);
-        ByteVector table3 = ByteVector.fromArray(BYTES, tables, 3 * ENTRY_COUNT);
-        ByteVector table4 = ByteVector.fromArray(BYTES, tables, 4 * ENTRY_COUNT);
-        ByteVector table5 = ByteVector.fromArray(BYTES, tables, 5 * ENTRY_COUNT);
-        ByteVector table6 = ByteVector.fromArray(BYTES, tables, 6 * ENTRY_COUNT);
-        ByteVector table7 = ByteVector.fromArray(BYTES, tables, 7 * ENTRY_COUNT);
-        ByteVector table8 = ByteVector.fromArray(BYTES, tables, 8 * ENTRY_COUNT);
-        ByteVector table9 = ByteVector.fromArray(BYTES, tables, 9 * ENTRY_COUNT);
-        ByteVector table10 = ByteVector.fromArray(BYTES, tables, 10 * ENTRY_COUNT);
-        ByteVector table11 = ByteVector.fromArray(BYTES, tables, 11 * ENTRY_COUNT);
-        ByteVector table12 = ByteVector.fromArray(BYTES, tables, 12 * ENTRY_COUNT);
-        ByteVector table13 = ByteVector.fromArray(BYTES, tables, 13 * ENTRY_COUNT);
-        ByteVector table14 = ByteVector.fromArray(BYTES, tables, 14 * ENTRY_COUNT);
-        ByteVector table15 = ByteVector.fromArray(BYTES, tables, 15 * ENTRY_COUNT);
+            long address,
+            long tableAddress,
+            int firstSubspace,
+            byte minimumLevel,
+            long activeBlocks,
+            long[] masks,
+            long levelAddress) {
+        long start = (tableAddress + (long) firstSubspace * ENTRY_COUNT) & ADDRESS_MASK;
+        ByteVector low0 = ByteVector.fromMemorySegment(BYTES, ALL, start, ORDER);
+        ByteVector high0 = ByteVector.fromMemorySegment(BYTES, ALL, start + 64, ORDER);
+        ByteVector low1 = ByteVector.fromMemorySegment(BYTES, ALL, start + 128, ORDER);
+        ByteVector high1 = ByteVector.fromMemorySegment(BYTES, ALL, start + 192, ORDER);
+        ByteVector low2 = ByteVector.fromMemorySegment(BYTES, ALL, start + 256, ORDER);
+        ByteVector high2 = ByteVector.fromMemorySegment(BYTES, ALL, start + 320, ORDER);
+        ByteVector low3 = ByteVector.fromMemorySegment(BYTES, ALL, start + 384, ORDER);
+        ByteVector high3 = ByteVector.fromMemorySegment(BYTES, ALL, start + 448, ORDER);
+        ByteVector low4 = ByteVector.fromMemorySegment(BYTES, ALL, start + 512, ORDER);
+        ByteVector high4 = ByteVector.fromMemorySegment(BYTES, ALL, start + 576, ORDER);
+        ByteVector low5 = ByteVector.fromMemorySegment(BYTES, ALL, start + 640, ORDER);
+        ByteVector high5 = ByteVector.fromMemorySegment(BYTES, ALL, start + 704, ORDER);
+        ByteVector low6 = ByteVector.fromMemorySegment(BYTES, ALL, start + 768, ORDER);
+        ByteVector high6 = ByteVector.fromMemorySegment(BYTES, ALL, start + 832, ORDER);
+        ByteVector low7 = ByteVector.fromMemorySegment(BYTES, ALL, start + 896, ORDER);
+        ByteVector high7 = ByteVector.fromMemorySegment(BYTES, ALL, start + 960, ORDER);
+        long firstAddress = address + (long) firstSubspace * BLOCK_ROW_COUNT;
         long keptBlocks = 0;
         for (long blocks = activeBlocks; blocks != 0; blocks &= blocks - 1) {
             int i = Long.numberOfTrailingZeros(blocks);
-            long offset = (address + (long) i * BLOCK_BYTES) & ADDRESS_MASK;
+            long offset = (firstAddress + (long) i * BLOCK_BYTES) & ADDRESS_MASK;
             ByteVector sum0 = ByteVector.fromMemorySegment(BYTES, ALL, offset, ORDER)
-                    .selectFrom(table0)
+                    .selectFrom(low0, high0)
                     .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 64, ORDER)
-                            .selectFrom(table1))
+                            .selectFrom(low1, high1))
                     .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 128, ORDER)
-                            .selectFrom(table2))
+                            .selectFrom(low2, high2))
                     .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 192, ORDER)
-                            .selectFrom(table3));
+                            .selectFrom(low3, high3));
             ByteVector sum1 = ByteVector.fromMemorySegment(BYTES, ALL, offset + 256, ORDER)
-                    .selectFrom(table4)
+                    .selectFrom(low4, high4)
                     .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 320, ORDER)
-                            .selectFrom(table5))
+                            .selectFrom(low5, high5))
                     .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 384, ORDER)
-                            .selectFrom(table6))
+                            .selectFrom(low6, high6))
                     .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 448, ORDER)
-                            .selectFrom(table7));
-            ByteVector sum2 = ByteVector.fromMemorySegment(BYTES, ALL, offset + 512, ORDER)
-                    .selectFrom(table8)
-                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 576, ORDER)
-                            .selectFrom(table9))
-                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 640, ORDER)
-                            .selectFrom(table10))
-                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 704, ORDER)
-                            .selectFrom(table11));
-            ByteVector sum3 = ByteVector.fromMemorySegment(BYTES, ALL, offset + 768, ORDER)
-                    .selectFrom(table12)
-                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 832, ORDER)
-                            .selectFrom(table13))
-                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 896, ORDER)
-                            .selectFrom(table14))
-                    .add(ByteVector.fromMemorySegment(BYTES, ALL, offset + 960, ORDER)
-                            .selectFrom(table15));
-            ByteVector sum = sum0.add(sum1).add(sum2.add(sum3));
+                            .selectFrom(low7, high7));
+            ByteVector halfSum = sum0.add(sum1);
+            long levelOffset = (levelAddress + (long) i * BLOCK_ROW_COUNT) & ADDRESS_MASK;
+            if (firstSubspace == 0) {
+                halfSum.intoMemorySegment(ALL, levelOffset, ORDER);
+                continue;
+            }
+            ByteVector sum = halfSum.add(ByteVector.fromMemorySegment(BYTES, ALL, levelOffset, ORDER));
             long mask = masks[i] & sum.compare(VectorOperators.GE, minimumLevel).toLong();
-            sum.intoArray(levels, i * BLOCK_ROW_COUNT);
+            sum.intoMemorySegment(ALL, levelOffset, ORDER);
             masks[i] = mask;
             keptBlocks |= ((mask | -mask) >>> 63) << i;
         }
         return keptBlocks;
     }
 
-    /** Looks a code up in each register-sized part of its table, and keeps the result from the part that holds it. */
-    private static long scanWithSplitTables(
-            long address, byte[] tables, byte minimumLevel, byte[] levels, int levelOffset) {
+    /** Looks a code's axis up in each register-sized part of its table, and keeps the result from the part that holds it. */
+    private static long scanWithSplitTables(long address, long tableAddress, byte minimumLevel, long levelAddress) {
         long mask = 0;
         for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += LANE_COUNT) {
             ByteVector sum = ByteVector.zero(BYTES);
             for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
                 ByteVector entries = ByteVector.fromMemorySegment(
                         BYTES, ALL, (address + (subspace * BLOCK_ROW_COUNT + lane)) & ADDRESS_MASK, ORDER);
-                int tableOffset = subspace * ENTRY_COUNT;
-                ByteVector values = entries.selectFrom(ByteVector.fromArray(BYTES, tables, tableOffset));
-                for (int entry = LANE_COUNT; entry < ENTRY_COUNT; entry += LANE_COUNT) {
+                long tableOffset = tableAddress + (long) subspace * ENTRY_COUNT;
+                ByteVector axes = entries.and((byte) (AXIS_COUNT - 1));
+                ByteVector values =
+                        axes.selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, tableOffset & ADDRESS_MASK, ORDER));
+                for (int axis = LANE_COUNT; axis < AXIS_COUNT; axis += LANE_COUNT) {
                     values = values.blend(
-                            entries.selectFrom(ByteVector.fromArray(BYTES, tables, tableOffset + entry)),
-                            entries.compare(VectorOperators.GT, (byte) (entry - 1)));
+                            axes.selectFrom(ByteVector.fromMemorySegment(
+                                    BYTES, ALL, (tableOffset + axis) & ADDRESS_MASK, ORDER)),
+                            axes.compare(VectorOperators.GT, (byte) (axis - 1)));
                 }
-                sum = sum.add(values);
+                ByteVector negatedValues = ByteVector.broadcast(BYTES, (byte) (-2 * ProductQuantizer.TABLE_BIAS))
+                        .sub(values);
+                sum = sum.add(values.blend(negatedValues, entries.compare(VectorOperators.GT, axes)));
             }
-            sum.intoArray(levels, levelOffset + lane);
+            sum.intoMemorySegment(ALL, (levelAddress + lane) & ADDRESS_MASK, ORDER);
             mask |= sum.compare(VectorOperators.GE, minimumLevel).toLong() << lane;
         }
         return mask;

@@ -26,19 +26,23 @@ final class EmbeddingScorer implements QueryScorer {
     private static final int EXACT_WINDOW_BLOCK_COUNT = 8;
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
     /** At most 2% of the generated queries then need a second scan. A wider NARROW_MARGIN needs a larger factor. */
-    private static final double CANDIDATE_FACTOR = 3.6;
+    private static final double CANDIDATE_FACTOR = 2.4;
     /** Higher scores require no higher level, so that near duplicates of the query are always found. */
     private static final float SCORE_CAP = 0.7f;
-    /** The expected estimate for a score of 1. The standard deviation of an estimate is about 0.044. */
-    private static final double CODE_SLOPE = 0.82;
+    /** The expected estimate for a score of 1. The standard deviation of an estimate is about 0.039. */
+    private static final double CODE_SLOPE = 0.87;
 
-    private static final double NARROW_MARGIN = 0.07;
-    private static final double WIDE_MARGIN = 0.085;
+    private static final double NARROW_MARGIN = 0.062;
+    private static final double WIDE_MARGIN = 0.073;
     private static final double DEEP_MARGIN = 0.09;
     /** A list's level is that of the estimate {@code LIST_SLOPE * cosine + LIST_OFFSET}. */
-    private static final double LIST_SLOPE = 2.2;
+    private static final double LIST_SLOPE = 2.4;
 
-    private static final double LIST_OFFSET = 0.205;
+    private static final double LIST_OFFSET = 0.224;
+    /** A lower bound of that estimate under a filter. Few matches have low scores, and then get many more lists. */
+    private static final double FILTERED_LIST_SLOPE = 0.4;
+
+    private static final double FILTERED_LIST_OFFSET = 0.332;
 
     private static final int SQUARED_BOUND_SCALE = 256;
     private static final long LOW_BITS = 0xFFFF_FFFFL;
@@ -48,19 +52,21 @@ final class EmbeddingScorer implements QueryScorer {
             : ShortVector.SPECIES_PREFERRED;
 
     private final byte[] vector;
+    private final boolean hasFilter;
     private final short[] evenComponents = new short[PAIR_COUNT];
     private final short[] oddComponents = new short[PAIR_COUNT];
     private final double squaredNorm;
-    private byte @Nullable [] tables;
+    private long tableAddress;
     private byte @Nullable [] listLevels;
     private short @Nullable [] scratchListScores;
 
-    EmbeddingScorer(byte[] vector) {
+    EmbeddingScorer(byte[] vector, boolean hasFilter) {
         if (vector.length != DIMENSION_COUNT) {
             throw new IllegalArgumentException(
                     "vector has " + vector.length + " components; expected " + DIMENSION_COUNT);
         }
         this.vector = vector;
+        this.hasFilter = hasFilter;
         int sum = 0;
         for (int pair = 0; pair < PAIR_COUNT; pair++) {
             evenComponents[pair] = vector[2 * pair];
@@ -71,11 +77,11 @@ final class EmbeddingScorer implements QueryScorer {
     }
 
     /** Builds the tables on first use, because an exact search needs none. */
-    byte[] getTables() {
-        if (tables == null) {
-            tables = ProductQuantizer.buildTables(vector);
+    long getTableAddress(RowBuffer buffer) {
+        if (tableAddress == 0) {
+            tableAddress = buffer.copyToNativeMemory(ProductQuantizer.buildTables(vector));
         }
-        return tables;
+        return tableAddress;
     }
 
     byte[] getListLevels() {
@@ -84,7 +90,10 @@ final class EmbeddingScorer implements QueryScorer {
             listLevels = new byte[ListQuantizer.LIST_COUNT];
             for (int list = 0; list < listLevels.length; list++) {
                 double cosine = ListQuantizer.getListScore(scores, list) * (1.0 / ListQuantizer.SCORE_SCALE);
-                listLevels[list] = (byte) convertToLevel(LIST_SLOPE * cosine + LIST_OFFSET);
+                int level = convertToLevel(LIST_SLOPE * cosine + LIST_OFFSET);
+                int filteredLevel =
+                        hasFilter ? convertToLevel(FILTERED_LIST_SLOPE * cosine + FILTERED_LIST_OFFSET) : MIN_LEVEL;
+                listLevels[list] = (byte) Math.max(level, filteredLevel);
             }
         }
         return listLevels;
@@ -141,7 +150,9 @@ final class EmbeddingScorer implements QueryScorer {
     @Override
     public BlockLayout createLayout(SourceRows source, boolean usesLists) {
         InvertedLists lists = usesLists ? source.getIndex().findLists(source.getRange()) : null;
-        return lists == null ? new RowLayout(source, this, usesLists) : new ListLayout(source, lists, this);
+        return lists == null
+                ? new RowLayout(source, this, usesLists)
+                : new ListLayout(source, lists, this, SlotFilter.findFilter(source, lists));
     }
 
     @Override
@@ -160,9 +171,12 @@ final class EmbeddingScorer implements QueryScorer {
         buffer.selection.prefetchChecksum = checksum;
         computeProducts(address, rows, rowCount, buffer.products);
         long squaredBound = computeSquaredBound(minimumScore);
+        buffer.count = 0;
         for (int i = 0; i < rowCount; i++) {
             long products = buffer.products[i];
-            buffer.scores[i] = canReachScore(products, squaredBound) ? computeScore(products) : Float.NaN;
+            if (canReachScore(products, squaredBound)) {
+                buffer.appendScoredRow(rows[i], computeScore(products), minimumScore);
+            }
         }
     }
 

@@ -9,21 +9,15 @@ import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
  */
 record FloatLayout(SourceRows source, FloatTable table, int slotCount, SignQuantizer.QueryCode query)
         implements BlockLayout {
-    private record ScanKey(VectorIndex index, long collectionId, int slotCount) {}
+    private record TableKey(VectorIndex index, long collectionId) {}
 
     @Override
-    public Object getScanKey() {
-        return new ScanKey(source.getIndex(), source.getCollectionId(), slotCount);
-    }
-
-    @Override
-    public int getFirstBlock() {
-        return 0;
-    }
-
-    @Override
-    public int getEndBlock() {
-        return Math.ceilDiv(slotCount, BLOCK_ROW_COUNT);
+    public ScanRange getScanRange() {
+        return new ScanRange(
+                new TableKey(source.getIndex(), source.getCollectionId()),
+                0,
+                Math.ceilDiv(slotCount, BLOCK_ROW_COUNT),
+                BlockMasks.CAPACITY);
     }
 
     @Override

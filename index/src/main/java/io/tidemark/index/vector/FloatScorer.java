@@ -4,6 +4,7 @@ import static io.tidemark.index.vector.NativeMemory.ADDRESS_MASK;
 import static io.tidemark.index.vector.NativeMemory.ALL;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
@@ -95,8 +96,16 @@ final class FloatScorer implements QueryScorer {
     @Override
     public void scoreRows(SourceRows source, float minimumScore, RowBuffer buffer) {
         FloatTable table = getTable(source);
-        for (int i = 0; i < buffer.count; i++) {
-            buffer.scores[i] = computeScore(table, table.findSlot(buffer.rows[i]));
+        int rowCount = buffer.count;
+        buffer.count = 0;
+        try {
+            for (int i = 0; i < rowCount; i++) {
+                int row = buffer.rows[i];
+                buffer.appendScoredRow(row, computeScore(table, table.findSlot(row)), minimumScore);
+            }
+        } finally {
+            // A head can replace its table, whose memory is read by address.
+            Reference.reachabilityFence(table);
         }
     }
 

@@ -11,11 +11,11 @@ import io.tidemark.index.spi.TopHits;
 final class HitCollector {
     private static final int PENDING_HITS_PER_HIT = 4;
     private static final int MAX_PENDING_COUNT = 4096;
-    private static final int OFFERS_PER_UPDATE = 32;
+    private static final int MIN_PENDING_COUNT = 64;
 
-    private final int hitCount;
     private final TopHits topHits;
-    private final ScoreHistogram histogram = new ScoreHistogram();
+    private final boolean isLaterPage;
+    private final ScoreHistogram histogram;
     private final float[] pendingScores;
     private final SourceRows[] pendingSources;
     private final int[] pendingRows;
@@ -23,9 +23,11 @@ final class HitCollector {
     private float minimumScore = Float.NEGATIVE_INFINITY;
 
     HitCollector(VectorRequest request) {
-        hitCount = request.getHitCount();
+        int hitCount = request.getHitCount();
+        histogram = new ScoreHistogram(hitCount);
+        isLaterPage = request.hasAfter();
         topHits = new TopHits(hitCount, request.hasAfter() ? request.getAfter() : null);
-        int capacity = Math.clamp((long) PENDING_HITS_PER_HIT * hitCount, 2 * OFFERS_PER_UPDATE, MAX_PENDING_COUNT);
+        int capacity = Math.clamp((long) PENDING_HITS_PER_HIT * hitCount, MIN_PENDING_COUNT, MAX_PENDING_COUNT);
         pendingScores = new float[capacity];
         pendingSources = new SourceRows[capacity];
         pendingRows = new int[capacity];
@@ -36,28 +38,31 @@ final class HitCollector {
         return minimumScore;
     }
 
-    void offerHit(float score, SourceRows source, int row) {
-        if (topHits.isOnEarlierPage(score, source.getRows(), row)) {
-            return;
+    /** Offers the buffer's scored rows, which must be visible matches. It may remove some from the buffer. */
+    void offerHits(SourceRows source, RowBuffer buffer) {
+        if (isLaterPage) {
+            buffer.retainRows(i -> !topHits.isOnEarlierPage(buffer.scores[i], source.getRows(), buffer.rows[i]));
         }
-        histogram.addScore(score);
+        histogram.addScores(buffer);
+        minimumScore = Math.max(minimumScore, histogram.getLowestScore());
+        for (int i = 0; i < buffer.count; i++) {
+            if (buffer.scores[i] >= minimumScore) {
+                appendPendingHit(buffer.scores[i], source, buffer.rows[i]);
+            }
+        }
+    }
+
+    private void appendPendingHit(float score, SourceRows source, int row) {
         pendingScores[pendingCount] = score;
         pendingSources[pendingCount] = source;
         pendingRows[pendingCount++] = row;
         if (pendingCount == pendingRows.length) {
             drainPendingHits();
-        } else if (pendingCount % OFFERS_PER_UPDATE == 0) {
-            updateMinimumScore();
         }
-    }
-
-    void updateMinimumScore() {
-        minimumScore = Math.max(topHits.getMinimumScore(), histogram.findScore(hitCount));
     }
 
     @SuppressWarnings("ReferenceEquality")
     private void drainPendingHits() {
-        updateMinimumScore();
         int rejected = -1;
         for (int i = 0; i < pendingCount; i++) {
             SourceRows source = pendingSources[i];

@@ -4,29 +4,57 @@ import static io.tidemark.index.vector.ListQuantizer.LIST_COUNT;
 import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
 import static io.tidemark.index.vector.VectorStorage.CACHE_LINE_BYTES;
 import static io.tidemark.text.Embedding.DIMENSION_COUNT;
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.SparseMemory;
 import io.tidemark.index.spi.Rows.RowRange;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A second copy of the codes of one large collection in one segment, ordered by list and then by row. It is stored as
- * the code blocks, each slot's row, and each list's first slot.
+ * the code blocks, each slot's row, each list's first slot, and each row's slot.
+ *
+ * <p>A <em>zone</em> is one of 64 equal ranges of the rows. Rows ascend in a list, so a block has rows of few zones.
  */
 final class InvertedLists {
     private final MemorySegment codes;
     private final MemorySegment slotRows;
+    /** Indexed from the range's start row. */
+    private final MemorySegment rowSlots;
+
     private final int[] firstSlots;
     /** For each block, the list of its first slot. */
     private final char[] firstLists;
 
-    InvertedLists(MemorySegment data, int rowCount) {
-        codes = data.asSlice(0, VectorStorage.computeCodeBytes(rowCount));
-        slotRows = data.asSlice(codes.byteSize(), (long) Integer.BYTES * rowCount);
-        firstSlots = data.asSlice(codes.byteSize() + slotRows.byteSize(), Integer.BYTES * (LIST_COUNT + 1L))
+    /** For each block, one bit for each zone that it may have a row of. */
+    private final long[] blockZones;
+
+    private final int zoneRowCount;
+
+    /** @param recodedStorage has the current codes if {@code data} is of a version before 4; null otherwise */
+    InvertedLists(MemorySegment data, RowRange range, @Nullable VectorStorage recodedStorage) {
+        int rowCount = range.getRowCount();
+        long codeBytes = VectorStorage.computeCodeBytes(rowCount);
+        slotRows = data.asSlice(codeBytes, (long) Integer.BYTES * rowCount);
+        firstSlots = data.asSlice(codeBytes + slotRows.byteSize(), Integer.BYTES * (LIST_COUNT + 1L))
                 .toArray(Columns.INT);
+        if (recodedStorage == null) {
+            codes = data.asSlice(0, codeBytes);
+            rowSlots = data.asSlice(codeBytes + Integer.BYTES * (rowCount + LIST_COUNT + 1L), slotRows.byteSize());
+        } else {
+            codes = recodedStorage.copyCodes(rowCount, slot -> Columns.getInt(slotRows, slot));
+            rowSlots = SparseMemory.allocateArray(rowCount, Integer.BYTES, Arena.ofAuto());
+            for (int slot = 0; slot < rowCount; slot++) {
+                rowSlots.setAtIndex(Columns.INT, Columns.getInt(slotRows, slot) - range.startRow(), slot);
+            }
+        }
+        zoneRowCount = Math.ceilDiv(rowCount, Long.SIZE);
         firstLists = new char[Math.ceilDiv(rowCount, BLOCK_ROW_COUNT)];
         char list = 0;
         for (int block = 0; block < firstLists.length; block++) {
@@ -34,6 +62,14 @@ final class InvertedLists {
                 list++;
             }
             firstLists[block] = list;
+        }
+        blockZones = new long[firstLists.length];
+        for (int slot = 0, endSlot; slot < rowCount; slot = endSlot) {
+            int block = slot / BLOCK_ROW_COUNT;
+            endSlot = Math.min(firstSlots[findList(slot) + 1], (block + 1) * BLOCK_ROW_COUNT);
+            blockZones[block] |= BlockMasks.createRangeMask(
+                    (Columns.getInt(slotRows, slot) - range.startRow()) / zoneRowCount,
+                    (Columns.getInt(slotRows, endSlot - 1) - range.startRow()) / zoneRowCount + 1);
         }
     }
 
@@ -63,12 +99,61 @@ final class InvertedLists {
         for (int slot : firstSlots) {
             output.writeInt(slot);
         }
+        nextSlots = firstSlots.clone();
+        for (char list : rowLists) {
+            output.writeInt(nextSlots[list]++);
+        }
         output.alignFilePointer(CACHE_LINE_BYTES);
     }
 
-    static long computeSizeBytes(int rowCount) {
-        long intBytes = Integer.BYTES * (rowCount + LIST_COUNT + 1L);
+    static long computeSizeBytes(int rowCount, boolean hasRowSlots) {
+        long intBytes = Integer.BYTES * ((hasRowSlots ? 2L : 1L) * rowCount + LIST_COUNT + 1L);
         return VectorStorage.computeCodeBytes(rowCount) + IndexOutput.alignOffset(intBytes, CACHE_LINE_BYTES);
+    }
+
+    /** Returns one bit for each zone that has a row of {@code rowBits}. */
+    long findZones(FixedBitSet rowBits) {
+        long zones = 0;
+        for (int start = 0; start < rowBits.length(); start += zoneRowCount) {
+            if (rowBits.nextSetBit(start, Math.min(rowBits.length(), start + zoneRowCount)) != NO_MORE_DOCS) {
+                zones |= 1L << (start / zoneRowCount);
+            }
+        }
+        return zones;
+    }
+
+    /** Sets bit {@code i} if block {@code firstBlock + i} may have a row of {@code zones}. */
+    long findZoneBlocks(int firstBlock, int endBlock, long zones) {
+        long blocks = 0;
+        for (int block = firstBlock; block < endBlock; block++) {
+            long commonZones = blockZones[block] & zones;
+            blocks |= ((commonZones | -commonZones) >>> 63) << (block - firstBlock);
+        }
+        return blocks;
+    }
+
+    FixedBitSet convertToSlotOrder(FixedBitSet rowBits) {
+        FixedBitSet slotBits = new FixedBitSet(rowBits.length());
+        long[] words = rowBits.getBits();
+        int[] indexes = new int[RowBuffer.CAPACITY];
+        // Each step is a short loop of its own, so that its cache misses overlap.
+        for (int word = 0; word < words.length; ) {
+            int count = 0;
+            for (; word < words.length && count <= indexes.length - Long.SIZE; word++) {
+                for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                    indexes[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                }
+            }
+            NativeMemory.gatherInts(rowSlots, indexes, 0, count);
+            for (int i = 0; i < count; i++) {
+                slotBits.set(indexes[i]);
+            }
+        }
+        return slotBits;
+    }
+
+    int getBlockCount() {
+        return firstLists.length;
     }
 
     MemorySegment getCodes() {

@@ -22,20 +22,23 @@ final class LeadingScores {
 
     private static final int MIN_SCORED_COUNT = 64;
 
-    private final int narrowRank;
-    private final int wideRank;
-    private final int requiredCount;
-    /** It covers what a broker asks of one partition for a default query. */
-    private final int leadingHitCount;
+    // The indexes of the histogram's ranks.
+    private static final int NARROW_INDEX = 0;
+    private static final int WIDE_INDEX = 1;
+    private static final int LAST_HIT_INDEX = 2;
 
-    private final ScoreHistogram histogram = new ScoreHistogram();
+    private final int narrowRank;
+    private final int requiredCount;
+    private final ScoreHistogram histogram;
     private long scoredCount;
 
     LeadingScores(int partitionCount, boolean usesLists) {
         narrowRank = (int) ((usesLists ? LIST_RANK_FACTOR : 1)
                 * Math.max(MIN_NARROW_RANK, Math.ceilDiv(COLLECTION_HIT_COUNT, partitionCount)));
-        wideRank = Math.ceilDiv(COLLECTION_TOP_HIT_COUNT, partitionCount);
-        leadingHitCount = computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2;
+        int wideRank = Math.ceilDiv(COLLECTION_TOP_HIT_COUNT, partitionCount);
+        // It covers what a broker asks of one partition for a default query.
+        int leadingHitCount = computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2;
+        histogram = new ScoreHistogram(narrowRank, wideRank, leadingHitCount);
         requiredCount = Math.max(MIN_SCORED_COUNT, computeShareBound(Limits.MAX_HIT_COUNT, partitionCount, 6));
     }
 
@@ -55,27 +58,27 @@ final class LeadingScores {
     }
 
     /** Returns a lower bound of the score of the last leading hit. */
-    float computeLastScore() {
-        return histogram.findScore(leadingHitCount);
+    float getLastScore() {
+        return histogram.getScore(LAST_HIT_INDEX);
     }
 
-    /** Counts the buffer's scores, except NaN. */
+    /** Returns the score below which a row need not be added. */
+    float getMinimumScore() {
+        return countMissingRows() > 0 ? Float.NEGATIVE_INFINITY : histogram.getLowestScore();
+    }
+
     void addScores(RowBuffer buffer) {
-        for (int i = 0; i < buffer.count; i++) {
-            if (!Float.isNaN(buffer.scores[i])) {
-                histogram.addScore(buffer.scores[i]);
-                scoredCount++;
-            }
-        }
+        histogram.addScores(buffer);
+        scoredCount += buffer.count;
     }
 
     /** Returns the lowest level that must be scored, given the scores so far. Further scores never lower it. */
     int computeRequiredLevel(QueryScorer scorer) {
         // Lower levels are eligible only below the last leading hit, so its score must have a bound.
-        return countMissingRows() > 0 || computeLastScore() == Float.NEGATIVE_INFINITY
+        return countMissingRows() > 0 || getLastScore() == Float.NEGATIVE_INFINITY
                 ? QueryScorer.MIN_LEVEL
                 : Math.min(
-                        scorer.computeMinimumLevel(histogram.findScore(narrowRank), Margin.NARROW),
-                        scorer.computeMinimumLevel(histogram.findScore(wideRank), Margin.WIDE));
+                        scorer.computeMinimumLevel(histogram.getScore(NARROW_INDEX), Margin.NARROW),
+                        scorer.computeMinimumLevel(histogram.getScore(WIDE_INDEX), Margin.WIDE));
     }
 }

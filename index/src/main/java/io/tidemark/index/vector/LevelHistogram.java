@@ -9,12 +9,13 @@ import java.util.Arrays;
 final class LevelHistogram {
     /** The allowance for sampling error, in standard deviations and again in rows. */
     private static final double SAFETY_FACTOR = 2.5;
-    /** A level that multiplies the count above it by more than this holds duplicates, which may all score too low. */
-    private static final double MAX_LEVEL_GROWTH = 1.5;
+    /** A level with more than this fraction of the rows above it holds duplicates, which may all score too low. */
+    private static final int LEVEL_GROWTH_DIVISOR = 2;
 
     private static final int MAX_LEVEL_EXCESS = 3;
 
     private final int[] counts = new int[END_LEVEL - MIN_LEVEL];
+    private int highestLevel = MIN_LEVEL;
 
     void clear() {
         Arrays.fill(counts, 0);
@@ -22,9 +23,12 @@ final class LevelHistogram {
 
     /** Counts the entries of {@code candidates} from {@code startIndex} on. */
     void addRows(CandidateList candidates, int startIndex) {
+        int highest = highestLevel;
         for (int i = startIndex; i < candidates.count; i++) {
             counts[candidates.levels[i] - MIN_LEVEL]++;
+            highest = Math.max(highest, candidates.levels[i]);
         }
+        highestLevel = highest;
     }
 
     int getCount(int level) {
@@ -48,13 +52,11 @@ final class LevelHistogram {
         double expectedCount = targetCount * scannedFraction;
         double requiredCount = expectedCount
                 + SAFETY_FACTOR * (Math.sqrt(expectedCount * (1 - scannedFraction) * groupSize) + groupSize);
-        double count = 0;
-        for (int level = endLevel - 1; level > minimumLevel; level--) {
-            if (getCount(level) > 0) {
-                count = Math.min(count + getCount(level), MAX_LEVEL_GROWTH * count + MAX_LEVEL_EXCESS);
-                if (count >= requiredCount) {
-                    return level;
-                }
+        int count = 0;
+        for (int level = Math.min(highestLevel, endLevel - 1); level > minimumLevel; level--) {
+            count = Math.min(count + getCount(level), count + count / LEVEL_GROWTH_DIVISOR + MAX_LEVEL_EXCESS);
+            if (count >= requiredCount) {
+                return level;
             }
         }
         return minimumLevel;

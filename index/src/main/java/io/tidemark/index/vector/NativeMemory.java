@@ -1,5 +1,6 @@
 package io.tidemark.index.vector;
 
+import io.tidemark.index.io.Columns;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 
@@ -17,6 +18,16 @@ final class NativeMemory {
     static final long ADDRESS_MASK = (1L << 62) - 1;
 
     private NativeMemory() {}
+
+    /** Replaces each of {@code indexes[start, end)} with that element of {@code ints}. */
+    static void gatherInts(MemorySegment ints, int[] indexes, int start, int end) {
+        long address = getAddress(ints, 0, ints.byteSize());
+        int length = (int) (ints.byteSize() / Integer.BYTES);
+        for (int i = start; i < end; i++) {
+            long offset = (long) Objects.checkIndex(indexes[i], length) * Integer.BYTES;
+            indexes[i] = ALL.get(Columns.INT, (address + offset) & ADDRESS_MASK);
+        }
+    }
 
     /** Returns the address in {@link #ALL} of bytes [offset, offset + length) of an open, native {@code segment}. */
     static long getAddress(MemorySegment segment, long offset, long length) {

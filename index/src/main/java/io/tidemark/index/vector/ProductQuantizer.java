@@ -7,47 +7,49 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Encodes a vector's direction as 16 codes of 6 bits, with a fixed codebook. A fixed rotation first makes the components
+ * Encodes a vector's direction as 16 codes of 7 bits, with a fixed codebook. A fixed rotation first makes the components
  * of any input close to Gaussian, so nothing is trained on the data. All arithmetic is integer or correctly rounded, so
  * the results are identical on all hardware.
  */
 final class ProductQuantizer {
     static final int SUBSPACE_COUNT = 16;
-    static final int ENTRY_COUNT = 64;
+    static final int ENTRY_COUNT = 128;
+    /** Entry {@code AXIS_COUNT + i} is the negation of entry {@code i}, which halves the cost of encoding. */
+    static final int AXIS_COUNT = ENTRY_COUNT / 2;
 
     private static final int SUBSPACE_DIMENSION_COUNT = DIMENSION_COUNT / SUBSPACE_COUNT;
-    private static final int ENTRY_BITS = 6;
+    private static final int ENTRY_BITS = 7;
     /** The fixed-point length of a unit vector. */
     static final int UNIT_LENGTH = 1024;
     /** Table units for a cosine of 1. */
     private static final int TABLE_SCALE = 150;
     /** Subtracted from each table entry, so that a signed byte sum covers estimates from -0.53 to 1.16. */
-    private static final int TABLE_BIAS = 3;
+    static final int TABLE_BIAS = 3;
 
     private static final long[] ROTATION_SIGNS = {0x9E3779B97F4A7C15L, 0xBF58476D1CE4E5B9L};
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
     /**
-     * Indexed [component][entry] and shared by all subspaces: k-means centroids of 4 components of uniformly random
-     * vectors of length {@link #UNIT_LENGTH}. The mean squared error of an encoded unit vector is 0.18.
+     * Indexed [component][axis] and shared by all subspaces: k-means centroids of 4 components of uniformly random
+     * vectors of length {@link #UNIT_LENGTH}. The mean squared error of an encoded unit vector is 0.13.
      */
     private static final int[] CODEBOOK = {
-        220, -173, -86, -27, -71, -97, 3, -37, 214, -214, 41, 113, 47, 40, -76, -230, 181, -222, 218, -74, 92, -14,
-        -110, -108, 120, -225, -60, 144, 149, 56, -36, 93, -159, 54, -34, -170, -26, 18, 125, 152, -57, 65, 48, 88,
-        -108, 228, 70, 30, 204, -72, -208, 90, 75, 152, -56, 144, -24, -73, 33, -147, -54, -181, 11, -67, -17, -125,
-        -10, -94, -45, 191, -188, -89, 67, -60, 0, -180, -95, 53, 76, -90, 9, 61, -113, 31, 95, 120, -232, 3, 205, 27,
-        -209, 110, 225, 100, 20, -104, -145, -98, 224, 123, 16, -229, -56, 25, -24, -42, -20, -232, -158, 51, 102, 137,
-        -162, -160, 163, -73, 17, -104, -2, 160, 249, 183, 119, 13, 78, 22, -88, 139, -28, -160, -11, 6, 85, 83, -170,
-        -45, -134, -89, 97, -84, 77, 74, 63, 46, 11, 32, -65, 172, -156, 224, -8, -66, 87, -100, -94, 174, -31, -15,
-        -56, -133, 112, 68, 115, -164, 237, 96, -241, 189, -214, -142, -101, 11, -60, 51, 38, -207, 102, 162, 30, 38,
-        -73, 176, -234, -100, -52, -92, 67, 89, -42, 197, 235, -124, -150, 24, -223, 84, -41, -125, 36, -70, 33, -126,
-        80, -88, 243, -74, 50, 48, 168, -97, 50, -191, 186, -34, 11, 35, -77, 141, -171, 87, 92, 47, 196, 190, -136,
-        -203, 85, -24, 137, -68, -33, -114, -99, -226, 46, 97, 202, 2, -234, -6, -80, 99, 56, -16, -92, 87, 108, -125,
-        -39, 138, 231, 199, -66, 6, -56, -196
+        31, -192, 20, -82, 264, -188, 113, -68, 2, -78, 139, -61, -137, 197, 70, -79, -179, 184, -55, -36, -63, 62, -69,
+        240, -242, -135, -83, 93, -72, 7, -184, -91, 130, 75, 20, -33, 25, 31, 5, -260, -72, -76, 81, -48, 116, 86, 100,
+        -71, -207, -7, 167, 145, -78, -284, 126, 25, -161, -156, -172, -5, -230, 69, 2, -163, -104, -155, 177, -140, -4,
+        -82, 29, -84, -46, 295, -28, -122, -265, 140, -42, 137, -91, -181, -120, 190, 29, 50, 228, 76, 75, 10, -246, -9,
+        45, -88, 87, 67, -68, -204, 244, 57, 7, -13, 118, -151, -68, -103, -196, 240, -129, 163, 238, 140, 121, -117,
+        -55, 15, -28, 18, 26, 34, -112, -92, 114, -101, 191, 35, 128, 44, 105, 95, -21, 163, -31, -106, -106, -132,
+        -144, 0, -96, -117, 68, -18, -162, 47, -159, 71, -22, 52, -210, -28, 173, -166, -160, -66, -109, -155, 1, 106,
+        199, -216, 221, 214, -110, 18, 85, 13, -45, -74, 257, 2, -109, -68, 72, -173, 85, 73, 146, -268, -43, 80, 286,
+        -12, -85, 111, 13, -243, -65, 120, 26, 48, 223, -17, 91, 151, -6, 9, -104, 187, -80, -255, -127, -25, -229, 13,
+        -35, 181, 27, -104, -105, 126, -115, -229, 0, 6, -24, 28, 26, -90, -93, 236, 110, -80, 80, 168, 145, -9, -133,
+        -36, 24, 167, 250, 19, 126, 129, -186, 133, -16, 154, -105, 54, -117, -73, 5, -52, -73, -87, 109, -129, -8, 52,
+        180, 246, 51, -282, -147, -241
     };
 
-    /** Each entry's squared length above its index, so that one integer minimum yields the nearest entry. */
-    private static final int[] ENTRY_KEYS = computeEntryKeys();
+    /** Each axis's squared length above its index, so that one integer minimum yields the nearest entry. */
+    private static final int[] AXIS_KEYS = computeAxisKeys();
 
     private ProductQuantizer() {}
 
@@ -66,19 +68,20 @@ final class ProductQuantizer {
      */
     static byte[] buildTables(byte[] query) {
         int[] direction = computeDirection(query);
-        int[] entries = new int[SUBSPACE_COUNT * ENTRY_COUNT];
+        int[] dots = new int[AXIS_COUNT];
+        byte[] tables = new byte[SUBSPACE_COUNT * ENTRY_COUNT];
         for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
-            for (int entry = 0; entry < ENTRY_COUNT; entry += INTS.length()) {
-                computeDots(direction, subspace * SUBSPACE_DIMENSION_COUNT, entry)
+            for (int axis = 0; axis < AXIS_COUNT; axis += INTS.length()) {
+                computeDots(direction, subspace * SUBSPACE_DIMENSION_COUNT, axis)
                         .mul(TABLE_SCALE)
                         .add(UNIT_LENGTH * UNIT_LENGTH / 2)
                         .lanewise(VectorOperators.ASHR, 2 * Integer.numberOfTrailingZeros(UNIT_LENGTH))
-                        .intoArray(entries, subspace * ENTRY_COUNT + entry);
+                        .intoArray(dots, axis);
             }
-        }
-        byte[] tables = new byte[entries.length];
-        for (int i = 0; i < tables.length; i++) {
-            tables[i] = (byte) (entries[i] - TABLE_BIAS);
+            for (int axis = 0; axis < AXIS_COUNT; axis++) {
+                tables[subspace * ENTRY_COUNT + axis] = (byte) (dots[axis] - TABLE_BIAS);
+                tables[subspace * ENTRY_COUNT + AXIS_COUNT + axis] = (byte) (-dots[axis] - TABLE_BIAS);
+            }
         }
         return tables;
     }
@@ -124,32 +127,30 @@ final class ProductQuantizer {
     /** Minimizes |entry|^2 - 2 * dot(direction, entry), which orders the entries by distance. */
     private static int findNearestEntry(int[] direction, int offset) {
         IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-        for (int entry = 0; entry < ENTRY_COUNT; entry += INTS.length()) {
-            IntVector dot = computeDots(direction, offset, entry);
-            minimum = minimum.min(IntVector.fromArray(INTS, ENTRY_KEYS, entry)
-                    .sub(dot.lanewise(VectorOperators.LSHL, ENTRY_BITS + 1)));
+        for (int axis = 0; axis < AXIS_COUNT; axis += INTS.length()) {
+            IntVector dots = computeDots(direction, offset, axis).lanewise(VectorOperators.LSHL, ENTRY_BITS + 1);
+            IntVector keys = IntVector.fromArray(INTS, AXIS_KEYS, axis);
+            minimum = minimum.min(keys.sub(dots).min(keys.add(dots).add(AXIS_COUNT)));
         }
         return minimum.reduceLanes(VectorOperators.MIN) & (ENTRY_COUNT - 1);
     }
 
-    /** Returns the dot products of one subspace with the entries from {@code entry} on. */
-    private static IntVector computeDots(int[] direction, int offset, int entry) {
-        return IntVector.fromArray(INTS, CODEBOOK, entry)
+    /** Returns the dot products of one subspace with the axes from {@code axis} on. */
+    private static IntVector computeDots(int[] direction, int offset, int axis) {
+        return IntVector.fromArray(INTS, CODEBOOK, axis)
                 .mul(direction[offset])
-                .add(IntVector.fromArray(INTS, CODEBOOK, ENTRY_COUNT + entry).mul(direction[offset + 1]))
-                .add(IntVector.fromArray(INTS, CODEBOOK, 2 * ENTRY_COUNT + entry)
-                        .mul(direction[offset + 2]))
-                .add(IntVector.fromArray(INTS, CODEBOOK, 3 * ENTRY_COUNT + entry)
-                        .mul(direction[offset + 3]));
+                .add(IntVector.fromArray(INTS, CODEBOOK, AXIS_COUNT + axis).mul(direction[offset + 1]))
+                .add(IntVector.fromArray(INTS, CODEBOOK, 2 * AXIS_COUNT + axis).mul(direction[offset + 2]))
+                .add(IntVector.fromArray(INTS, CODEBOOK, 3 * AXIS_COUNT + axis).mul(direction[offset + 3]));
     }
 
-    private static int[] computeEntryKeys() {
-        int[] keys = new int[ENTRY_COUNT];
+    private static int[] computeAxisKeys() {
+        int[] keys = new int[AXIS_COUNT];
         for (int i = 0; i < CODEBOOK.length; i++) {
-            keys[i % ENTRY_COUNT] += CODEBOOK[i] * CODEBOOK[i];
+            keys[i % AXIS_COUNT] += CODEBOOK[i] * CODEBOOK[i];
         }
-        for (int entry = 0; entry < ENTRY_COUNT; entry++) {
-            keys[entry] = (keys[entry] << ENTRY_BITS) | entry;
+        for (int axis = 0; axis < AXIS_COUNT; axis++) {
+            keys[axis] = (keys[axis] << ENTRY_BITS) | axis;
         }
         return keys;
     }

@@ -11,7 +11,7 @@ sealed interface QueryScorer permits EmbeddingScorer, FloatScorer {
     static QueryScorer createScorer(VectorRequest request) {
         ByteString floatVector = request.getFloatVector();
         return floatVector.isEmpty()
-                ? new EmbeddingScorer(request.getVector().toByteArray())
+                ? new EmbeddingScorer(request.getVector().toByteArray(), request.hasFilter())
                 : new FloatScorer(FloatTable.parseVector(floatVector));
     }
 
@@ -31,8 +31,8 @@ sealed interface QueryScorer permits EmbeddingScorer, FloatScorer {
     BlockLayout createLayout(SourceRows source, boolean usesLists);
 
     /**
-     * Writes the exact score of each of the buffer's rows to its {@code scores}. The score of a zero vector is NaN, and one
-     * below {@code minimumScore} may be.
+     * Keeps the buffer's rows that score at least {@code minimumScore}, and writes their exact {@code scores}. A zero
+     * vector has no score, and is removed.
      */
     void scoreRows(SourceRows source, float minimumScore, RowBuffer buffer);
 

@@ -4,6 +4,7 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,13 +13,10 @@ import java.util.List;
  */
 final class QuerySearch {
     /** With fewer than one match in this many documents, scoring every match costs less than scanning lists. */
-    private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 60;
+    private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 600;
 
     /** The candidates that one hit requires grow with this power of the matches a hit. It affects only the cost. */
     private static final double CANDIDATE_EXPONENT = 0.27;
-
-    /** A second scan of a large partition is costly, and without a filter further candidates are not. */
-    private static final double LIST_CANDIDATE_FACTOR = 1.35;
 
     private static final double MIN_CANDIDATES_PER_MISSING_ROW = 1.1;
 
@@ -54,7 +52,12 @@ final class QuerySearch {
             }
         }
         boolean usesLists = scorer instanceof EmbeddingScorer && documentCount >= minListDocumentCount;
+        LeadingScores leadingScores = new LeadingScores(partitionCount, usesLists);
+        long maxMatchCount =
+                sources.stream().mapToLong(SourceRows::getEstimatedMatchCount).sum();
         if (query.request().getExact()
+                // An approximate search would score every match too, so an upper bound can decide this.
+                || maxMatchCount < leadingScores.countMissingRows()
                 || documentCount * partitionCount <= scorer.getMaxExactDocumentCount()
                 || (usesLists
                         && query.request().hasFilter()
@@ -62,30 +65,27 @@ final class QuerySearch {
             sources.forEach(source -> exactSearches.add(new ExactSearch(source, scorer, hits, buffer)));
             return;
         }
-        LeadingScores leadingScores = new LeadingScores(partitionCount, usesLists);
         List<BlockLayout> layouts = sources.stream()
                 .map(source -> scorer.createLayout(source, usesLists))
                 .toList();
-        double candidateCount = estimateCandidateCount(sources, documentCount, leadingScores)
-                * (usesLists && !query.request().hasFilter() ? LIST_CANDIDATE_FACTOR : 1);
+        double candidateCount = estimateCandidateCount(sources, documentCount, maxMatchCount, leadingScores);
         approximateSearches.add(
                 new ApproximateSearch(layouts, scorer, leadingScores, (int) candidateCount, hits, buffer));
     }
 
     /** Returns a number of candidates, invisible ones included, that nearly always covers the required levels. */
-    private double estimateCandidateCount(List<SourceRows> sources, long documentCount, LeadingScores leadingScores) {
+    private double estimateCandidateCount(
+            List<SourceRows> sources, long documentCount, long matchCount, LeadingScores leadingScores) {
         int hitCount = Math.max(
                 leadingScores.getPessimisticRank(),
                 query.request().getHitCount() / query.partitions().size());
-        double matchCount = 0;
         double rowCount = 0;
         for (SourceRows source : sources) {
-            matchCount += source.getEstimatedMatchCount();
             rowCount += source.getRange().getRowCount();
         }
         double liveCount = Math.max(
                 MIN_CANDIDATES_PER_MISSING_ROW * leadingScores.countMissingRows(),
-                hitCount * scorer.getCandidateFactor() * Math.pow(matchCount / hitCount, CANDIDATE_EXPONENT));
+                hitCount * scorer.getCandidateFactor() * Math.pow((double) matchCount / hitCount, CANDIDATE_EXPONENT));
         return liveCount * Math.max(1, rowCount / documentCount);
     }
 
@@ -107,8 +107,13 @@ final class QuerySearch {
         for (SourceRows source : sources) {
             for (int block = source.getFirstBlock(); block < source.getEndBlock(); ) {
                 block = source.listRows(block, source.getEndBlock(), buffer);
-                for (int i = 0; i < buffer.count; i++) {
-                    count += source.isMatch(buffer.rows[i]) ? 1 : 0;
+                if (source.getFilterBits() == null) {
+                    count += Arrays.stream(buffer.rows, 0, buffer.count)
+                            .filter(source::isMatch)
+                            .count();
+                } else {
+                    source.removeInvisibleRows(buffer);
+                    count += buffer.count;
                 }
                 if (count >= requiredCount) {
                     return true;

@@ -1,35 +1,22 @@
 package io.tidemark.index.vector;
 
-import io.tidemark.index.spi.Rows.RowRange;
-
 /**
  * The layout of every source's embeddings: a slot's number is its row's, so the filter's bit set selects blocks.
  *
  * @param usesLists whether other sources of the partition can have a {@link ListLayout}, whose levels must be equalled
  */
 record RowLayout(SourceRows source, EmbeddingScorer scorer, boolean usesLists) implements BlockLayout {
-    private record ScanKey(VectorIndex index, RowRange range) {}
-
     @Override
-    public Object getScanKey() {
-        return new ScanKey(source.getIndex(), source.getRange());
-    }
-
-    @Override
-    public int getFirstBlock() {
-        return source.getFirstBlock();
-    }
-
-    @Override
-    public int getEndBlock() {
-        return source.getEndBlock();
+    public ScanRange getScanRange() {
+        return source.createScanRange(BlockMasks.CAPACITY);
     }
 
     @Override
     public double scanBlocks(
             int firstBlock, int endBlock, int minimumLevel, RowBuffer buffer, CandidateList candidates) {
         int matchCount = source.selectRows(firstBlock, endBlock, buffer.selection);
-        CodeScanKernel.scanBlocks(source.getStorage().codes(), scorer.getTables(), (byte) minimumLevel, buffer);
+        CodeScanKernel.scanBlocks(
+                source.getStorage().codes(), scorer.getTableAddress(buffer), (byte) minimumLevel, buffer);
         candidates.addSlots(buffer);
         return matchCount;
     }

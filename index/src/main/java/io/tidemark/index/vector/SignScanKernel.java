@@ -47,8 +47,8 @@ final class SignScanKernel {
             selection.masks[i] &= reachingMask;
             for (long mask = selection.masks[i]; mask != 0; mask &= mask - 1) {
                 int lane = Long.numberOfTrailingZeros(mask);
-                buffer.blockLevels[i * BLOCK_ROW_COUNT + lane] =
-                        (byte) Math.clamp((long) Math.floor(levels[lane]), MIN_LEVEL, END_LEVEL - 1);
+                buffer.setLevel(i * BLOCK_ROW_COUNT + lane, (byte)
+                        Math.clamp((long) Math.floor(levels[lane]), MIN_LEVEL, END_LEVEL - 1));
             }
         }
     }

@@ -73,6 +73,10 @@ final class SourceRows {
         return Math.ceilDiv(range.endRow(), BLOCK_ROW_COUNT);
     }
 
+    ScanRange createScanRange(int windowBlockCount) {
+        return new ScanRange(index, getFirstBlock(), getEndBlock(), windowBlockCount);
+    }
+
     /** Returns an upper bound. */
     int getEstimatedMatchCount() {
         return estimatedMatchCount;
@@ -124,7 +128,9 @@ final class SourceRows {
             long visible =
                     rows.findVisibleRows(buffer.rows, start, Math.min(Long.SIZE, buffer.count - start), snapshotTs);
             for (; visible != 0; visible &= visible - 1) {
-                buffer.rows[keptCount++] = buffer.rows[start + Long.numberOfTrailingZeros(visible)];
+                int index = start + Long.numberOfTrailingZeros(visible);
+                buffer.rows[keptCount] = buffer.rows[index];
+                buffer.scores[keptCount++] = buffer.scores[index];
             }
         }
         buffer.count = keptCount;

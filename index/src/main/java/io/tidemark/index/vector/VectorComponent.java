@@ -34,10 +34,10 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
     /** The version covers the layout, the rotation and both codebooks. */
     @Override
     public int getFormatVersion() {
-        return 3;
+        return 4;
     }
 
-    /** Version 2 ends before the {@link FloatSection}. */
+    /** Version 2 ends before the {@link FloatSection}. Versions 2 and 3 have codes of an earlier codebook. */
     @Override
     public int getMinFormatVersion() {
         return 2;
@@ -79,17 +79,18 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
     @Override
     public VectorIndex openSegment(Rows rows, MemorySegment body, int formatVersion) {
         Map<Long, FloatTable> floatTables = formatVersion == 2 ? Map.of() : FloatSection.openTables(rows, body);
+        boolean isCurrentVersion = formatVersion >= 4;
+        VectorStorage storage = VectorStorage.wrapBody(body, rows.getRowCount());
+        if (!isCurrentVersion) {
+            storage = storage.withRecomputedCodes();
+        }
         Map<RowRange, InvertedLists> listsByRange = new HashMap<>();
         long offset = VectorStorage.computeBodyBytes(rows.getRowCount());
         for (RowRange range : listLargeRanges(rows, floatTables.keySet())) {
-            listsByRange.put(range, new InvertedLists(body.asSlice(offset), range.getRowCount()));
-            offset += InvertedLists.computeSizeBytes(range.getRowCount());
+            listsByRange.put(range, new InvertedLists(body.asSlice(offset), range, isCurrentVersion ? null : storage));
+            offset += InvertedLists.computeSizeBytes(range.getRowCount(), /* hasRowSlots= */ isCurrentVersion);
         }
-        return new VectorIndex(
-                VectorStorage.wrapBody(body, rows.getRowCount()),
-                /* sortedByCollection= */ true,
-                listsByRange,
-                floatTables);
+        return new VectorIndex(storage, /* sortedByCollection= */ true, listsByRange, floatTables);
     }
 
     /** Every range of {@code minListRowCount} rows contains a multiple of that number. */

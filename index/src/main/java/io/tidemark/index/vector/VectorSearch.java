@@ -33,31 +33,35 @@ public final class VectorSearch {
             throw new IllegalArgumentException(
                     "queries has " + queries.size() + " elements; the limit is " + MAX_BATCH_SIZE);
         }
-        RowBuffer buffer = new RowBuffer();
+        try (RowBuffer buffer = new RowBuffer()) {
+            return searchWithBuffer(queries, minListDocumentCount, buffer);
+        }
+    }
+
+    private static List<Hits> searchWithBuffer(List<VectorQuery> queries, int minListDocumentCount, RowBuffer buffer) {
         List<QuerySearch> searches = new ArrayList<>(queries.size());
         for (VectorQuery query : queries) {
             searches.add(new QuerySearch(query, buffer, minListDocumentCount));
         }
-        Map<Object, List<SourceSearch>> groups = new LinkedHashMap<>();
+        Map<ScanRange, List<SourceSearch>> groups = new LinkedHashMap<>();
         do {
             groups.clear();
             for (QuerySearch search : searches) {
                 for (SourceSearch source : search.startPass()) {
-                    groups.computeIfAbsent(source.getScanKey(), _ -> new ArrayList<>())
+                    groups.computeIfAbsent(source.getScanRange(), _ -> new ArrayList<>())
                             .add(source);
                 }
             }
-            groups.values().forEach(VectorSearch::searchGroup);
+            groups.forEach(VectorSearch::searchGroup);
         } while (!groups.isEmpty());
         return searches.stream().map(QuerySearch::toHits).toList();
     }
 
     /** The queries take turns on each window of blocks. */
-    private static void searchGroup(List<SourceSearch> group) {
-        SourceSearch first = group.getFirst();
-        int windowBlockCount = first.getWindowBlockCount();
-        int endBlock = first.getEndBlock();
-        for (int block = first.getFirstBlock(); block < endBlock; block += windowBlockCount) {
+    private static void searchGroup(ScanRange range, List<SourceSearch> group) {
+        int windowBlockCount = range.windowBlockCount();
+        int endBlock = range.endBlock();
+        for (int block = range.firstBlock(); block < endBlock; block += windowBlockCount) {
             for (SourceSearch source : group) {
                 source.searchBlocks(block, Math.min(endBlock, block + windowBlockCount));
             }

@@ -21,8 +21,8 @@ import org.apache.lucene.util.FixedBitSet;
 
 /** Rows over a list of documents. It supports only range filters, and is not thread-safe. */
 final class FakeRows implements Rows {
-    /** Low enough that one segment has lists for several collections, and others have none. */
-    private static final int MIN_LIST_ROW_COUNT = 1000;
+    /** One segment has lists for several collections, and others have none. */
+    private static final VectorComponent COMPONENT = new VectorComponent(/* minListRowCount= */ 1000);
 
     private final List<TestDocument> documents;
     private final boolean head;
@@ -59,16 +59,22 @@ final class FakeRows implements Rows {
     }
 
     static VectorIndex writeSegment(Rows rows, List<Input<VectorIndex>> inputs) {
-        VectorComponent component = new VectorComponent(MIN_LIST_ROW_COUNT);
+        return openBody(rows, writeBody(rows, inputs), COMPONENT.getFormatVersion());
+    }
+
+    static byte[] writeBody(Rows rows, List<Input<VectorIndex>> inputs) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (IndexOutput output = new OutputStreamIndexOutput("test", "test", bytes, 4096)) {
-            component.writeSegment(rows, inputs, output);
+            COMPONENT.writeSegment(rows, inputs, output);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        MemorySegment body =
-                Arena.ofAuto().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toByteArray()));
-        return component.openSegment(rows, body);
+        return bytes.toByteArray();
+    }
+
+    static VectorIndex openBody(Rows rows, byte[] bytes, int formatVersion) {
+        MemorySegment body = Arena.ofAuto().allocate(bytes.length, 64).copyFrom(MemorySegment.ofArray(bytes));
+        return COMPONENT.openSegment(rows, body, formatVersion);
     }
 
     static Filter createRangeFilter(int minimum, int maximum) {

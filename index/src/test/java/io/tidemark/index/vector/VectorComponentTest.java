@@ -47,7 +47,7 @@ class VectorComponentTest {
         assertThat(merged.getStorage().vectors().mismatch(expected.vectors())).isEqualTo(-1);
     }
 
-    /** A version 2 body is the codes and then the vectors. */
+    /** A version 2 body is the codes of an earlier codebook, and then the vectors. */
     @Test
     void opensAndMergesVersion2() {
         VectorStorage storage = writeSegment(
@@ -55,7 +55,7 @@ class VectorComponentTest {
                         List.of(new Input<>(
                                 createHead(0, 100), IntStream.range(0, 100).toArray())))
                 .getStorage();
-        MemorySegment body = Arena.ofAuto().allocate(2 * 1024 + 100 * 64, 64).copyFrom(storage.codes());
+        MemorySegment body = Arena.ofAuto().allocate(2 * 1024 + 100 * 64, 64);
         body.asSlice(2 * 1024).copyFrom(storage.vectors());
         VectorIndex released = VectorComponent.INSTANCE.openSegment(createRows(100), body, 2);
         VectorIndex merged = writeSegment(
@@ -75,13 +75,17 @@ class VectorComponentTest {
         VectorStorage storage = createHead(0, 1024).getStorage();
         CRC32 checksum = new CRC32();
         checksum.update(storage.codes().asByteBuffer());
-        RowBuffer buffer = new RowBuffer();
-        buffer.selection.selectSlots(0, 16, 0, 1024, null);
-        CodeScanKernel.scanBlocks(
-                storage.codes(), ProductQuantizer.buildTables(Embedding.embedText(createText(7))), (byte) -24, buffer);
-        checksum.update(
-                MemorySegment.ofArray(Arrays.copyOf(buffer.selection.masks, 16)).toArray(ValueLayout.JAVA_BYTE));
-        assertThat(checksum.getValue()).isEqualTo(609760274L);
+        try (RowBuffer buffer = new RowBuffer()) {
+            buffer.selection.selectSlots(0, 16, 0, 1024, null);
+            CodeScanKernel.scanBlocks(
+                    storage.codes(),
+                    buffer.copyToNativeMemory(ProductQuantizer.buildTables(Embedding.embedText(createText(7)))),
+                    (byte) -24,
+                    buffer);
+            checksum.update(MemorySegment.ofArray(Arrays.copyOf(buffer.selection.masks, 16))
+                    .toArray(ValueLayout.JAVA_BYTE));
+        }
+        assertThat(checksum.getValue()).isEqualTo(290735204L);
     }
 
     @Test

@@ -16,9 +16,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.vector.Searches.Hit;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -121,6 +123,75 @@ class VectorSearchTest {
         assertThat(searchInBatches(queries, 7)).as("results without lists").isNotEqualTo(expected);
     }
 
+    /** The first uses of a filter skip blocks by zone, and the later ones have it in slot order. */
+    @Test
+    void resultWithListsIsIndependentOfHowAFilterOnAdjacentRowsIsApplied() {
+        Random random = new Random(14);
+        List<TestDocument> rows = IntStream.range(0, 60_000)
+                .mapToObj(number -> new TestDocument(
+                        number < 1001 ? 1 : 2, number, createVector(random, 9), number, 1, Long.MAX_VALUE))
+                .toList();
+        List<PartitionSources<VectorIndex>> segments = buildLayout(rows, 1);
+        List<VectorQuery> queries = new ArrayList<>();
+        for (int[] range : new int[][] {{0, 3000}, {20_000, 20_400}, {31_000, 45_000}, {58_000, 60_000}}) {
+            for (int i = 0; i < 16; i++) {
+                queries.add(new VectorQuery(
+                        segments,
+                        2,
+                        1,
+                        createRequest(createVector(random, 3), 50)
+                                .setFilter(FakeRows.createRangeFilter(range[0], range[1]))
+                                .build()));
+            }
+        }
+        assertThat(searchWithLists(queries, segments, 5))
+                .allMatch(hits -> hits.getIdsCount() == 50)
+                .isEqualTo(searchWithLists(queries, buildLayout(rows, 0.0001, 1), 5));
+    }
+
+    /** Version 3 has other codes, and its lists lack the rows' slots. */
+    @Test
+    void version3WithListsReturnsTheSameHits() {
+        Random random = new Random(15);
+        int collectionRowCount = 2048;
+        int rowCount = 2 * collectionRowCount;
+        Source<VectorIndex> current = FakeRows.createSource(
+                IntStream.range(0, rowCount)
+                        .mapToObj(number -> new TestDocument(
+                                1 + number % 2,
+                                number,
+                                createRowVector(random),
+                                random.nextInt(1000),
+                                1,
+                                Long.MAX_VALUE))
+                        .toList(),
+                /* head= */ false);
+        byte[] body = FakeRows.writeBody(
+                current.rows(),
+                List.of(new Input<>(
+                        current.index(), IntStream.range(0, rowCount).toArray())));
+        ByteArrayOutputStream releasedBody = new ByteArrayOutputStream();
+        releasedBody.writeBytes(new byte[16 * rowCount]);
+        releasedBody.write(body, 16 * rowCount, 64 * rowCount);
+        int offset = 80 * rowCount;
+        for (int collection = 0; collection < 2; collection++) {
+            releasedBody.writeBytes(new byte[16 * collectionRowCount]);
+            releasedBody.write(body, offset + 16 * collectionRowCount, 4 * (collectionRowCount + 4097));
+            releasedBody.writeBytes(new byte[60]);
+            offset += 24 * collectionRowCount + 4 * 4097 + 60;
+        }
+        releasedBody.write(body, offset, body.length - offset);
+        Source<VectorIndex> released =
+                new Source<>(current.rows(), FakeRows.openBody(current.rows(), releasedBody.toByteArray(), 3));
+
+        List<VectorQuery> queries = Stream.generate(() -> createQuery(random, 1 + random.nextInt(2), 20))
+                .map(query -> withRequest(query, query.request().toBuilder().setCollectionPartitionCount(100)))
+                .limit(400)
+                .toList();
+        assertThat(searchWithLists(queries, List.of(new PartitionSources<>(List.of(released))), 64))
+                .isEqualTo(searchWithLists(queries, List.of(new PartitionSources<>(List.of(current))), 64));
+    }
+
     @Test
     void recallWithListsMeetsTarget() {
         Random random = new Random(11);
@@ -195,7 +266,7 @@ class VectorSearchTest {
         byte[] queryVector = createVector(random, 3);
         byte[] duplicate = Stream.generate(() -> createVector(random, 30))
                 .filter(vector -> computeLevel(queryVector, vector)
-                        < new EmbeddingScorer(queryVector)
+                        < new EmbeddingScorer(queryVector, /* hasFilter= */ true)
                                 .computeMinimumLevel(computeCosine(queryVector, vector), QueryScorer.Margin.DEEP))
                 .findFirst()
                 .orElseThrow();

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             SlowPartitionScenario.class,
             PinnedCursorsScenario.class,
             DeltaBacklogScenario.class,
-            OverloadScenario.class
+            OverloadScenario.class,
+            ReaderKillScenario.class
         })
 public final class FailureCommand {}

@@ -63,6 +63,25 @@ class SearchTest extends BrokerFixture {
     }
 
     @Test
+    void splitsTheVectorCallOfALargeCollection() {
+        long commitTs = loadDocuments(300, 2);
+        List<JsonNode> expected = searchAllModes(commitTs);
+        for (FakeReader reader : vectorReaders) {
+            assertThat(reader.requests).allMatch(request -> request.getPartitionsCount() == ALL_PARTITIONS.size());
+            reader.interceptor = (request, response) -> response.toBuilder()
+                    .setHits(response.getHits().toBuilder().setRowCount(600_000L * request.getPartitionsCount()))
+                    .build();
+        }
+        searchAllModes(commitTs);
+        vectorReaders.forEach(reader -> reader.requests.clear());
+
+        assertThat(searchAllModes(commitTs)).isEqualTo(expected);
+        assertThat(vectorReaders.stream().flatMap(reader -> reader.requests.stream()))
+                .isNotEmpty()
+                .allMatch(request -> request.getPartitionsCount() == 2);
+    }
+
+    @Test
     void asksAgainWhenOneReaderHoldsTheTopHits() throws IOException {
         Collection collection = controller.findCollection("tickets");
         loadDocuments(100, 3);

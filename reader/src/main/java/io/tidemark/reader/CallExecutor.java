@@ -151,8 +151,21 @@ public final class CallExecutor {
             return;
         }
         for (int i = 0; i < calls.size(); i++) {
-            calls.get(i).call().complete(ReaderResponse.newBuilder().setHits(results.get(i)));
+            VectorCall call = calls.get(i);
+            call.call()
+                    .complete(ReaderResponse.newBuilder()
+                            .setHits(results.get(i).toBuilder().setRowCount(countRows(call.query()))));
         }
+    }
+
+    private static long countRows(VectorQuery query) {
+        long rowCount = 0;
+        for (var partition : query.partitions()) {
+            for (var source : partition.sources()) {
+                rowCount += source.rows().getRange(query.collectionId()).getRowCount();
+            }
+        }
+        return rowCount;
     }
 
     private static void failCall(Call call, RuntimeException failure) {

@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.broker.fanout.ReplicaChooser.Target;
 import io.tidemark.broker.fanout.Round.RequestFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -69,6 +70,15 @@ public final class FanOut implements AutoCloseable {
 
     public void awaitAllRounds() {
         awaitRounds(List.copyOf(rounds));
+    }
+
+    /** Lets later vector rounds of the collection split their calls. */
+    public void recordCollectionSize(long rowCount, int partitionCount) {
+        pool.getTargetSplitter().recordSize(collectionId, rowCount, partitionCount);
+    }
+
+    List<Target> splitTargets(List<Target> targets) {
+        return pool.getTargetSplitter().splitTargets(collectionId, targets);
     }
 
     @Override

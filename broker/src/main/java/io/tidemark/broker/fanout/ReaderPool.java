@@ -38,6 +38,7 @@ public final class ReaderPool implements AutoCloseable {
     private final List<ReplicaSet> replicaSets;
     private final HedgePolicy keywordHedgePolicy = new HedgePolicy();
     private final HedgePolicy vectorHedgePolicy = new HedgePolicy();
+    private final TargetSplitter targetSplitter = new TargetSplitter();
     private final LongAdder roundCount = new LongAdder();
 
     // Guarded by this.
@@ -60,6 +61,10 @@ public final class ReaderPool implements AutoCloseable {
 
     public List<ReplicaSet> getReplicaSets() {
         return replicaSets;
+    }
+
+    TargetSplitter getTargetSplitter() {
+        return targetSplitter;
     }
 
     public HedgePolicy getHedgePolicy(Lane lane) {

@@ -295,7 +295,9 @@ public final class Round {
     }
 
     private List<Target> chooseTargets(Call call, Predicate<ReaderConnection> isAllowed) {
-        return ReplicaChooser.chooseTargets(fanOut.getPool(), lane, call.partitions, fanOut.getSnapshotTs(), isAllowed);
+        List<Target> targets = ReplicaChooser.chooseTargets(
+                fanOut.getPool(), lane, call.partitions, fanOut.getSnapshotTs(), isAllowed);
+        return lane == Lane.VECTOR && call.parent == null ? fanOut.splitTargets(targets) : targets;
     }
 
     private long getHedgeDelayNanos() {

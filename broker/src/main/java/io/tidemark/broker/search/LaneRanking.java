@@ -98,7 +98,13 @@ public final class LaneRanking {
         }
         List<Round.Result> results = current.getResults();
         firstResults = results;
-        if (!hasStatistics()) {
+        if (lane == Lane.VECTOR) {
+            fanOut.recordCollectionSize(
+                    results.stream()
+                            .mapToLong(result -> result.response().getHits().getRowCount())
+                            .sum(),
+                    read.getCollection().getPartitionCount());
+        } else if (!hasStatistics()) {
             statistics = results.getFirst().response().getHits().getStatistics();
         }
         List<LaneHit> merged = mergeResults(results);

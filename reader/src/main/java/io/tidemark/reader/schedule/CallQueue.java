@@ -4,6 +4,7 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,9 @@ final class CallQueue {
     static final long MAX_UNSHARED_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
     /** A larger vector batch costs no less for each search, so it is not waited for. */
     private static final int EFFICIENT_BATCH_SIZE = 32;
+
+    /** Bounds the calls that one batch examines. */
+    private static final int MAX_DUE_CALL_COUNT = 256;
 
     private static final int BATCH_INTERVAL_FACTOR = 4;
     private static final int MAX_LOOKUP_ID_COUNT = 128;
@@ -84,13 +88,33 @@ final class CallQueue {
         if (searches.isEmpty() || runningSearchBatchCount >= searchConcurrency.getAsInt()) {
             return NO_WORK;
         }
-        return dueCallCount > 0 || searches.size() >= Math.min(EFFICIENT_BATCH_SIZE, getFullBatchSize())
-                ? 0
-                : Math.max(0, nextBatchNanos - nowNanos);
+        return dueCallCount > 0 || isBatchFull() ? 0 : Math.max(0, nextBatchNanos - nowNanos);
     }
 
-    private int getFullBatchSize() {
-        return searches.element().getRequest().hasVector() ? maxBatchSize : getUnsharedBatchSize();
+    private boolean isBatchFull() {
+        Call first = searches.element();
+        if (!first.getRequest().hasVector()) {
+            return searches.size() >= getUnsharedBatchSize();
+        }
+        int fullSize = Math.min(EFFICIENT_BATCH_SIZE, maxBatchSize);
+        return searches.size() >= MAX_DUE_CALL_COUNT
+                || (searches.size() >= fullSize
+                        && searches.stream()
+                                        .filter(call -> isSameScan(call, first))
+                                        .count()
+                                >= fullSize);
+    }
+
+    private static boolean isSameCollection(Call left, Call right) {
+        return left.getRequest().getCollectionId() == right.getRequest().getCollectionId();
+    }
+
+    /** Brokers split a search of many partitions into several calls, so that several threads scan them. */
+    private static boolean isSameScan(Call left, Call right) {
+        return isSameCollection(left, right)
+                && !Collections.disjoint(
+                        left.getRequest().getPartitionsList(),
+                        right.getRequest().getPartitionsList());
     }
 
     /** Searches that share no scan share only a wake-up, so slow ones are spread over the threads. */
@@ -101,19 +125,20 @@ final class CallQueue {
 
     /** Takes the oldest searches, and the vector searches that can share a scan with the first. */
     private List<Call> removeSearches() {
-        int queuedCount = searches.size();
-        int candidateCount = dueCallCount > 0 ? dueCallCount : Math.min(queuedCount, getFullBatchSize());
-        List<Call> calls = removeCalls(searches, Math.min(candidateCount, getUnsharedBatchSize()));
-        dueCallCount = 0;
-        if (calls.isEmpty() || !calls.getFirst().getRequest().hasVector()) {
-            return calls;
+        Call first = searches.element();
+        int unsharedCount = getUnsharedBatchSize();
+        if (!first.getRequest().hasVector()) {
+            dueCallCount = 0;
+            return removeCalls(searches, unsharedCount);
         }
-        long collectionId = calls.getFirst().getRequest().getCollectionId();
+        int candidateCount = dueCallCount > 0 ? dueCallCount : Math.min(searches.size(), MAX_DUE_CALL_COUNT);
+        List<Call> calls = new ArrayList<>();
         List<Call> skippedCalls = new ArrayList<>();
-        while (queuedCount - searches.size() < candidateCount) {
+        for (int i = 0; i < candidateCount && calls.size() < maxBatchSize; i++) {
             Call call = searches.remove();
             if (!call.isCancelled()) {
-                (call.getRequest().getCollectionId() == collectionId ? calls : skippedCalls).add(call);
+                boolean isTaken = isSameCollection(call, first) ? isSameScan(call, first) : i < unsharedCount;
+                (i == 0 || isTaken ? calls : skippedCalls).add(call);
             }
         }
         skippedCalls.reversed().forEach(searches::addFirst);

@@ -18,6 +18,7 @@ class CallQueueTest {
     private static final long TICK_NANOS = 10_000;
     private static final ReaderRequest SEARCH = ReaderRequest.newBuilder()
             .setTimeoutMs(1000)
+            .addPartitions(0)
             .setVector(VectorRequest.getDefaultInstance())
             .build();
 
@@ -86,6 +87,28 @@ class CallQueueTest {
             assertThat(queue.startBatch(0).calls())
                     .map(call -> call.getRequest().getCollectionId())
                     .isEqualTo(expectedIds);
+        }
+    }
+
+    @Test
+    void slicesOfOneCollectionFormSeparateBatches() {
+        CallQueue queue = new CallQueue(16, () -> 4, 0);
+        for (int partition : List.of(1, 2, 3, 1, 2, 3)) {
+            queue.offerCall(
+                    new Call(
+                            SEARCH.toBuilder()
+                                    .clearPartitions()
+                                    .addPartitions(partition)
+                                    .build(),
+                            null,
+                            0),
+                    0);
+        }
+
+        for (int partition : List.of(1, 2, 3)) {
+            assertThat(queue.startBatch(0).calls())
+                    .map(call -> call.getRequest().getPartitions(0))
+                    .containsExactly(partition, partition);
         }
     }
 

@@ -34,6 +34,9 @@ final class LogWriter {
     /** A larger record is a batch by itself, which keeps every batch within the size limit of a Raft entry. */
     static final int MAX_BATCH_BYTES = 1 << 20;
 
+    /** After a batch of this many records, a lone record is more likely the start of a burst than a sequential client. */
+    static final int MIN_LOADED_RECORD_COUNT = 16;
+
     private static final int MAX_FULL_BATCHES_PER_SHARD = 2;
     // Trades write latency for CPU on the log nodes; see journal/write-log.md.
     static final long BATCH_INTERVAL_MICROS = 50_000;
@@ -232,7 +235,7 @@ final class LogWriter {
             batchBytes += records.getLast().record().getSerializedSize();
         }
         queuedBytes -= batchBytes;
-        hasConcurrentRecords = !queue.isEmpty();
+        hasConcurrentRecords = !queue.isEmpty() || records.size() >= MIN_LOADED_RECORD_COUNT;
         nextBatchNanos = computeNextBatchNanos(nowNanos);
         BatchId id = BatchId.newBuilder()
                 .setWriterId(writerId)

@@ -95,6 +95,24 @@ class LogWriterTest {
     }
 
     @Test
+    void burstThatArrivesAfterTheAcknowledgmentsSharesOneEntry() {
+        WriterSimulation simulation = new WriterSimulation(0);
+        int burstCount = 20;
+        for (int burst = 0; burst < burstCount; burst++) {
+            for (int count = 0; count < LogWriter.MIN_LOADED_RECORD_COUNT; count++) {
+                simulation.scheduleWrite(40 + 50L * burst, 5_000);
+            }
+        }
+        simulation.runUntil(2_000);
+
+        assertThat(simulation.listCommits()).hasSameSizeAs(simulation.writes);
+        assertThat(simulation.shards.stream()
+                        .mapToInt(shard -> shard.log.size())
+                        .sum())
+                .isLessThanOrEqualTo(burstCount);
+    }
+
+    @Test
     void pausedLeaderOfAllGroupsDelaysWritesOnlyUntilTheElection() {
         WriterSimulation simulation = simulateLoad(5, 4_000);
         simulation.scheduleAction(1_000, () -> {

@@ -36,8 +36,9 @@ final class RatisProperties {
         Log.setPurgeGap(properties, 1);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
         Log.setSegmentCacheNumMax(properties, 2);
-        // One entry's fsync writes all the preallocated bytes, on every member at once.
-        Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        // One entry's fsync writes all the preallocated bytes, on every member at once. A larger entry is written
+        // only once, without zeros before it.
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
         Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf("34MB"));

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -102,9 +103,10 @@ public final class IngestCommand implements Callable<Integer> {
             names = "--parallelism",
             paramLabel = "N",
             split = ",",
-            defaultValue = "16,8,4,2",
             description = "Batches in flight. Each is tried in turn, until the writes are searchable within 2 s.")
-    private List<Integer> parallelisms;
+    private List<Integer> parallelisms = Stream.of(32, 16, 8, 4, 2)
+            .filter(parallelism -> parallelism <= 2 * Runtime.getRuntime().availableProcessors())
+            .toList();
 
     @Option(
             names = "--texts",

@@ -71,6 +71,14 @@ public final class ReaderPool implements AutoCloseable {
         return lane == Lane.KEYWORD ? keywordHedgePolicy : vectorHedgePolicy;
     }
 
+    /** Counts the readers that are still in their {@link SlowStart}. */
+    public synchronized long countWarmingReaders() {
+        long nowNanos = System.nanoTime();
+        return connections.values().stream()
+                .filter(reader -> !reader.getSlowStart().hasFullShare(nowNanos))
+                .count();
+    }
+
     /** Returns how many rounds of calls this broker has started. */
     public long getRoundCount() {
         return roundCount.sum();

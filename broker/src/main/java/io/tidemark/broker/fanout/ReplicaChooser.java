@@ -18,7 +18,7 @@ final class ReplicaChooser {
     private static final int COST_PER_LATENCY_MS = 2;
 
     private static final int WARM_UP_COST = 128;
-    private static final int COLD_COST = 512;
+    private static final int COLD_COST = 1 << 19;
     private static final int SUSPECTED_COST = 1 << 20;
     private static final int BEHIND_COST = 1 << 21;
     private static final int SILENT_COST = 1 << 22;

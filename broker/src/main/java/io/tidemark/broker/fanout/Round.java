@@ -241,13 +241,14 @@ public final class Round {
                             fanOut.prepareCall(requestFactory.createRequest(target.partitions()), target.partitions()),
                             response -> completeCall(replacement, response));
             if (call.parent == null && !target.reader().getSlowStart().isCold(nowNanos)) {
-                sendShadowCalls(target.partitions(), nowNanos);
+                sendShadowCalls(target, nowNanos);
             }
         }
     }
 
     /** Copies a call to the cold replicas of its first partition, and discards their responses. */
-    private void sendShadowCalls(BitSet partitions, long nowNanos) {
+    private void sendShadowCalls(Target original, long nowNanos) {
+        BitSet partitions = original.partitions();
         for (ReaderConnection reader :
                 fanOut.getPool().getReplicaSet(lane, partitions.nextSetBit(0)).getReaders()) {
             SlowStart slowStart = reader.getSlowStart();
@@ -259,11 +260,11 @@ public final class Round {
                 continue;
             }
             ReaderRequest.Builder request = fanOut.addSharedFields(requestFactory.createRequest(served), served);
-            long hedgeNanos = nowNanos + hedgePolicy.getDelayNanos();
-            if (slowStart.tryBeginShadowCall()) {
+            if (slowStart.tryBeginShadowCall(nowNanos)) {
                 reader.startCall(request, response -> {
                     long endNanos = System.nanoTime();
-                    slowStart.endShadowCall(!response.hasFailure() && endNanos - hedgeNanos < 0, endNanos);
+                    double peerLatencyMs = original.reader().getLatency().getLatencyMs(endNanos);
+                    slowStart.endShadowCall(!response.hasFailure(), nowNanos, endNanos, peerLatencyMs);
                 });
             }
         }

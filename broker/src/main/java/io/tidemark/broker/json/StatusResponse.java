@@ -71,6 +71,7 @@ public final class StatusResponse implements JsonBody {
         json.writeNumberProperty("keyword_replica_count", status.getTopology().getKeywordReplicaCount());
         json.writeNumberProperty("vector_replica_count", status.getTopology().getVectorReplicaCount());
         json.writeNumberProperty("under_replicated_partition_count", countUnderReplicatedPartitions());
+        json.writeNumberProperty("warming_reader_count", readers.countWarmingReaders());
         json.writeNumberProperty("log_shard_count", view.getLogShards().size());
         json.writeBooleanProperty("indexing_paused", view.isIndexingPaused());
         Responses.writeObjects(

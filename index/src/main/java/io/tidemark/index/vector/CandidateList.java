@@ -43,6 +43,12 @@ final class CandidateList {
         count = index;
     }
 
+    /** Lowers the level at {@code index} to at most {@code maximumLevel}, and returns it. */
+    byte limitLevel(int index, int maximumLevel) {
+        levels[index] = (byte) Math.min(levels[index], maximumLevel);
+        return levels[index];
+    }
+
     /** Removes the rows from {@code startIndex} on that fail {@code isKept}, which takes an index and may change its entry. */
     void retainRows(int startIndex, IntPredicate isKept) {
         int keptCount = startIndex;

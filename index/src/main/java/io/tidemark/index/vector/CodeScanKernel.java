@@ -11,14 +11,15 @@ import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Computes the levels of embeddings: wrapping byte sums of table entries, the same at every vector width. */
 final class CodeScanKernel {
-    static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED.length() > BLOCK_ROW_COUNT
-            ? ByteVector.SPECIES_512
-            : ByteVector.SPECIES_PREFERRED;
+    static final VectorSpecies<Byte> BYTES = VectorSpecies.of(
+            byte.class, VectorShape.forBitSize(Math.clamp(ByteVector.SPECIES_PREFERRED.vectorBitSize(), 128, 512)));
     private static final int LANE_COUNT = BYTES.length();
     private static final int PASS_SUBSPACE_COUNT = SUBSPACE_COUNT / 2;
     private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
@@ -50,14 +51,10 @@ final class CodeScanKernel {
                     selection.masks,
                     buffer.levelAddress);
         } else {
-            for (long blocks = selection.activeBlocks; blocks != 0; blocks &= blocks - 1) {
-                int i = Long.numberOfTrailingZeros(blocks);
-                selection.masks[i] &= scanWithSplitTables(
-                        address + (long) i * BLOCK_BYTES,
-                        tableAddress,
-                        minimumLevel,
-                        buffer.levelAddress + (long) i * BLOCK_ROW_COUNT);
+            for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
+                addSplitTable(address, tableAddress, subspace, selection.activeBlocks, buffer.levelAddress);
             }
+            removeLowSlots(selection, buffer.levelAddress, minimumLevel);
         }
     }
 
@@ -127,31 +124,47 @@ final class CodeScanKernel {
         return keptBlocks;
     }
 
-    /** Looks a code's axis up in each register-sized part of its table, and keeps the result from the part that holds it. */
-    private static long scanWithSplitTables(long address, long tableAddress, byte minimumLevel, long levelAddress) {
-        long mask = 0;
-        for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += LANE_COUNT) {
-            ByteVector sum = ByteVector.zero(BYTES);
-            for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
-                ByteVector entries = ByteVector.fromMemorySegment(
-                        BYTES, ALL, (address + (subspace * BLOCK_ROW_COUNT + lane)) & ADDRESS_MASK, ORDER);
-                long tableOffset = tableAddress + (long) subspace * ENTRY_COUNT;
-                ByteVector axes = entries.and((byte) (AXIS_COUNT - 1));
-                ByteVector values =
-                        axes.selectFrom(ByteVector.fromMemorySegment(BYTES, ALL, tableOffset & ADDRESS_MASK, ORDER));
-                for (int axis = LANE_COUNT; axis < AXIS_COUNT; axis += LANE_COUNT) {
+    /** Adds one subspace to the levels. It looks each code's axis up in two or four registers, and then applies its sign. */
+    private static void addSplitTable(
+            long address, long tableAddress, int subspace, long activeBlocks, long levelAddress) {
+        long start = (tableAddress + (long) subspace * ENTRY_COUNT) & ADDRESS_MASK;
+        ByteVector part0 = ByteVector.fromMemorySegment(BYTES, ALL, start, ORDER);
+        ByteVector part1 = ByteVector.fromMemorySegment(BYTES, ALL, start + LANE_COUNT, ORDER);
+        ByteVector part2 = ByteVector.fromMemorySegment(BYTES, ALL, start + 2L * LANE_COUNT, ORDER);
+        ByteVector part3 = ByteVector.fromMemorySegment(BYTES, ALL, start + 3L * LANE_COUNT, ORDER);
+        ByteVector oppositeEntrySum = ByteVector.broadcast(BYTES, (byte) (-2 * ProductQuantizer.TABLE_BIAS));
+        byte earlierSumMask = (byte) (subspace == 0 ? 0 : -1);
+        for (long blocks = activeBlocks; blocks != 0; blocks &= blocks - 1) {
+            long i = Long.numberOfTrailingZeros(blocks);
+            long offset = (address + i * BLOCK_BYTES + (long) subspace * BLOCK_ROW_COUNT) & ADDRESS_MASK;
+            long levelOffset = (levelAddress + i * BLOCK_ROW_COUNT) & ADDRESS_MASK;
+            for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += LANE_COUNT) {
+                ByteVector codes = ByteVector.fromMemorySegment(BYTES, ALL, offset + lane, ORDER);
+                VectorMask<Byte> isOddPart = codes.and((byte) LANE_COUNT).eq((byte) LANE_COUNT);
+                ByteVector values = codes.selectFrom(part0).blend(codes.selectFrom(part1), isOddPart);
+                if (4 * LANE_COUNT == AXIS_COUNT) {
                     values = values.blend(
-                            axes.selectFrom(ByteVector.fromMemorySegment(
-                                    BYTES, ALL, (tableOffset + axis) & ADDRESS_MASK, ORDER)),
-                            axes.compare(VectorOperators.GT, (byte) (axis - 1)));
+                            codes.selectFrom(part2).blend(codes.selectFrom(part3), isOddPart),
+                            codes.and((byte) (AXIS_COUNT / 2)).eq((byte) (AXIS_COUNT / 2)));
                 }
-                ByteVector negatedValues = ByteVector.broadcast(BYTES, (byte) (-2 * ProductQuantizer.TABLE_BIAS))
-                        .sub(values);
-                sum = sum.add(values.blend(negatedValues, entries.compare(VectorOperators.GT, axes)));
+                values.blend(oppositeEntrySum.sub(values), codes.compare(VectorOperators.GT, (byte) (AXIS_COUNT - 1)))
+                        .add(ByteVector.fromMemorySegment(BYTES, ALL, levelOffset + lane, ORDER)
+                                .and(earlierSumMask))
+                        .intoMemorySegment(ALL, levelOffset + lane, ORDER);
             }
-            sum.intoMemorySegment(ALL, (levelAddress + lane) & ADDRESS_MASK, ORDER);
-            mask |= sum.compare(VectorOperators.GE, minimumLevel).toLong() << lane;
         }
-        return mask;
+    }
+
+    private static void removeLowSlots(BlockMasks selection, long levelAddress, byte minimumLevel) {
+        for (long blocks = selection.activeBlocks; blocks != 0; blocks &= blocks - 1) {
+            int i = Long.numberOfTrailingZeros(blocks);
+            long levelOffset = (levelAddress + (long) i * BLOCK_ROW_COUNT) & ADDRESS_MASK;
+            long mask = 0;
+            for (int lane = 0; lane < BLOCK_ROW_COUNT; lane += LANE_COUNT) {
+                ByteVector levels = ByteVector.fromMemorySegment(BYTES, ALL, levelOffset + lane, ORDER);
+                mask |= levels.compare(VectorOperators.GE, minimumLevel).toLong() << lane;
+            }
+            selection.masks[i] &= mask;
+        }
     }
 }

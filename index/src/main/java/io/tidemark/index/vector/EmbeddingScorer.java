@@ -26,14 +26,13 @@ final class EmbeddingScorer implements QueryScorer {
     private static final int EXACT_WINDOW_BLOCK_COUNT = 8;
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
     /** At most 2% of the generated queries then need a second scan. A wider NARROW_MARGIN needs a larger factor. */
-    private static final double CANDIDATE_FACTOR = 2.4;
+    private static final double CANDIDATE_FACTOR = 2;
     /** Higher scores require no higher level, so that near duplicates of the query are always found. */
     private static final float SCORE_CAP = 0.7f;
-    /** The expected estimate for a score of 1. The standard deviation of an estimate is about 0.039. */
-    private static final double CODE_SLOPE = 0.87;
 
-    private static final double NARROW_MARGIN = 0.062;
-    private static final double WIDE_MARGIN = 0.073;
+    // The standard deviation of an estimate is about 0.039.
+    private static final double NARROW_MARGIN = 0.057;
+    private static final double WIDE_MARGIN = 0.066;
     private static final double DEEP_MARGIN = 0.09;
     /** A list's level is that of the estimate {@code LIST_SLOPE * cosine + LIST_OFFSET}. */
     private static final double LIST_SLOPE = 2.4;
@@ -42,7 +41,7 @@ final class EmbeddingScorer implements QueryScorer {
     /** A lower bound of that estimate under a filter. Few matches have low scores, and then get many more lists. */
     private static final double FILTERED_LIST_SLOPE = 0.4;
 
-    private static final double FILTERED_LIST_OFFSET = 0.332;
+    private static final double FILTERED_LIST_OFFSET = 0.334;
 
     private static final int SQUARED_BOUND_SCALE = 256;
     private static final long LOW_BITS = 0xFFFF_FFFFL;
@@ -140,7 +139,7 @@ final class EmbeddingScorer implements QueryScorer {
             case WIDE -> WIDE_MARGIN;
             case DEEP -> DEEP_MARGIN;
         };
-        return convertToLevel(CODE_SLOPE * Math.min(score, SCORE_CAP) - error);
+        return convertToLevel(ProductQuantizer.ESTIMATE_SLOPE * Math.min(score, SCORE_CAP) - error);
     }
 
     private static int convertToLevel(double estimate) {

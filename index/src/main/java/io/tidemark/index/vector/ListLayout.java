@@ -34,10 +34,9 @@ record ListLayout(SourceRows source, InvertedLists lists, EmbeddingScorer scorer
             int startIndex = candidates.count;
             candidates.addSlots(buffer);
             byte[] listLevels = scorer.getListLevels();
-            for (int i = startIndex; i < candidates.count; i++) {
-                candidates.levels[i] =
-                        (byte) Math.min(candidates.levels[i], listLevels[lists.findList(candidates.rows[i])]);
-            }
+            candidates.retainRows(
+                    startIndex,
+                    i -> candidates.limitLevel(i, listLevels[lists.findList(candidates.rows[i])]) >= minimumLevel);
         }
         return (double) source.getEstimatedMatchCount() * (endBlock - firstBlock) / lists.getBlockCount();
     }

@@ -2,6 +2,7 @@ package io.tidemark.index.vector;
 
 import static io.tidemark.text.Embedding.DIMENSION_COUNT;
 
+import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -18,13 +19,28 @@ final class ProductQuantizer {
     static final int AXIS_COUNT = ENTRY_COUNT / 2;
 
     private static final int SUBSPACE_DIMENSION_COUNT = DIMENSION_COUNT / SUBSPACE_COUNT;
-    private static final int ENTRY_BITS = 7;
+    private static final int AXIS_BITS = 6;
+    private static final int UNIT_BITS = 10;
     /** The fixed-point length of a unit vector. */
-    static final int UNIT_LENGTH = 1024;
+    static final int UNIT_LENGTH = 1 << UNIT_BITS;
     /** Table units for a cosine of 1. */
     private static final int TABLE_SCALE = 150;
     /** Subtracted from each table entry, so that a signed byte sum covers estimates from -0.53 to 1.16. */
     static final int TABLE_BIAS = 3;
+
+    /** The dot product of a unit vector and its encoding, and thus the expected estimate for a score of 1. */
+    static final double ESTIMATE_SLOPE = 0.87;
+    /** A third correction would reduce the error of an estimate by under 1%. */
+    private static final int CORRECTION_COUNT = 2;
+    /** The weight of a squared deviation from {@link #ESTIMATE_SLOPE}, against the squared error of the encoding. */
+    private static final int DEVIATION_WEIGHT = 12;
+
+    /** A choice is {@code subspace * AXIS_COUNT + axis}. */
+    private static final int CHOICE_BITS = 10;
+
+    private static final int[] CHOICES = IntStream.range(0, 1 << CHOICE_BITS).toArray();
+    /** A loss is below 2^24, so it fits above a choice without this many low bits. */
+    private static final int LOSS_SHIFT = 3;
 
     private static final long[] ROTATION_SIGNS = {0x9E3779B97F4A7C15L, 0xBF58476D1CE4E5B9L};
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
@@ -48,16 +64,26 @@ final class ProductQuantizer {
         180, 246, 51, -282, -147, -241
     };
 
-    /** Each axis's squared length above its index, so that one integer minimum yields the nearest entry. */
-    private static final int[] AXIS_KEYS = computeAxisKeys();
+    private static final int[] SQUARED_LENGTHS = computeSquaredLengths();
+
+    private static final ThreadLocal<int[]> SCRATCH_DOTS = ThreadLocal.withInitial(() -> new int[CHOICES.length]);
 
     private ProductQuantizer() {}
 
     static byte[] encodeVector(byte[] vector) {
         int[] direction = computeDirection(vector);
-        byte[] codes = new byte[SUBSPACE_COUNT];
+        int[] dots = computeDots(direction);
+        int[] choices = new int[SUBSPACE_COUNT];
         for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
-            codes[subspace] = (byte) findNearestEntry(direction, subspace * SUBSPACE_DIMENSION_COUNT);
+            choices[subspace] = findNearestChoice(dots, subspace * AXIS_COUNT);
+        }
+        for (int i = 0; i < CORRECTION_COUNT; i++) {
+            int choice = findCorrection(dots, choices);
+            choices[choice / AXIS_COUNT] = choice;
+        }
+        byte[] codes = new byte[SUBSPACE_COUNT];
+        for (int choice : choices) {
+            codes[choice / AXIS_COUNT] = (byte) (choice % AXIS_COUNT + (dots[choice] >>> 31) * AXIS_COUNT);
         }
         return codes;
     }
@@ -67,20 +93,16 @@ final class ProductQuantizer {
      * with {@code query}, on the scale of {@link #convertToTableSum}.
      */
     static byte[] buildTables(byte[] query) {
-        int[] direction = computeDirection(query);
-        int[] dots = new int[AXIS_COUNT];
+        int[] dots = computeDots(computeDirection(query));
+        for (int choice = 0; choice < dots.length; choice++) {
+            dots[choice] = (dots[choice] * TABLE_SCALE + UNIT_LENGTH * UNIT_LENGTH / 2) >> (2 * UNIT_BITS);
+        }
         byte[] tables = new byte[SUBSPACE_COUNT * ENTRY_COUNT];
         for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
-            for (int axis = 0; axis < AXIS_COUNT; axis += INTS.length()) {
-                computeDots(direction, subspace * SUBSPACE_DIMENSION_COUNT, axis)
-                        .mul(TABLE_SCALE)
-                        .add(UNIT_LENGTH * UNIT_LENGTH / 2)
-                        .lanewise(VectorOperators.ASHR, 2 * Integer.numberOfTrailingZeros(UNIT_LENGTH))
-                        .intoArray(dots, axis);
-            }
             for (int axis = 0; axis < AXIS_COUNT; axis++) {
-                tables[subspace * ENTRY_COUNT + axis] = (byte) (dots[axis] - TABLE_BIAS);
-                tables[subspace * ENTRY_COUNT + AXIS_COUNT + axis] = (byte) (-dots[axis] - TABLE_BIAS);
+                int dot = dots[subspace * AXIS_COUNT + axis];
+                tables[subspace * ENTRY_COUNT + axis] = (byte) (dot - TABLE_BIAS);
+                tables[subspace * ENTRY_COUNT + AXIS_COUNT + axis] = (byte) (-dot - TABLE_BIAS);
             }
         }
         return tables;
@@ -114,44 +136,86 @@ final class ProductQuantizer {
     }
 
     private static void applyHadamardTransform(int[] values) {
-        for (int stride = 1; stride < DIMENSION_COUNT; stride *= 2) {
-            for (int pair = 0; pair < DIMENSION_COUNT / 2; pair++) {
-                int low = pair + (pair & -stride);
-                int sum = values[low] + values[low + stride];
-                values[low + stride] = values[low] - values[low + stride];
-                values[low] = sum;
+        for (int stride = 1; stride < DIMENSION_COUNT; stride *= 4) {
+            for (int group = 0; group < DIMENSION_COUNT / 4; group++) {
+                int first = group + 3 * (group & -stride);
+                int lowSum = values[first] + values[first + stride];
+                int lowDifference = values[first] - values[first + stride];
+                int highSum = values[first + 2 * stride] + values[first + 3 * stride];
+                int highDifference = values[first + 2 * stride] - values[first + 3 * stride];
+                values[first] = lowSum + highSum;
+                values[first + stride] = lowDifference + highDifference;
+                values[first + 2 * stride] = lowSum - highSum;
+                values[first + 3 * stride] = lowDifference - highDifference;
             }
         }
     }
 
-    /** Minimizes |entry|^2 - 2 * dot(direction, entry), which orders the entries by distance. */
-    private static int findNearestEntry(int[] direction, int offset) {
+    /** Returns each choice's dot product with its subspace of {@code direction}, valid until the thread's next call. */
+    private static int[] computeDots(int[] direction) {
+        int[] dots = SCRATCH_DOTS.get();
+        for (int axis = 0; axis < AXIS_COUNT; axis += INTS.length()) {
+            IntVector component0 = IntVector.fromArray(INTS, CODEBOOK, axis);
+            IntVector component1 = IntVector.fromArray(INTS, CODEBOOK, AXIS_COUNT + axis);
+            IntVector component2 = IntVector.fromArray(INTS, CODEBOOK, 2 * AXIS_COUNT + axis);
+            IntVector component3 = IntVector.fromArray(INTS, CODEBOOK, 3 * AXIS_COUNT + axis);
+            for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
+                int offset = subspace * SUBSPACE_DIMENSION_COUNT;
+                component0
+                        .mul(direction[offset])
+                        .add(component1.mul(direction[offset + 1]))
+                        .add(component2.mul(direction[offset + 2]))
+                        .add(component3.mul(direction[offset + 3]))
+                        .intoArray(dots, subspace * AXIS_COUNT + axis);
+            }
+        }
+        return dots;
+    }
+
+    /** Minimizes |entry|^2 - 2 * dot(direction, entry) in one subspace, which orders the entries by distance. */
+    private static int findNearestChoice(int[] dots, int firstChoice) {
         IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
         for (int axis = 0; axis < AXIS_COUNT; axis += INTS.length()) {
-            IntVector dots = computeDots(direction, offset, axis).lanewise(VectorOperators.LSHL, ENTRY_BITS + 1);
-            IntVector keys = IntVector.fromArray(INTS, AXIS_KEYS, axis);
-            minimum = minimum.min(keys.sub(dots).min(keys.add(dots).add(AXIS_COUNT)));
+            IntVector dot = IntVector.fromArray(INTS, dots, firstChoice + axis).abs();
+            minimum = minimum.min(IntVector.fromArray(INTS, SQUARED_LENGTHS, axis)
+                    .sub(dot.add(dot))
+                    .lanewise(VectorOperators.LSHL, AXIS_BITS)
+                    .or(IntVector.fromArray(INTS, CHOICES, axis)));
         }
-        return minimum.reduceLanes(VectorOperators.MIN) & (ENTRY_COUNT - 1);
+        return firstChoice + (minimum.reduceLanes(VectorOperators.MIN) & (AXIS_COUNT - 1));
     }
 
-    /** Returns the dot products of one subspace with the axes from {@code axis} on. */
-    private static IntVector computeDots(int[] direction, int offset, int axis) {
-        return IntVector.fromArray(INTS, CODEBOOK, axis)
-                .mul(direction[offset])
-                .add(IntVector.fromArray(INTS, CODEBOOK, AXIS_COUNT + axis).mul(direction[offset + 1]))
-                .add(IntVector.fromArray(INTS, CODEBOOK, 2 * AXIS_COUNT + axis).mul(direction[offset + 2]))
-                .add(IntVector.fromArray(INTS, CODEBOOK, 3 * AXIS_COUNT + axis).mul(direction[offset + 3]));
+    /**
+     * Returns the best replacement for one of {@code choices}, which may be that choice. An error along the vector biases
+     * its estimate for every similar query, so it weighs more than an error in another direction.
+     */
+    private static int findCorrection(int[] dots, int[] choices) {
+        int deviation = (int) (-ESTIMATE_SLOPE * UNIT_LENGTH * UNIT_LENGTH);
+        for (int choice : choices) {
+            deviation += Math.abs(dots[choice]);
+        }
+        IntVector minimum = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+        for (int choice = 0; choice < CHOICES.length; choice += INTS.length()) {
+            int replaced = choices[choice >> AXIS_BITS];
+            int replacedDot = Math.abs(dots[replaced]);
+            IntVector dot = IntVector.fromArray(INTS, dots, choice).abs();
+            IntVector deviations = dot.add(deviation - replacedDot).lanewise(VectorOperators.ASHR, UNIT_BITS);
+            IntVector loss = IntVector.fromArray(INTS, SQUARED_LENGTHS, choice & (AXIS_COUNT - 1))
+                    .sub(dot.add(dot))
+                    .sub(SQUARED_LENGTHS[replaced & (AXIS_COUNT - 1)] - 2 * replacedDot)
+                    .add(deviations.mul(deviations).mul(DEVIATION_WEIGHT));
+            minimum = minimum.min(loss.lanewise(VectorOperators.ASHR, LOSS_SHIFT)
+                    .lanewise(VectorOperators.LSHL, CHOICE_BITS)
+                    .or(IntVector.fromArray(INTS, CHOICES, choice)));
+        }
+        return minimum.reduceLanes(VectorOperators.MIN) & (CHOICES.length - 1);
     }
 
-    private static int[] computeAxisKeys() {
-        int[] keys = new int[AXIS_COUNT];
+    private static int[] computeSquaredLengths() {
+        int[] squaredLengths = new int[AXIS_COUNT];
         for (int i = 0; i < CODEBOOK.length; i++) {
-            keys[i % AXIS_COUNT] += CODEBOOK[i] * CODEBOOK[i];
+            squaredLengths[i % AXIS_COUNT] += CODEBOOK[i] * CODEBOOK[i];
         }
-        for (int axis = 0; axis < AXIS_COUNT; axis++) {
-            keys[axis] = (keys[axis] << ENTRY_BITS) | axis;
-        }
-        return keys;
+        return squaredLengths;
     }
 }

@@ -27,13 +27,9 @@ record RowLayout(SourceRows source, EmbeddingScorer scorer, boolean usesLists) i
             // Finding a row's list costs far more than testing the row.
             candidates.retainRows(
                     startIndex,
-                    i -> source.isMatch(candidates.rows[i]) && applyListLevel(candidates, i) >= minimumLevel);
+                    i -> source.isMatch(candidates.rows[i])
+                            && candidates.limitLevel(i, scorer.computeListLevel(source, candidates.rows[i]))
+                                    >= minimumLevel);
         }
-    }
-
-    private byte applyListLevel(CandidateList candidates, int index) {
-        int listLevel = scorer.computeListLevel(source, candidates.rows[index]);
-        candidates.levels[index] = (byte) Math.min(candidates.levels[index], listLevel);
-        return candidates.levels[index];
     }
 }

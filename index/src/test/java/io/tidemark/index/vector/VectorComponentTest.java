@@ -85,7 +85,7 @@ class VectorComponentTest {
             checksum.update(MemorySegment.ofArray(Arrays.copyOf(buffer.selection.masks, 16))
                     .toArray(ValueLayout.JAVA_BYTE));
         }
-        assertThat(checksum.getValue()).isEqualTo(290735204L);
+        assertThat(checksum.getValue()).isEqualTo(3913220317L);
     }
 
     @Test

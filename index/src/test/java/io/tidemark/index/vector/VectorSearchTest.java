@@ -343,6 +343,19 @@ class VectorSearchTest {
                 .hasSize(rows.size());
     }
 
+    /** The nearest entries alone deviate by 6.6 levels. */
+    @Test
+    void estimateOfARowForItselfIsNearTheSlope() {
+        Random random = new Random(16);
+        int expectedLevel = ProductQuantizer.convertToTableSum(ProductQuantizer.ESTIMATE_SLOPE);
+        double variance = Stream.generate(() -> createVector(random, 1 + random.nextInt(60)))
+                .limit(2000)
+                .mapToDouble(vector -> Math.pow(computeLevel(vector, vector) - expectedLevel, 2))
+                .average()
+                .orElseThrow();
+        assertThat(Math.sqrt(variance)).isLessThan(3);
+    }
+
     @Test
     void zeroQueryMatchesNothing() {
         VectorRequest request = createRequest(new byte[DIMENSION_COUNT], 10).build();

@@ -14,6 +14,7 @@ import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The attribute index of up to {@link #MAX_ROW_COUNT} consecutive rows: sorted terms, their postings, and a column of
@@ -44,6 +45,11 @@ final class AttributeBlock {
     private final long columns;
     private final long postings;
     private final long termBytes;
+
+    /** A race only repeats the work: the record's final fields publish it safely. */
+    private @Nullable TermRows lastIntegerRows;
+
+    private record TermRows(int firstTerm, int endTerm, FixedBitSet rows) {}
 
     AttributeBlock(MemorySegment data, int rowCount) {
         this.data = data;
@@ -213,6 +219,26 @@ final class AttributeBlock {
         return column < columnCount && getInt(columnTerms, 2 * column) <= term ? column : -1;
     }
 
+    /**
+     * Returns the read-only rows with one of an integer field's terms in [firstTerm, endTerm). If ids roughly grow with
+     * time, different time ranges select the same terms in most blocks, so the last result is kept.
+     */
+    FixedBitSet findIntegerRows(int firstTerm, int endTerm) {
+        TermRows result = lastIntegerRows;
+        if (result == null || result.firstTerm() != firstTerm || result.endTerm() != endTerm) {
+            FixedBitSet rows = new FixedBitSet(rowCount);
+            // A row has at most one integer in a field.
+            if (getInt(POSTING_STARTS, endTerm) - getInt(POSTING_STARTS, firstTerm) == rowCount) {
+                rows.set(0, rowCount);
+            } else {
+                addRows(firstTerm, endTerm, 0, rowCount, rows, 0);
+            }
+            result = new TermRows(firstTerm, endTerm, rows);
+            lastIntegerRows = result;
+        }
+        return result.rows();
+    }
+
     /** Sets bit {@code row + bitOffset} for each row in [startRow, endRow) with a term in [firstTerm, endTerm). */
     void addRows(int firstTerm, int endTerm, int startRow, int endRow, FixedBitSet bits, int bitOffset) {
         int startPosting = getInt(POSTING_STARTS, firstTerm);
@@ -221,18 +247,6 @@ final class AttributeBlock {
             int column = findColumn(firstTerm);
             if (column >= 0) {
                 int baseTerm = getInt(columnTerms, 2 * column);
-                int columnStart = getInt(POSTING_STARTS, baseTerm);
-                boolean hasEveryRow =
-                        getInt(POSTING_STARTS, getInt(columnTerms, 2 * column + 1)) - columnStart == rowCount;
-                if (hasEveryRow && rowCount - (endPosting - startPosting) <= (endRow - startRow) / ROWS_PER_POSTING) {
-                    // Few rows fail, as in most blocks of a time range if ids grow with time.
-                    FixedBitSet rows = new FixedBitSet(rowCount);
-                    rows.set(0, rowCount);
-                    clearRows(columnStart, startPosting, rows);
-                    clearRows(endPosting, columnStart + rowCount, rows);
-                    FixedBitSet.orRange(rows, startRow, bits, startRow + bitOffset, endRow - startRow);
-                    return;
-                }
                 scanColumn(
                         data.asSlice(columns + (long) Short.BYTES * column * rowCount),
                         (short) (firstTerm - baseTerm),
@@ -254,12 +268,6 @@ final class AttributeBlock {
             if (row >= startRow && row < endRow) {
                 bits.set(row + bitOffset);
             }
-        }
-    }
-
-    private void clearRows(int startPosting, int endPosting, FixedBitSet rows) {
-        for (int index = startPosting; index < endPosting; index++) {
-            rows.clear(getPosting(index));
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ public final class AttributeIndex {
     private static final int POSTINGS_PER_ROW_READ = 512;
 
     private static final int MAX_INTEGER_FIELD_COUNT = 32;
+
+    private static final ByteString NO_MATCH_FILTER = Filter.newBuilder()
+            .setOr(Filter.Children.getDefaultInstance())
+            .build()
+            .toByteString();
 
     private static final AtomicLong NEXT_INDEX_ID = new AtomicLong();
     /** Shared by the process. Entries of closed segments reference no file, and age out. */
@@ -104,6 +110,14 @@ public final class AttributeIndex {
 
     private Matches findMatches(RowRange range, Filter filter) {
         CompiledFilter compiled = CompiledFilter.compileFilter(filter);
+        if (range.getRowCount() >= MAX_ROW_COUNT
+                && compiled.condition() instanceof Condition.IntegerRange integers
+                && !overlapsAnyBlock(integers, range)) {
+            // An old segment has no recent rows, and a new bitmap would cost more than the rest of its search.
+            return BITMAPS.get(
+                    new CacheKey(indexId, range.startRow(), NO_MATCH_FILTER),
+                    _ -> new Matches(new FixedBitSet(range.getRowCount()), 0));
+        }
         if (range.getRowCount() < MIN_CACHED_ROW_COUNT || !compiled.isRepeated()) {
             return computeMatches(range, compiled.condition());
         }
@@ -180,27 +194,54 @@ public final class AttributeIndex {
     }
 
     private void addIntegerRows(Condition.IntegerRange condition, RowRange range, FixedBitSet bits) {
-        @Nullable IntegerTerms[] fieldTerms = integerFields.get(condition.field());
-        if (fieldTerms == null) {
-            fieldTerms = new IntegerTerms[blocks.length];
-            if (integerFields.size() < MAX_INTEGER_FIELD_COUNT) {
-                integerFields.put(condition.field(), fieldTerms);
+        IntFunction<IntegerTerms> termsByBlock = findIntegerTerms(condition);
+        for (int block = range.startRow() / MAX_ROW_COUNT; block <= (range.endRow() - 1) / MAX_ROW_COUNT; block++) {
+            IntegerTerms terms = termsByBlock.apply(block);
+            int firstTerm = condition.minimum() == Long.MIN_VALUE
+                    ? terms.firstTerm()
+                    : terms.findFirstAbove(condition.minimum() - 1);
+            int endTerm = terms.findFirstAbove(condition.maximum());
+            if (firstTerm >= endTerm) {
+                continue;
+            }
+            int firstBit = block * MAX_ROW_COUNT - range.startRow();
+            int rowCount = blocks[block].getRowCount();
+            if (firstBit >= 0 && firstBit + rowCount <= bits.length()) {
+                FixedBitSet.orRange(blocks[block].findIntegerRows(firstTerm, endTerm), 0, bits, firstBit, rowCount);
+            } else {
+                addBlockRows(block, firstTerm, endTerm, range, bits);
             }
         }
+    }
+
+    private boolean overlapsAnyBlock(Condition.IntegerRange condition, RowRange range) {
+        IntFunction<IntegerTerms> termsByBlock = findIntegerTerms(condition);
         for (int block = range.startRow() / MAX_ROW_COUNT; block <= (range.endRow() - 1) / MAX_ROW_COUNT; block++) {
+            IntegerTerms terms = termsByBlock.apply(block);
+            if (terms.termCount() > 0
+                    && terms.minimum() <= condition.maximum()
+                    && condition.minimum() <= terms.maximum()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the terms of the condition's field by block. */
+    private IntFunction<IntegerTerms> findIntegerTerms(Condition.IntegerRange condition) {
+        @Nullable IntegerTerms[] cached = integerFields.get(condition.field());
+        @Nullable IntegerTerms[] fieldTerms = cached != null ? cached : new IntegerTerms[blocks.length];
+        if (cached == null && integerFields.size() < MAX_INTEGER_FIELD_COUNT) {
+            integerFields.put(condition.field(), fieldTerms);
+        }
+        return block -> {
             IntegerTerms terms = fieldTerms[block];
             if (terms == null) {
                 terms = blocks[block].findIntegerTerms(condition);
                 fieldTerms[block] = terms;
             }
-            int firstTerm = condition.minimum() == Long.MIN_VALUE
-                    ? terms.firstTerm()
-                    : terms.findFirstAbove(condition.minimum() - 1);
-            int endTerm = terms.findFirstAbove(condition.maximum());
-            if (firstTerm < endTerm) {
-                addBlockRows(block, firstTerm, endTerm, range, bits);
-            }
-        }
+            return terms;
+        };
     }
 
     private void addBlockRows(int block, int firstTerm, int endTerm, RowRange range, FixedBitSet bits) {

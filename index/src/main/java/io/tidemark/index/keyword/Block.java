@@ -53,8 +53,6 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Returns the number of <i>searched rows</i>: the leading ones that include all that {@code snapshotTs} has. */
     abstract int countSearchedRows(long snapshotTs);
 
-    abstract void findTerms(TermBatch keys, BlockTerms terms);
-
     /** Visits the searched rows that were committed after the snapshot of {@code terms}. The caller holds the monitor. */
     abstract void visitUncommittedRows(BlockTerms terms, IntConsumer visitor);
 
@@ -73,7 +71,7 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     /** Adds {@code corrections} to {@code counts}. */
     void applyCorrections(BlockTerms terms, RowCorrections corrections, CollectionCounts counts) {
         TermVector vector = new TermVector();
-        int[] frequencies = new int[terms.ordinals.length];
+        int[] frequencies = new int[terms.getTermCount()];
         for (int i = 0; i < corrections.getCount(); i++) {
             readTermVector(corrections.getRow(i), vector);
             int sign = corrections.getSign(i);

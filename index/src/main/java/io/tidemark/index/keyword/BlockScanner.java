@@ -1,163 +1,71 @@
 package io.tidemark.index.keyword;
 
-import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
-
 import io.tidemark.text.Bm25Formula;
-import java.lang.foreign.MemorySegment;
-import org.apache.lucene.util.FixedBitSet;
 
 /**
- * Finds the rows whose upper bound reaches the collector's threshold, one block at a time. Terms are taken by descending
- * idf, sparse before dense. A term is <i>essential</i> if a row can reach the threshold without any earlier term. Not
- * thread-safe.
+ * Finds the rows whose upper bound reaches the collector's threshold, one block at a time. Not thread-safe.
  *
- * <p>If the essential terms are sparse and have few postings, only their rows are candidates, and each further term
- * narrows those. Otherwise it adds all sparse terms to an array of sums, then dense terms until few rows can still reach
- * the threshold. Either way, the remaining dense terms are probed for the candidates only.
+ * <p>If the {@link PresentTerms essential terms} are sparse and have few postings, only their rows are candidates.
+ * Otherwise {@link SumScanner} finds the candidates. Either way, each remaining term then narrows them.
  */
 final class BlockScanner {
-    /** Covers float32 rounding in impacts and scores, so that a tie is never skipped. */
-    private static final double ROUNDING_MARGIN = 1 + 1e-5;
-    /** Adding a dense term to this many rows costs about as much as extracting and probing one candidate. */
-    private static final int ROWS_PER_CANDIDATE = 256;
     /** Comparing and clearing this many sums costs about as much as visiting one posting again. */
     private static final int ROWS_PER_POSTING = 10;
 
-    /** A mask with a lower share of the rows is applied to postings before they are added. */
-    private static final double SELECTIVE_SHARE = 0.125;
+    /** With this many postings for each candidate, searching the decoded list is faster than visiting its postings. */
+    private static final int POSTINGS_PER_SEARCH = 24;
 
-    /** Searching a list for one row costs about as much as reading this many of its postings. */
-    private static final int POSTINGS_PER_SEARCH = 48;
+    /** With this many, searching the list in place is faster than decoding it. */
+    private static final int POSTINGS_PER_PROBE = 128;
 
     /** Candidates are pruned only before a list with at least this many postings for each of them. */
     private static final int POSTINGS_PER_PRUNED_ROW = 8;
 
-    private static final int SAMPLE_ROWS = 2048;
-    /** The sums of this many rows stay in the L1 cache while dense terms are added. */
-    private static final int CHUNK_ROWS = 8192;
+    /** With fewer candidates or remaining terms, probing costs less than looking for duplicates. */
+    private static final int MIN_DUPLICATE_TEST_SIZE = 6;
+
     /** Without a threshold every match is a candidate, so the scan starts with a short range. */
     private static final int FIRST_RANGE_ROWS = 256;
 
     private final ScanBuffers buffers = ScanBuffers.getForThread();
+    private final int[] candidates = buffers.candidates;
     private final Bm25 bm25;
     private final HitCollector collector;
-    private final int[] termsByIdf;
-
-    // The remaining fields describe the current block.
+    private final PresentTerms present;
+    private final SumScanner sumScanner;
     private int blockIndex;
-    /** The terms that are present: {@code sparseCount} sparse ones, then the dense ones. */
-    private final int[] presentTerms;
-
-    private final int[] presentOffsets;
-    private final int[] presentWeights;
-    /** The most that the present terms from each index on can add to a sum. */
-    private final int[] remainingSums;
-
-    private int sparseCount;
-    private int presentCount;
-    private double boundPerSum;
-    private double scorePerSum;
-    private int minimumSum;
 
     BlockScanner(Bm25 bm25, int[] termsByIdf, HitCollector collector) {
         this.bm25 = bm25;
-        this.termsByIdf = termsByIdf;
         this.collector = collector;
-        presentTerms = new int[termsByIdf.length];
-        presentOffsets = new int[termsByIdf.length];
-        presentWeights = new int[termsByIdf.length];
-        remainingSums = new int[termsByIdf.length + 1];
+        present = new PresentTerms(bm25, termsByIdf);
+        sumScanner = new SumScanner(buffers, present);
     }
 
     void scanBlock(int index, QueryBlock block) {
         blockIndex = index;
-        BlockTerms terms = block.terms();
-        listPresentTerms(terms);
-        if (presentCount == 0) {
+        boolean hasPrefixRows = block.selection().getPrefixRows() != null;
+        double prefixScore = hasPrefixRows ? Bm25Formula.PREFIX_SCORE : 0;
+        if (!present.selectBlock(block.terms(), prefixScore, collector.getThreshold())) {
             return;
         }
-        FixedBitSet prefixRows = block.selection().getPrefixRows();
-        double prefixScore = prefixRows == null ? 0 : Bm25Formula.PREFIX_SCORE;
-        double sumPerScore = weighPresentTerms(terms, prefixScore);
-        int prefixSum = (int) Math.ceil(prefixScore * sumPerScore);
-        double averageLength = bm25.getAverageLength();
-        // An average length above the reference raises the frequency factor by at most their ratio.
-        double lengthRatio = averageLength / terms.block.getReferenceLength(averageLength);
-        boundPerSum = ROUNDING_MARGIN * Math.max(1, lengthRatio) / sumPerScore;
-        scorePerSum = Math.min(1, Math.sqrt(lengthRatio)) / sumPerScore;
-        updateMinimumSum();
-        if (remainingSums[0] + prefixSum < minimumSum) {
-            return;
-        }
-        RowMask mask = block.selection().getMask(terms);
-        if (prefixRows == null && presentCount == 1) {
+        RowMask mask = block.selection().getMask(block.terms());
+        if (!hasPrefixRows && present.count == 1) {
             collectFromSoleTerm(block, mask);
-        } else if (prefixRows == null && hasFewEssentialPostings(block)) {
+        } else if (!hasPrefixRows && hasFewEssentialPostings(block)) {
             collectFromPostings(block, mask);
         } else {
-            for (int sparse = 0; sparse < sparseCount; sparse++) {
-                PostingKernels.addToSums(buffers.candidates, 0, decodePostings(block, mask, sparse, 0), buffers.sums);
-            }
-            if (prefixRows != null) {
-                ImpactKernels.addConstant(prefixRows.getBits(), prefixSum, buffers.sums);
-            }
-            for (int startRow = 0, endRow; startRow < terms.rowCount; startRow = endRow) {
-                endRow = findRangeEnd(terms, startRow);
-                collectFromSums(block, mask, startRow, endRow);
-            }
+            collectFromSums(block, mask);
         }
-    }
-
-    private void listPresentTerms(BlockTerms terms) {
-        presentCount = 0;
-        for (int term : termsByIdf) {
-            if (terms.ordinals[term] >= 0 && !terms.isDense(term)) {
-                presentTerms[presentCount++] = term;
-            }
-        }
-        sparseCount = presentCount;
-        for (int term : termsByIdf) {
-            if (terms.isDense(term)) {
-                presentTerms[presentCount++] = term;
-            }
-        }
-    }
-
-    /** Scales the weights so that the highest possible score just fits in a sum, and returns the sum for a score of 1. */
-    private double weighPresentTerms(BlockTerms terms, double prefixScore) {
-        double maxScore = prefixScore;
-        for (int index = 0; index < presentCount; index++) {
-            maxScore += bm25.getIdf(presentTerms[index]);
-        }
-        double sumPerScore = (MAX_SUM - 4 * presentCount - 1) / ((1 + DenseKernels.MAX_RELATIVE_ERROR) * maxScore);
-        double factorPerIdf = sumPerScore / Bm25.MAX_IMPACT;
-        remainingSums[presentCount] = 0;
-        for (int index = presentCount - 1; index >= 0; index--) {
-            int term = presentTerms[index];
-            presentOffsets[index] = terms.postingOffsets[term];
-            presentWeights[index] = ImpactKernels.createWeight(bm25.getIdf(term) * factorPerIdf);
-            remainingSums[index] =
-                    remainingSums[index + 1] + ImpactKernels.weighImpact(terms.maxImpacts[term], presentWeights[index]);
-        }
-        return sumPerScore;
-    }
-
-    private void updateMinimumSum() {
-        minimumSum = Math.clamp((long) (collector.getThreshold() / boundPerSum), 1, MAX_SUM);
-    }
-
-    /** Returns the sum that a row needs before the present terms from {@code index} on are added. */
-    private int computeCutoff(int index) {
-        return Math.max(0, minimumSum - remainingSums[index]);
     }
 
     private boolean hasFewEssentialPostings(QueryBlock block) {
-        if (computeCutoff(sparseCount) == 0) {
+        if (present.isEssential(present.sparseCount)) {
             return false;
         }
         int postingCount = 0;
-        for (int index = 0; computeCutoff(index) == 0; index++) {
-            postingCount += block.terms().postingCounts[presentTerms[index]];
+        for (int index = 0; present.isEssential(index); index++) {
+            postingCount += present.postingCounts[index];
         }
         return postingCount <= FIRST_RANGE_ROWS + block.terms().rowCount / ROWS_PER_POSTING
                 && (collector.getThreshold() > 0 || block.estimateRows(postingCount) <= 4 * FIRST_RANGE_ROWS);
@@ -169,145 +77,133 @@ final class BlockScanner {
                 : terms.rowCount;
     }
 
-    /** Decodes a sparse term's postings to {@code start} in the buffer, and returns their end. */
-    private int decodePostings(QueryBlock block, RowMask mask, int index, int start) {
-        int end = block.terms()
-                .block
-                .decodePostings(
-                        block.terms(),
-                        presentTerms[index],
-                        presentWeights[index],
-                        bm25.getAverageLength(),
-                        buffers.candidates,
-                        start);
-        return block.matchingShare() < SELECTIVE_SHARE ? mask.retainFewCandidates(buffers.candidates, start, end) : end;
-    }
-
     /** The sum of each candidate is its impact, from which {@link CandidateScorer} can derive its frequency. */
     private void collectFromSoleTerm(QueryBlock block, RowMask mask) {
         BlockTerms terms = block.terms();
-        terms.soleTerm = presentTerms[0];
-        boundPerSum *= (double) presentWeights[0] / ImpactKernels.UNIT_WEIGHT;
-        scorePerSum *= (double) presentWeights[0] / ImpactKernels.UNIT_WEIGHT;
-        presentWeights[0] = ImpactKernels.UNIT_WEIGHT;
-        updateMinimumSum();
-        if (sparseCount == 1) {
-            int count = PostingKernels.retainSums(buffers.candidates, decodePostings(block, mask, 0, 0), minimumSum);
-            collectCandidates(block, presentCount, mask.retainCandidates(buffers.candidates, 0, count), terms.rowCount);
+        terms.soleTerm = present.queryTerms[0];
+        present.useUnitWeight(terms, collector.getThreshold());
+        if (present.sparseCount == 1) {
+            int count = present.decodePostings(block, 0, candidates, 0);
+            collectCandidates(block, 1, mask.retainCandidates(candidates, 0, count), terms.rowCount);
             return;
         }
-        for (int startRow = 0, endRow; startRow < terms.rowCount && minimumSum <= Bm25.MAX_IMPACT; startRow = endRow) {
+        SegmentBlock segmentBlock = (SegmentBlock) terms.block;
+        if (isOutranked(segmentBlock, terms)) {
+            return;
+        }
+        for (int startRow = 0, endRow; startRow < terms.rowCount && present.isEssential(0); startRow = endRow) {
             endRow = findRangeEnd(terms, startRow);
             int count = DenseKernels.listImpacts(
-                    getData(block), presentOffsets[0], startRow, endRow, minimumSum, mask, buffers.candidates);
-            collectCandidates(block, presentCount, count, endRow);
+                    segmentBlock.data, present.offsets[0], startRow, endRow, present.minimumSum, mask, candidates);
+            collectCandidates(block, 1, count, endRow);
         }
+    }
+
+    /**
+     * Returns true if the best rows of the block's only term, a dense one, lose to the hits so far. The shortest rows with
+     * a common term tie in every block, so no bound that is rounded up can skip them.
+     */
+    private boolean isOutranked(SegmentBlock block, BlockTerms terms) {
+        if (present.minimumSum < BestPostings.computeMinimumImpact(terms, terms.soleTerm)) {
+            return false;
+        }
+        BestPostings best = block.bestPostings.computeIfAbsent(
+                terms.getOrdinal(terms.soleTerm),
+                _ -> BestPostings.findPostings(block, terms, terms.soleTerm, candidates));
+        return collector.isOutranked(block, best.computeMaxScore(bm25, terms.soleTerm));
     }
 
     private void collectFromPostings(QueryBlock block, RowMask mask) {
-        int[] candidates = buffers.candidates;
-        int count = decodePostings(block, mask, 0, 0);
+        int count = present.decodeSelectedPostings(block, mask, 0, candidates, 0);
         int index = 1;
-        if (computeCutoff(1) == 0) {
-            for (; computeCutoff(index) == 0; index++) {
-                count = decodePostings(block, mask, index, count);
+        if (present.isEssential(1)) {
+            for (; present.isEssential(index); index++) {
+                count = present.decodeSelectedPostings(block, mask, index, candidates, count);
             }
-            index = addShortLists(block, mask, index, index, count);
-            count = PostingKernels.drainSums(candidates, count, computeCutoff(index), buffers.sums);
-        } else {
-            count = PostingKernels.retainSums(candidates, count, computeCutoff(1));
+            moveToSums(count);
+            for (; isShortList(index, count) && !present.rulesOutMostPostings(index); index++) {
+                present.addPostings(block, index, buffers, count);
+            }
+            count = PostingKernels.drainSums(candidates, count, present.computeCutoff(index), buffers.sums);
         }
-        count = addSparseTerms(block, mask, index, mask.retainCandidates(candidates, 0, count));
-        collectCandidates(block, sparseCount, count, block.terms().rowCount);
+        collectCandidates(block, index, mask.retainCandidates(candidates, 0, count), block.terms().rowCount);
+    }
+
+    private void collectFromSums(QueryBlock block, RowMask mask) {
+        sumScanner.startBlock(block);
+        for (int startRow = 0, endRow; startRow < block.terms().rowCount; startRow = endRow) {
+            endRow = findRangeEnd(block.terms(), startRow);
+            int count = sumScanner.findCandidates(block, mask, startRow, endRow);
+            collectCandidates(block, sumScanner.getAddedCount(), count, endRow);
+        }
+    }
+
+    /** Adds the terms from {@code firstIndex} on, and passes the remaining candidates to the collector. */
+    private void collectCandidates(QueryBlock block, int firstIndex, int candidateCount, int endRow) {
+        int count = addSparseTerms(block, firstIndex, removeOutrankedDuplicates(block, firstIndex, candidateCount));
+        for (int index = Math.max(firstIndex, present.sparseCount); index < present.count && count > 0; index++) {
+            ImpactKernels.probeDenseImpacts(
+                    PresentTerms.getData(block), present.offsets[index], present.weights[index], candidates, count);
+            count = PostingKernels.retainSums(candidates, 0, count, present.computeCutoff(index + 1));
+        }
+        if (count > 0) {
+            count = block.selection().retainEligible(block.terms(), candidates, count);
+            collector.addCandidates(blockIndex, candidates, count, present.boundPerSum, present.scorePerSum, endRow);
+            present.setThreshold(collector.getThreshold());
+        }
+    }
+
+    /**
+     * A pasted canned reply has many candidates with one text, which survive every probe. If sampled candidates share a
+     * term vector whose exact score loses, this removes all that have it. Returns how many remain.
+     */
+    private int removeOutrankedDuplicates(QueryBlock queryBlock, int firstIndex, int count) {
+        if (Math.min(count, present.count - firstIndex) < MIN_DUPLICATE_TEST_SIZE
+                || !(queryBlock.terms().block instanceof SegmentBlock block)) {
+            return count;
+        }
+        int row = block.sampleDuplicateRow(candidates, count);
+        if (row < 0
+                || queryBlock.selection().getPrefixRows() != null
+                || !collector.isOutranked(block, bm25.scoreRow(queryBlock.terms(), row, 0))) {
+            return count;
+        }
+        return block.removeDuplicates(row, candidates, count);
     }
 
     /** Adds the sparse terms from {@code firstIndex} on to candidates with positive sums. Returns how many remain. */
-    private int addSparseTerms(QueryBlock block, RowMask mask, int firstIndex, int candidateCount) {
-        int[] candidates = buffers.candidates;
+    private int addSparseTerms(QueryBlock block, int firstIndex, int candidateCount) {
         int index = firstIndex;
         int count = candidateCount;
-        while (index < sparseCount && count > 0) {
-            int postingCount = block.terms().postingCounts[presentTerms[index]];
-            if (count * POSTINGS_PER_SEARCH < postingCount
-                    && block.terms().block instanceof SegmentBlock segmentBlock) {
-                PostingKernels.probePostings(
-                        segmentBlock, presentOffsets[index], postingCount, presentWeights[index], candidates, count);
-                count = PostingKernels.retainSums(candidates, count, computeCutoff(++index));
-            } else {
-                index = addShortLists(block, mask, index, index + 1, count);
-                count = PostingKernels.drainSums(candidates, count, computeCutoff(index), buffers.sums);
+        while (index < present.sparseCount && count > 0) {
+            int postingCount = present.postingCounts[index];
+            if (postingCount < count * POSTINGS_PER_SEARCH) {
+                moveToSums(count);
+                do {
+                    present.addPostings(block, index++, buffers, count);
+                } while (isShortList(index, count));
+                count = PostingKernels.drainSums(candidates, count, present.computeCutoff(index), buffers.sums);
+                continue;
             }
+            if (postingCount > count * POSTINGS_PER_PROBE && block.terms().block instanceof SegmentBlock segmentBlock) {
+                PostingKernels.probePostings(
+                        segmentBlock, present.offsets[index], postingCount, present.weights[index], candidates, count);
+            } else {
+                int end = present.decodePostings(block, index, candidates, count);
+                PostingKernels.searchPostings(candidates, count, end, buffers.positions);
+            }
+            count = PostingKernels.retainSums(candidates, 0, count, present.computeCutoff(++index));
         }
         return count;
     }
 
-    /**
-     * Moves {@code count} postings to the sums, and adds to their rows the sparse terms from {@code firstIndex} that are
-     * too short to be worth pruning the rows for, but at least those below {@code minimumEnd}. Returns the next term's index.
-     */
-    private int addShortLists(QueryBlock block, RowMask mask, int firstIndex, int minimumEnd, int count) {
-        PostingKernels.addToSums(buffers.candidates, 0, count, buffers.sums);
-        int index = firstIndex;
-        for (;
-                index < minimumEnd
-                        || (index < sparseCount
-                                && block.terms().postingCounts[presentTerms[index]] < POSTINGS_PER_PRUNED_ROW * count);
-                index++) {
-            PostingKernels.addToPositiveSums(
-                    buffers.candidates, count, decodePostings(block, mask, index, count), buffers.sums);
-        }
-        return index;
+    private void moveToSums(int count) {
+        PostingKernels.clearSums(candidates, count, buffers.sums);
+        PostingKernels.addToSums(candidates, 0, count, buffers.sums);
     }
 
-    /** A sample at the start of the range decides how many dense terms are added to every row. */
-    private void collectFromSums(QueryBlock block, RowMask mask, int startRow, int endRow) {
-        int sampleEnd = Math.min(endRow, startRow + SAMPLE_ROWS);
-        int addedEnd = sparseCount;
-        while (addedEnd < presentCount
-                && DenseKernels.countCandidates(buffers.sums, startRow, sampleEnd, computeCutoff(addedEnd), mask)
-                        > (sampleEnd - startRow) / ROWS_PER_CANDIDATE) {
-            int count = Math.min(2, presentCount - addedEnd);
-            DenseKernels.addImpacts(
-                    getData(block), presentOffsets, presentWeights, addedEnd, count, startRow, sampleEnd, buffers.sums);
-            addedEnd += count;
-        }
-        int cutoff = computeCutoff(addedEnd);
-        int count = DenseKernels.drainCandidates(buffers, startRow, sampleEnd, cutoff, mask, 0);
-        for (int chunkStart = sampleEnd; chunkStart < endRow; chunkStart += CHUNK_ROWS) {
-            int chunkEnd = Math.min(endRow, chunkStart + CHUNK_ROWS);
-            for (int index = sparseCount; index < addedEnd; index += DenseKernels.TERMS_PER_PASS) {
-                DenseKernels.addImpacts(
-                        getData(block),
-                        presentOffsets,
-                        presentWeights,
-                        index,
-                        addedEnd - index,
-                        chunkStart,
-                        chunkEnd,
-                        buffers.sums);
-            }
-            count = DenseKernels.drainCandidates(buffers, chunkStart, chunkEnd, cutoff, mask, count);
-        }
-        collectCandidates(block, addedEnd, count, endRow);
-    }
-
-    /** Probes the dense terms from {@code firstIndex} on, and passes the remaining candidates to the collector. */
-    private void collectCandidates(QueryBlock block, int firstIndex, int candidateCount, int endRow) {
-        int count = candidateCount;
-        for (int index = firstIndex; index < presentCount && count > 0; index++) {
-            ImpactKernels.probeDenseImpacts(
-                    getData(block), presentOffsets[index], presentWeights[index], buffers.candidates, count);
-            count = PostingKernels.retainSums(buffers.candidates, count, computeCutoff(index + 1));
-        }
-        if (count > 0) {
-            count = block.selection().retainEligible(block.terms(), buffers.candidates, count);
-            collector.addCandidates(blockIndex, buffers.candidates, count, boundPerSum, scorePerSum, endRow);
-            updateMinimumSum();
-        }
-    }
-
-    /** Only a segment has dense terms. */
-    private static MemorySegment getData(QueryBlock block) {
-        return ((SegmentBlock) block.terms().block).data;
+    /** Returns true for a sparse term that has too few postings to be worth pruning {@code count} candidates first. */
+    private boolean isShortList(int index, int count) {
+        return index < present.sparseCount && present.postingCounts[index] < POSTINGS_PER_PRUNED_ROW * count;
     }
 }

@@ -45,8 +45,8 @@ final class CandidateScorer {
     /** {@code candidate} has the form that {@link ImpactKernels} defines. */
     void addCandidate(int blockIndex, int candidate) {
         blockIndexes[count] = blockIndex;
-        sums[count] = candidate & ImpactKernels.MAX_SUM;
-        rows[count++] = candidate >>> ImpactKernels.SUM_BITS;
+        sums[count] = ImpactKernels.getSum(candidate);
+        rows[count++] = ImpactKernels.getRow(candidate);
         if (count == BATCH_SIZE) {
             scoreBatch();
         }

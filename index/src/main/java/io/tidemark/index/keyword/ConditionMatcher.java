@@ -142,8 +142,8 @@ final class ConditionMatcher {
     }
 
     private static void addTermRows(BlockTerms terms, int term, FixedBitSet bits) {
-        if (terms.ordinals[term] >= 0) {
-            terms.block.addTermRows(terms.ordinals[term], bits);
+        if (terms.getOrdinal(term) >= 0) {
+            terms.block.addTermRows(terms.getOrdinal(term), bits);
         }
     }
 }

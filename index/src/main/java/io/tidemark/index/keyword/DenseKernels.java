@@ -3,21 +3,31 @@ package io.tidemark.index.keyword;
 import static io.tidemark.index.keyword.ImpactKernels.GROUP_ROWS;
 import static io.tidemark.index.keyword.ImpactKernels.HALF_GROUP_ROWS;
 import static io.tidemark.index.keyword.ImpactKernels.LANES;
+import static io.tidemark.index.keyword.ImpactKernels.ROW_BITS;
+import static io.tidemark.index.keyword.ImpactKernels.ROW_MASK;
 import static io.tidemark.index.keyword.ImpactKernels.SHORTS;
-import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.VectorSpecies;
 
 /** The SIMD loops over all rows of a range, which starts at a multiple of 64. */
 final class DenseKernels {
     static final int TERMS_PER_PASS = 4;
     static final double MAX_RELATIVE_ERROR = 0.04;
+
+    private static final VectorSpecies<Integer> INTS = SHORTS.withLanes(int.class);
+    private static final int INT_LANES = INTS.length();
+    /** Moves the first half of the lanes to the low halves of int lanes, and the second half to the high halves. */
+    private static final VectorShuffle<Short> INTERLEAVE =
+            VectorShuffle.fromOp(SHORTS, lane -> lane / 2 + lane % 2 * INT_LANES);
 
     private DenseKernels() {}
 
@@ -33,7 +43,7 @@ final class DenseKernels {
             int count,
             int startRow,
             int endRow,
-            short[] sums) {
+            int[] sums) {
         int last = first + Math.min(count, TERMS_PER_PASS) - 1;
         int weightSum = 0;
         for (int index = first; index <= last; index++) {
@@ -70,17 +80,39 @@ final class DenseKernels {
                         .add(pairs2.mul(multiplier2))
                         .add(pairs3.mul(multiplier3))
                         .sub(high.lanewise(VectorOperators.LSHL, Byte.SIZE));
-                int lowRow = group + lane;
-                int highRow = lowRow + HALF_GROUP_ROWS;
-                low.add(rounding)
+                IntVector lowSums = low.add(rounding)
                         .lanewise(LSHR, shift)
-                        .add(ShortVector.fromArray(SHORTS, sums, lowRow))
-                        .intoArray(sums, lowRow);
-                high.add(rounding)
+                        .rearrange(INTERLEAVE)
+                        .reinterpretAsInts();
+                IntVector highSums = high.add(rounding)
                         .lanewise(LSHR, shift)
-                        .add(ShortVector.fromArray(SHORTS, sums, highRow))
-                        .intoArray(sums, highRow);
+                        .rearrange(INTERLEAVE)
+                        .reinterpretAsInts();
+                // Written out, because a vector is allocated if the compiler does not inline a method that receives it.
+                int row = group + lane;
+                lowSums.lanewise(VectorOperators.LSHL, ROW_BITS)
+                        .add(IntVector.fromArray(INTS, sums, row))
+                        .intoArray(sums, row);
+                row += INT_LANES;
+                lowSums.and(~ROW_MASK).add(IntVector.fromArray(INTS, sums, row)).intoArray(sums, row);
+                row += HALF_GROUP_ROWS - INT_LANES;
+                highSums.lanewise(VectorOperators.LSHL, ROW_BITS)
+                        .add(IntVector.fromArray(INTS, sums, row))
+                        .intoArray(sums, row);
+                row += INT_LANES;
+                highSums.and(~ROW_MASK)
+                        .add(IntVector.fromArray(INTS, sums, row))
+                        .intoArray(sums, row);
             }
+        }
+    }
+
+    /** Adds {@code addend} to the sum of each row that is set in {@code words}. */
+    static void addConstant(long[] words, int addend, int[] sums) {
+        for (int row = 0; row < GROUP_ROWS * words.length; row += INT_LANES) {
+            IntVector.fromArray(INTS, sums, row)
+                    .add(addend << ROW_BITS, VectorMask.fromLong(INTS, words[row / GROUP_ROWS] >>> row))
+                    .intoArray(sums, row);
         }
     }
 
@@ -96,6 +128,10 @@ final class DenseKernels {
         short minimum = (short) (minimumImpact << Byte.SIZE);
         int count = 0;
         for (int group = startRow; group < endRow; group += GROUP_ROWS) {
+            long selected = mask.getWord(group);
+            if (selected == 0) {
+                continue;
+            }
             long bits = 0;
             for (int lane = 0; lane < HALF_GROUP_ROWS; lane += LANES) {
                 ShortVector pairs =
@@ -106,41 +142,55 @@ final class DenseKernels {
                         << lane;
                 bits |= pairs.compare(VectorOperators.UGE, minimum).toLong() << (HALF_GROUP_ROWS + lane);
             }
-            if (bits != 0) {
-                for (bits &= mask.getWord(group); bits != 0; bits &= bits - 1) {
-                    int row = group + Long.numberOfTrailingZeros(bits);
-                    candidates[count++] = (row << SUM_BITS) | ImpactKernels.readDenseImpact(data, offset, row);
-                }
+            for (bits &= selected; bits != 0; bits &= bits - 1) {
+                int row = group + Long.numberOfTrailingZeros(bits);
+                candidates[count++] =
+                        ImpactKernels.createCandidate(row, ImpactKernels.readDenseImpact(data, offset, row));
             }
         }
         return count;
     }
 
     /** Counts the rows that are in {@code mask} and whose sum reaches {@code cutoff}. */
-    static int countCandidates(short[] sums, int startRow, int endRow, int cutoff, RowMask mask) {
+    static int countCandidates(int[] sums, int startRow, int endRow, int cutoff, RowMask mask) {
         int count = 0;
         for (int group = startRow; group < endRow; group += GROUP_ROWS) {
-            count += Long.bitCount(compareGroup(sums, group, (short) cutoff) & mask.getWord(group));
+            count += Long.bitCount(compareGroup(sums, group, cutoff) & mask.getWord(group));
         }
         return count;
     }
 
-    /** Appends the rows that {@link #countCandidates} counts, clears the range's sums, and returns the new count. */
-    static int drainCandidates(ScanBuffers buffers, int startRow, int endRow, int cutoff, RowMask mask, int count) {
-        short[] sums = buffers.sums;
+    /** Appends the rows that {@link #countCandidates} counts to {@code count} candidates, and returns the new count. */
+    static int listCandidates(ScanBuffers buffers, int startRow, int endRow, int cutoff, RowMask mask, int count) {
+        int[] sums = buffers.sums;
         int[] candidates = buffers.candidates;
+        int[] groups = buffers.positions;
         int newCount = count;
-        for (int group = startRow; group < endRow; group += GROUP_ROWS) {
-            long bits = compareGroup(sums, group, (short) cutoff);
-            if (bits != 0) {
-                for (bits &= mask.getWord(group); bits != 0; bits &= bits - 1) {
-                    int row = group + Long.numberOfTrailingZeros(bits);
-                    candidates[newCount++] = (row << SUM_BITS) | sums[row];
-                }
+        for (int i = 0, groupCount = listGroups(sums, startRow, endRow, cutoff, groups); i < groupCount; i++) {
+            int group = groups[i];
+            for (long bits = compareGroup(sums, group, cutoff) & mask.getWord(group); bits != 0; bits &= bits - 1) {
+                int row = group + Long.numberOfTrailingZeros(bits);
+                candidates[newCount++] = (sums[row] & ~ROW_MASK) | row;
             }
         }
-        Arrays.fill(sums, startRow, endRow, (short) 0);
         return newCount;
+    }
+
+    /** Lists the first row of each group in which some sum reaches {@code cutoff}, and returns their number. */
+    private static int listGroups(int[] sums, int startRow, int endRow, int cutoff, int[] groups) {
+        int count = 0;
+        for (int group = startRow; group < endRow; group += GROUP_ROWS) {
+            IntVector maxima = IntVector.zero(INTS);
+            for (int lane = 0; lane < GROUP_ROWS; lane += 4 * INT_LANES) {
+                maxima = maxima.max(IntVector.fromArray(INTS, sums, group + lane))
+                        .max(IntVector.fromArray(INTS, sums, group + lane + INT_LANES))
+                        .max(IntVector.fromArray(INTS, sums, group + lane + 2 * INT_LANES))
+                        .max(IntVector.fromArray(INTS, sums, group + lane + 3 * INT_LANES));
+            }
+            groups[count] = group;
+            count += (int) (-maxima.compare(GE, cutoff << ROW_BITS).toLong() >>> 63);
+        }
+        return count;
     }
 
     private static ShortVector createMultiplier(int[] weights, int index, int last, int droppedBits) {
@@ -148,11 +198,11 @@ final class DenseKernels {
         return ShortVector.broadcast(SHORTS, (short) -(-weight >> droppedBits));
     }
 
-    private static long compareGroup(short[] sums, int index, short cutoff) {
+    private static long compareGroup(int[] sums, int group, int cutoff) {
         long bits = 0;
-        for (int lane = 0; lane < GROUP_ROWS; lane += LANES) {
-            bits |= ShortVector.fromArray(SHORTS, sums, index + lane)
-                            .compare(GE, cutoff)
+        for (int lane = 0; lane < GROUP_ROWS; lane += INT_LANES) {
+            bits |= IntVector.fromArray(INTS, sums, group + lane)
+                            .compare(GE, cutoff << ROW_BITS)
                             .toLong()
                     << lane;
         }

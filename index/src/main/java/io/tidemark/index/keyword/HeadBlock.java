@@ -163,17 +163,14 @@ final class HeadBlock extends Block {
         return row;
     }
 
-    @Override
     synchronized void findTerms(TermBatch keys, BlockTerms terms) {
         invertRows();
-        dictionary.findTerms(keys, terms.ordinals);
+        dictionary.findTerms(keys, keys.ordinals);
         for (int term = 0; term < keys.count; term++) {
-            terms.postingOffsets[term] = terms.ordinals[term] < 0 ? 0 : postings.getStart(terms.ordinals[term]);
-        }
-        for (int term = 0; term < keys.count; term++) {
-            if (terms.ordinals[term] >= 0) {
-                terms.postingCounts[term] = postings.countPostings(terms.ordinals[term], terms.rowCount);
-                terms.maxImpacts[term] = Bm25.MAX_IMPACT;
+            int ordinal = keys.ordinals[term];
+            if (ordinal >= 0) {
+                int postingCount = postings.countPostings(ordinal, terms.rowCount);
+                terms.setTerm(term, ordinal, postings.getStart(ordinal), postingCount, Bm25.MAX_IMPACT);
             }
         }
     }
@@ -205,13 +202,13 @@ final class HeadBlock extends Block {
     synchronized int decodePostings(
             BlockTerms terms, int term, int weight, double averageLength, int[] output, int start) {
         postings.decodePostings(
-                terms.postingOffsets[term],
-                terms.postingCounts[term],
+                terms.getPostingOffset(term),
+                terms.getPostingCount(term),
                 weight,
                 (float) (1 / averageLength),
                 output,
                 start);
-        return start + terms.postingCounts[term];
+        return start + terms.getPostingCount(term);
     }
 
     @Override

@@ -93,11 +93,9 @@ final class HeadPostings {
                     .reinterpretAsInts()
                     .add(1)
                     .blend(Bm25.MAX_IMPACT, counts.eq(SATURATED_FREQUENCY));
-            impacts.mul(weight)
-                    .add(0xFF)
-                    .lanewise(VectorOperators.LSHR, Byte.SIZE)
-                    .or(lanes.lanewise(VectorOperators.LSHR, Character.SIZE)
-                            .lanewise(VectorOperators.LSHL, ImpactKernels.SUM_BITS))
+            impacts.mul(weight << Byte.SIZE)
+                    .add(ImpactKernels.ROW_MASK)
+                    .bitwiseBlend(lanes.lanewise(VectorOperators.LSHR, Character.SIZE), ImpactKernels.ROW_MASK)
                     .intoArray(output, start + i);
         }
     }

@@ -1,6 +1,6 @@
 package io.tidemark.index.keyword;
 
-import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
+import static io.tidemark.index.keyword.ImpactKernels.getSum;
 
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.SearchAfter;
@@ -83,7 +83,7 @@ final class HitCollector {
         if (isPredicting) {
             float afterScore = after == null ? Float.POSITIVE_INFINITY : after.getScore();
             for (int i = 0; i < candidateCount; i++) {
-                int sum = candidates[i] & MAX_SUM;
+                int sum = getSum(candidates[i]);
                 if (sum * boundPerSum < afterScore) {
                     estimator.addScore((float) (sum * scorePerSum));
                 }
@@ -94,7 +94,7 @@ final class HitCollector {
         }
         float threshold = getThreshold();
         for (int i = 0; i < candidateCount; i++) {
-            float bound = (float) ((candidates[i] & MAX_SUM) * boundPerSum);
+            float bound = (float) (getSum(candidates[i]) * boundPerSum);
             bounds[count] = bound;
             blockIndexes[count] = blockIndex;
             buffered[count] = candidates[i];
@@ -116,6 +116,16 @@ final class HitCollector {
         scoreRange(firstBound, Float.POSITIVE_INFINITY);
         scoreRange(getThreshold(), firstBound);
         count = 0;
+    }
+
+    /** Returns true if no row of {@code block}, whose scores are at most {@code maxScore}, can be a hit. */
+    boolean isOutranked(SegmentBlock block, float maxScore) {
+        if (count >= hitCount) {
+            scoreCandidates();
+        }
+        // The first row has the lowest id.
+        int row = block.toSourceRow(0);
+        return !topHits.isCompetitive(maxScore, block.rows, row) && !topHits.isOnEarlierPage(maxScore, block.rows, row);
     }
 
     /** Returns true if no skipped row can be a hit. Call it after {@link #scoreCandidates()}. */

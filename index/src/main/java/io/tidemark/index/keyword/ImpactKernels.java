@@ -5,7 +5,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import jdk.incubator.vector.ShortVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -13,13 +12,14 @@ import jdk.incubator.vector.VectorSpecies;
  * The inner loops, over one 15-bit sum of weighted impacts for each row. All rounding is upwards.
  *
  * <p>A dense term is stored in groups of 64 rows, as 32 shorts: rows 0 to 31 in the low bytes and rows 32 to 63 in the
- * high bytes. A mask and a shift then widen it with any vector size. A <i>candidate</i> is {@code row << 15 | sum}, and
+ * high bytes. A mask and a shift then widen it with any vector size. A <i>candidate</i> is {@code sum << 16 | row}, and
  * a <i>weight</i> is a multiplier with 8 fractional bits.
  */
 final class ImpactKernels {
     static final int GROUP_ROWS = 64;
-    static final int SUM_BITS = 15;
-    static final int MAX_SUM = (1 << SUM_BITS) - 1;
+    static final int ROW_BITS = 16;
+    static final int ROW_MASK = (1 << ROW_BITS) - 1;
+    static final int MAX_SUM = Short.MAX_VALUE;
 
     /** The weight that multiplies by 1. */
     static final int UNIT_WEIGHT = 1 << Byte.SIZE;
@@ -31,6 +31,18 @@ final class ImpactKernels {
     static final int LANES = SHORTS.length();
 
     private ImpactKernels() {}
+
+    static int createCandidate(int row, int sum) {
+        return (sum << ROW_BITS) | row;
+    }
+
+    static int getRow(int candidate) {
+        return candidate & ROW_MASK;
+    }
+
+    static int getSum(int candidate) {
+        return candidate >>> ROW_BITS;
+    }
 
     static int roundUpToGroup(int rowCount) {
         return (rowCount + GROUP_ROWS - 1) & -GROUP_ROWS;
@@ -58,18 +70,6 @@ final class ImpactKernels {
         return data.get(ValueLayout.JAVA_BYTE, offset + getDenseIndex(row)) & 0xFF;
     }
 
-    /** Adds {@code addend} to the sum of each row that is set in {@code words}. */
-    static void addConstant(long[] words, int addend, short[] sums) {
-        for (int index = 0; index < words.length; index++) {
-            for (int lane = 0; lane < GROUP_ROWS; lane += LANES) {
-                int row = GROUP_ROWS * index + lane;
-                ShortVector.fromArray(SHORTS, sums, row)
-                        .add((short) addend, VectorMask.fromLong(SHORTS, words[index] >>> lane))
-                        .intoArray(sums, row);
-            }
-        }
-    }
-
     /** Sets the bits of a dense term's rows, one word for each group. */
     static void addDenseRows(MemorySegment data, long offset, long[] words) {
         for (int word = 0; word < words.length; word++) {
@@ -92,7 +92,7 @@ final class ImpactKernels {
 
     static void probeDenseImpacts(MemorySegment data, long offset, int weight, int[] candidates, int count) {
         for (int i = 0; i < count; i++) {
-            candidates[i] += weighImpact(readDenseImpact(data, offset, candidates[i] >>> SUM_BITS), weight);
+            candidates[i] += weighImpact(readDenseImpact(data, offset, getRow(candidates[i])), weight) << ROW_BITS;
         }
     }
 }

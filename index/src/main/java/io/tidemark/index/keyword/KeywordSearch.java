@@ -76,7 +76,7 @@ public final class KeywordSearch {
         CollectionCounts counts = new CollectionCounts(termCount);
         for (SourceTerms source : sources) {
             for (BlockTerms terms : source.blocks()) {
-                counts.prefetchResult += terms.block.liveCounts.prefetchFrequencies(terms.ordinals);
+                counts.prefetchResult += terms.block.liveCounts.prefetchFrequencies(terms);
             }
         }
         for (SourceTerms source : sources) {

@@ -61,12 +61,12 @@ final class LiveCounts {
         }
     }
 
-    /** Loads the counters of {@code ordinals} into the CPU cache without the monitor, and returns an arbitrary value. */
-    int prefetchFrequencies(int[] ordinals) {
+    /** Loads the counters of {@code terms} into the CPU cache without the monitor, and returns an arbitrary value. */
+    int prefetchFrequencies(BlockTerms terms) {
         char[] frequencies = subtractedFrequencies;
         int sum = 0;
-        for (int i = 0; i < ordinals.length && frequencies.length > 0; i++) {
-            sum += frequencies[Math.min(Math.max(0, ordinals[i]), frequencies.length - 1)];
+        for (int i = 0; i < terms.getTermCount() && frequencies.length > 0; i++) {
+            sum += frequencies[Math.min(Math.max(0, terms.getOrdinal(i)), frequencies.length - 1)];
         }
         return sum;
     }
@@ -80,7 +80,7 @@ final class LiveCounts {
             subtractEndedRows(block, terms.endedCount);
             boolean hasLaterEnds = lastSubtractedIndex >= terms.endedCount;
             for (int i = 0; i < count; i++) {
-                int row = candidates[i] >>> ImpactKernels.SUM_BITS;
+                int row = ImpactKernels.getRow(candidates[i]);
                 int hiddenBit = getSubtractedBit(row);
                 if (hasUncommittedRows || (hasLaterEnds && hiddenBit != 0)) {
                     hiddenBit = block.rows.isVisible(block.toSourceRow(row), terms.snapshotTs) ? 0 : 1;
@@ -98,10 +98,10 @@ final class LiveCounts {
         subtractEndedRows(block, endedCount);
         counts.documentCount += terms.rowCount - subtractedCount;
         counts.totalLength += block.sumLengths(terms.rowCount) - subtractedLength;
-        for (int term = 0; term < terms.ordinals.length; term++) {
-            int ordinal = terms.ordinals[term];
+        for (int term = 0; term < terms.getTermCount(); term++) {
+            int ordinal = terms.getOrdinal(term);
             if (ordinal >= 0) {
-                counts.documentFrequencies[term] += terms.postingCounts[term]
+                counts.documentFrequencies[term] += terms.getPostingCount(term)
                         - (ordinal < subtractedFrequencies.length ? subtractedFrequencies[ordinal] : 0);
             }
         }

@@ -1,19 +1,22 @@
 package io.tidemark.index.keyword;
 
-import static io.tidemark.index.keyword.ImpactKernels.MAX_SUM;
-import static io.tidemark.index.keyword.ImpactKernels.SUM_BITS;
+import static io.tidemark.index.keyword.ImpactKernels.ROW_BITS;
+import static io.tidemark.index.keyword.ImpactKernels.ROW_MASK;
+import static io.tidemark.index.keyword.ImpactKernels.createCandidate;
+import static io.tidemark.index.keyword.ImpactKernels.getRow;
 import static io.tidemark.index.keyword.ImpactKernels.readPosting;
 import static io.tidemark.index.keyword.ImpactKernels.weighImpact;
 import static io.tidemark.index.keyword.SegmentBlock.POSTING_BYTES;
-import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
@@ -29,6 +32,9 @@ final class PostingKernels {
     /** An array of postings needs this many further elements, which SIMD loops may read or overwrite. */
     static final int PADDING = INTS.length();
 
+    /** AVX2, AVX-512 and SVE compress lanes in hardware; with 128-bit vectors it is a slow library loop. */
+    private static final boolean HAS_COMPRESS = INTS.vectorBitSize() >= 256;
+
     private PostingKernels() {}
 
     /** Decodes a list to {@code start} in {@code postings}, and returns its end. */
@@ -41,64 +47,93 @@ final class PostingKernels {
                     .rearrange(SPREAD)
                     .reinterpretAsInts();
             lanes.lanewise(LSHR, 24)
-                    .mul(weight)
-                    .add(0xFF)
-                    .lanewise(LSHR, Byte.SIZE)
-                    .or(lanes.and(0xFFFF).lanewise(LSHL, SUM_BITS))
+                    .mul(weight << Byte.SIZE)
+                    .add(ROW_MASK)
+                    .bitwiseBlend(lanes, ROW_MASK)
                     .intoArray(postings, start + index);
         }
         for (; index < count; index++) {
             int posting = readPosting(data, offset, index);
-            postings[start + index] = ((posting & 0xFFFF) << SUM_BITS) | weighImpact(getImpact(posting), weight);
+            postings[start + index] = createCandidate(getRow(posting), weighImpact(getImpact(posting), weight));
         }
         return start + count;
     }
 
-    /** Retains those of {@code count} postings or candidates that reach {@code cutoff}, and returns their number. */
-    static int retainSums(int[] postings, int count, int cutoff) {
-        int retainedCount = 0;
-        for (int start = 0; start < count; start += INTS.length()) {
-            long lanes = IntVector.fromArray(INTS, postings, start)
-                    .and(MAX_SUM)
-                    .compare(VectorOperators.GE, cutoff)
-                    .toLong();
-            if (count - start < INTS.length()) {
-                lanes &= (1L << (count - start)) - 1;
-            }
-            for (; lanes != 0; lanes &= lanes - 1) {
-                postings[retainedCount++] = postings[start + Long.numberOfTrailingZeros(lanes)];
-            }
+    /** Retains the postings or candidates in [start, end) that reach {@code cutoff}, and returns their new end. */
+    static int retainSums(int[] postings, int start, int end, int cutoff) {
+        int newEnd = start;
+        int index = start;
+        for (; index < end - INTS.length(); index += INTS.length()) {
+            newEnd = retainLanes(postings, index, -1, cutoff << ROW_BITS, newEnd);
         }
-        return retainedCount;
+        return retainLanes(postings, index, ~(-1L << (end - index)), cutoff << ROW_BITS, newEnd);
     }
 
-    static void addToSums(int[] postings, int start, int end, short[] sums) {
+    /** Copies the {@code validLanes} at {@code index} that reach {@code minimum} to {@code end}, and returns the new end. */
+    private static int retainLanes(int[] postings, int index, long validLanes, int minimum, int end) {
+        IntVector group = IntVector.fromArray(INTS, postings, index);
+        VectorMask<Integer> retained = group.compare(VectorOperators.GE, minimum);
+        long lanes = retained.toLong() & validLanes;
+        if (HAS_COMPRESS) {
+            group.compress(retained).intoArray(postings, end);
+            return end + Long.bitCount(lanes);
+        }
+        int newEnd = end;
+        for (; lanes != 0; lanes &= lanes - 1) {
+            postings[newEnd++] = postings[index + Long.numberOfTrailingZeros(lanes)];
+        }
+        return newEnd;
+    }
+
+    /**
+     * Adds whole postings, which takes three instructions each. Their row bits can carry 1 into the sum, which remains an
+     * upper bound. Masking with the array's length extracts the row and removes the bounds check.
+     */
+    static void addToSums(int[] postings, int start, int end, int[] sums) {
         for (int i = start; i < end; i++) {
-            int row = postings[i] >>> SUM_BITS;
-            sums[row] = (short) (sums[row] + (postings[i] & MAX_SUM));
+            int posting = postings[i];
+            sums[posting & (sums.length - 1)] += posting;
         }
     }
 
-    static void addToPositiveSums(int[] postings, int start, int end, short[] sums) {
-        for (int i = start; i < end; i++) {
-            int row = postings[i] >>> SUM_BITS;
-            if (sums[row] != 0) {
-                sums[row] = (short) (sums[row] + (postings[i] & MAX_SUM));
-            }
+    static void clearSums(int[] postings, int count, int[] sums) {
+        for (int i = 0; i < count; i++) {
+            sums[postings[i] & (sums.length - 1)] = 0;
         }
     }
 
     /**
-     * Clears the sums of the rows of {@code count} postings, and replaces the postings with the distinct candidates that
-     * reach a positive {@code cutoff}. Returns their number.
+     * Replaces {@code count} postings with the distinct candidates among their rows whose sums reach a positive {@code
+     * cutoff}. Returns their number.
      */
-    static int drainSums(int[] postings, int count, int cutoff, short[] sums) {
+    static int drainSums(int[] postings, int count, int cutoff, int[] sums) {
         for (int i = 0; i < count; i++) {
-            int row = postings[i] >>> SUM_BITS;
-            postings[i] = (row << SUM_BITS) | sums[row];
+            int row = postings[i] & (sums.length - 1);
+            postings[i] = (sums[row] & ~ROW_MASK) | row;
             sums[row] = 0;
         }
-        return retainSums(postings, count, cutoff);
+        return retainSums(postings, 0, count, cutoff);
+    }
+
+    /**
+     * Adds the postings in [count, end) to the {@code count} candidates before them. The binary searches have no branches
+     * and advance together, so that their loads overlap.
+     */
+    static void searchPostings(int[] candidates, int count, int end, int[] positions) {
+        if (end == count) {
+            return;
+        }
+        Arrays.fill(positions, 0, count, count);
+        for (int width = end - count; width > 1; width -= width >>> 1) {
+            int step = width >>> 1;
+            for (int i = 0; i < count; i++) {
+                positions[i] += step & ~((getRow(candidates[i]) - getRow(candidates[positions[i] + step])) >> 31);
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            int posting = candidates[positions[i]];
+            candidates[i] += posting & ~ROW_MASK & ((getRow(posting ^ candidates[i]) - 1) >> 31);
+        }
     }
 
     /** Adds a long list to a few candidates by searching it, from a position that assumes evenly spread rows. */
@@ -111,15 +146,16 @@ final class PostingKernels {
         for (int step = 0; step < 2; step++) {
             for (int i = 0; i < count; i++) {
                 int knownRow = step == 0 ? 0 : readPosting(data, offset, positions[i]) & 0xFFFF;
-                int distance = (int) (((candidates[i] >>> SUM_BITS) - knownRow) * postingsPerRow);
+                int distance = (int) ((getRow(candidates[i]) - knownRow) * postingsPerRow);
                 positions[i] = Math.clamp(positions[i] + (long) distance, 0, postingCount - 1);
                 prefetcher.addRange(data, offset + POSTING_BYTES * (positions[i] - 8L), 16 * POSTING_BYTES);
             }
             prefetcher.loadLines();
         }
         for (int i = 0; i < count; i++) {
-            candidates[i] += weighImpact(
-                    findImpact(data, offset, postingCount, candidates[i] >>> SUM_BITS, positions[i]), weight);
+            candidates[i] +=
+                    weighImpact(findImpact(data, offset, postingCount, getRow(candidates[i]), positions[i]), weight)
+                            << ROW_BITS;
         }
     }
 

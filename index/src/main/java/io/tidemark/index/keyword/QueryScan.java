@@ -43,17 +43,12 @@ final class QueryScan {
 
     private void scanBlocks() {
         BlockScanner scanner = new BlockScanner(bm25, termsByIdf, collector);
-        try {
-            for (int blockIndex = 0, prefetchedEnd = 0; blockIndex < blocks.size(); blockIndex++) {
-                if (blockIndex == prefetchedEnd) {
-                    prefetchedEnd = prefetchBlocks(blockIndex);
-                }
-                scanner.scanBlock(blockIndex, blocks.get(blockIndex));
-                collector.finishBlock(blockIndex);
+        for (int blockIndex = 0, prefetchedEnd = 0; blockIndex < blocks.size(); blockIndex++) {
+            if (blockIndex == prefetchedEnd) {
+                prefetchedEnd = prefetchBlocks(blockIndex);
             }
-        } catch (RuntimeException | Error e) {
-            ScanBuffers.discardForThread();
-            throw e;
+            scanner.scanBlock(blockIndex, blocks.get(blockIndex));
+            collector.finishBlock(blockIndex);
         }
         collector.scoreCandidates();
     }
@@ -79,11 +74,11 @@ final class QueryScan {
         double missingScore = Bm25.MAX_IMPACT * collector.getThreshold();
         for (int rank = termsByIdf.length - 1; rank >= 0; rank--) {
             int term = termsByIdf[rank];
-            missingScore -= bm25.getIdf(term) * terms.maxImpacts[term];
-            int listBytes = terms.isDense(term) ? 0 : SegmentBlock.POSTING_BYTES * terms.postingCounts[term];
+            missingScore -= bm25.getIdf(term) * terms.getMaxImpact(term);
+            int listBytes = terms.isDense(term) ? 0 : SegmentBlock.POSTING_BYTES * terms.getPostingCount(term);
             if (listBytes > 0 && (missingScore <= 0 || (rank > 0 && listBytes <= MAX_PREFETCHED_LIST_BYTES))) {
                 prefetcher.addRange(
-                        block.data, terms.postingOffsets[term], Math.min(MAX_PREFETCHED_LIST_BYTES, listBytes));
+                        block.data, terms.getPostingOffset(term), Math.min(MAX_PREFETCHED_LIST_BYTES, listBytes));
                 byteCount += listBytes + Prefetcher.LINE_BYTES;
             }
         }

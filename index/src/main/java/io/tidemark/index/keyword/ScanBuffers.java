@@ -1,22 +1,23 @@
 package io.tidemark.index.keyword;
 
-/** One thread's memory for scanning a block. */
+/** One thread's memory for scanning a block. Its contents are arbitrary between uses. */
 final class ScanBuffers {
     private static final int CAPACITY = Block.MAX_ROW_COUNT + 1;
     private static final ThreadLocal<ScanBuffers> BUFFERS = ThreadLocal.withInitial(ScanBuffers::new);
 
-    /** All 0 between blocks. */
-    final short[] sums = new short[CAPACITY];
+    /** By row. An element has the form of a candidate, with arbitrary row bits. */
+    final int[] sums = new int[CAPACITY];
 
     /** Holds a block's candidates or essential postings, and any one postings list after them. */
     final int[] candidates = new int[2 * CAPACITY + PostingKernels.PADDING];
 
+    /** One element for each candidate that is searched in a much longer list, or for each group of rows. */
+    final int[] positions = new int[CAPACITY / 4];
+
+    /** Stored so that the compiler cannot remove the loads. */
+    long prefetchResult;
+
     static ScanBuffers getForThread() {
         return BUFFERS.get();
-    }
-
-    /** Discards the calling thread's buffers after a failure, which may have left sums that are not 0. */
-    static void discardForThread() {
-        BUFFERS.remove();
     }
 }

@@ -2,10 +2,13 @@ package io.tidemark.index.keyword;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.google.common.primitives.Ints;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -39,10 +42,15 @@ final class SegmentBlock extends Block {
     /** Reading one term vector costs about as much as reading this many postings. */
     private static final int POSTINGS_PER_TERM_VECTOR = 128;
 
+    private static final int DUPLICATE_SAMPLE_SIZE = 6;
+
     private static final AtomicLong NEXT_BLOCK_ID = new AtomicLong();
 
     /** Unique in the process. */
     final long blockId = NEXT_BLOCK_ID.getAndIncrement();
+
+    /** By the ordinal of a dense term, filled on first use. */
+    final Map<Integer, BestPostings> bestPostings = new ConcurrentHashMap<>();
 
     final MemorySegment data;
     private final int startRow;
@@ -149,6 +157,33 @@ final class SegmentBlock extends Block {
         return data.get(INT, rowsStart + (long) Long.BYTES * row);
     }
 
+    /** Returns a row whose term vector occurs twice in a sample of {@code count} candidates, or -1. */
+    int sampleDuplicateRow(int[] candidates, int count) {
+        int[] keys = new int[Math.min(count, DUPLICATE_SAMPLE_SIZE)];
+        int stride = count / keys.length;
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = getTermVectorKey(ImpactKernels.getRow(candidates[i * stride]));
+        }
+        for (int i = 0; i < keys.length; i++) {
+            if (Ints.indexOf(keys, keys[i]) < i) {
+                return ImpactKernels.getRow(candidates[i * stride]);
+            }
+        }
+        return -1;
+    }
+
+    /** Removes those of {@code count} candidates that share the term vector of {@code row}. Returns how many remain. */
+    int removeDuplicates(int row, int[] candidates, int count) {
+        int key = getTermVectorKey(row);
+        int retainedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int candidate = candidates[i];
+            candidates[retainedCount] = candidate;
+            retainedCount += -(getTermVectorKey(ImpactKernels.getRow(candidate)) ^ key) >>> 31;
+        }
+        return retainedCount;
+    }
+
     void prefetchRow(int row, Prefetcher prefetcher) {
         prefetcher.addLine(data, rowsStart + (long) Long.BYTES * row);
     }
@@ -188,11 +223,11 @@ final class SegmentBlock extends Block {
         }
     }
 
-    /** Follows {@link #prefetchSlots}. It queues each term's likely record, and keeps that slot in {@code terms}. */
-    void prefetchRecords(TermBatch keys, BlockTerms terms, Prefetcher prefetcher) {
+    /** Follows {@link #prefetchSlots}. It queues each term's likely record, and keeps its slot in {@code slots}. */
+    void prefetchRecords(TermBatch keys, int[] slots, int firstIndex, Prefetcher prefetcher) {
         for (int term = 0; term < keys.count; term++) {
             int slot = findSlot(keys.hashes[term], TermBatch.getFirstSlot(keys.hashes[term], slotCount));
-            terms.ordinals[term] = slot;
+            slots[firstIndex + term] = slot;
             long record = readSlot(slot) >>> Integer.SIZE;
             prefetcher.addLine(data, record);
             prefetcher.addLine(data, record + RECORD_HEADER_BYTES + 2 * Long.BYTES);
@@ -200,23 +235,19 @@ final class SegmentBlock extends Block {
     }
 
     /** Follows {@link #prefetchRecords}. */
-    @Override
-    void findTerms(TermBatch keys, BlockTerms terms) {
+    void findTerms(TermBatch keys, int[] slots, int firstIndex, BlockTerms terms) {
         for (int term = 0; term < keys.count; term++) {
-            int slot = terms.ordinals[term];
+            int slot = slots[firstIndex + term];
             long value = readSlot(slot);
             while (value != 0 && !hasBytes(value >>> Integer.SIZE, keys, term)) {
                 slot = findSlot(keys.hashes[term], TermBatch.getNextSlot(slot, slotCount));
                 value = readSlot(slot);
             }
-            terms.ordinals[term] = value == 0 ? -1 : (int) value >>> Byte.SIZE;
             if (value != 0) {
                 int record = (int) (value >>> Integer.SIZE);
                 int counts = data.get(INT, record + (long) Integer.BYTES);
-                terms.postingCounts[term] = counts & 0xFFFF;
-                terms.maxImpacts[term] = counts >>> Character.SIZE;
-                terms.postingOffsets[term] =
-                        record + RECORD_HEADER_BYTES + Long.BYTES * TermBatch.countWords(keys.byteCounts[term]);
+                int offset = record + RECORD_HEADER_BYTES + Long.BYTES * TermBatch.countWords(keys.byteCounts[term]);
+                terms.setTerm(term, (int) value >>> Byte.SIZE, offset, counts & 0xFFFF, counts >>> Character.SIZE);
             }
         }
     }
@@ -267,7 +298,8 @@ final class SegmentBlock extends Block {
     @Override
     void applyCorrections(BlockTerms terms, RowCorrections corrections, CollectionCounts counts) {
         long cost = rowCount / 16;
-        for (int postingCount : terms.postingCounts) {
+        for (int term = 0; term < terms.getTermCount(); term++) {
+            int postingCount = terms.getPostingCount(term);
             cost += isDense(postingCount, rowCount) ? corrections.getCount() : postingCount;
         }
         if (cost > (long) POSTINGS_PER_TERM_VECTOR * corrections.getCount()) {
@@ -280,16 +312,16 @@ final class SegmentBlock extends Block {
             signs[row] = (byte) corrections.getSign(i);
             counts.totalLength += (long) signs[row] * getLength(row);
         }
-        for (int term = 0; term < terms.ordinals.length; term++) {
-            int offset = terms.postingOffsets[term];
+        for (int term = 0; term < terms.getTermCount(); term++) {
+            int offset = terms.getPostingOffset(term);
             int sum = 0;
-            if (isDense(terms.postingCounts[term], rowCount)) {
+            if (isDense(terms.getPostingCount(term), rowCount)) {
                 for (int i = 0; i < corrections.getCount(); i++) {
                     int impact = ImpactKernels.readDenseImpact(data, offset, corrections.getRow(i));
                     sum += corrections.getSign(i) * Integer.signum(impact);
                 }
             } else {
-                for (int i = 0; i < terms.postingCounts[term]; i++) {
+                for (int i = 0; i < terms.getPostingCount(term); i++) {
                     sum += signs[ImpactKernels.readPosting(data, offset, i) & 0xFFFF];
                 }
             }
@@ -305,7 +337,7 @@ final class SegmentBlock extends Block {
     @Override
     int decodePostings(BlockTerms terms, int term, int weight, double averageLength, int[] output, int start) {
         return PostingKernels.decodePostings(
-                data, terms.postingOffsets[term], terms.postingCounts[term], weight, output, start);
+                data, terms.getPostingOffset(term), terms.getPostingCount(term), weight, output, start);
     }
 
     /** Loads the start of the records of {@code count} ordinals into the CPU cache. */

@@ -44,15 +44,15 @@ final class SourceFilter implements RowSelection {
      */
     void addBlock(BlockTerms terms, List<QueryBlock> blocks) {
         double share = matchingShare;
-        if (bits != null && matchingShare >= MIN_SAMPLED_SHARE && terms.rowCount < bits.length()) {
+        if (bits != null && terms.rowCount < bits.length()) {
             // Matches are often clustered, as those of a time range are if ids grow with time.
             RowMask mask = getMask(terms);
-            share = mask.sampleShare(SAMPLE_STRIDE);
-            if (share == 0) {
-                share = mask.sampleShare(1);
-                if (share == 0) {
-                    return;
-                }
+            if (mask.hasOnlyEmptyWords()) {
+                return;
+            }
+            if (matchingShare >= MIN_SAMPLED_SHARE) {
+                share = mask.sampleShare(SAMPLE_STRIDE);
+                share = share > 0 ? share : mask.sampleShare(1);
             }
         }
         blocks.add(new QueryBlock(terms, this, share));
@@ -73,7 +73,7 @@ final class SourceFilter implements RowSelection {
         }
         int retainedCount = 0;
         for (int i = 0; i < visibleCount; i++) {
-            if (filter.test(terms.block.toSourceRow(candidates[i] >>> ImpactKernels.SUM_BITS))) {
+            if (filter.test(terms.block.toSourceRow(ImpactKernels.getRow(candidates[i])))) {
                 candidates[retainedCount++] = candidates[i];
             }
         }

@@ -25,13 +25,13 @@ record SourceTerms(Source<KeywordIndex> source, List<BlockTerms> blocks) {
                 }
                 int endedCount = source.rows().countEndedRows(snapshotTs);
                 source.index().distributeEndedRows(endedCount);
-                List<BlockTerms> blockTerms = new ArrayList<>(blocks.size());
-                for (Block block : blocks) {
-                    blockTerms.add(new BlockTerms(block, snapshotTs, endedCount, terms.size()));
-                }
-                if (blocks.size() >= TermLookup.MIN_CACHED_BLOCK_COUNT && source.index() instanceof SegmentIndex) {
-                    TermLookup.findCachedTerms(terms, blockTerms);
-                } else {
+                boolean isCached =
+                        blocks.size() >= TermLookup.MIN_CACHED_BLOCK_COUNT && source.index() instanceof SegmentIndex;
+                int[][] results = isCached
+                        ? TermLookup.findCachedTerms(terms, blocks)
+                        : BlockTerms.allocateResults(terms.size(), blocks.size());
+                List<BlockTerms> blockTerms = BlockTerms.createForBlocks(blocks, snapshotTs, endedCount, results);
+                if (!isCached) {
                     uncachedBlocks.addAll(blockTerms);
                 }
                 sources.add(new SourceTerms(source, blockTerms));

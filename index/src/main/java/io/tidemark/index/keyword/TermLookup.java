@@ -17,7 +17,6 @@ final class TermLookup {
     /** With fewer blocks, the lookups are about as fast as the cache. */
     static final int MIN_CACHED_BLOCK_COUNT = 16;
 
-    private static final int INTS_PER_BLOCK = 3;
     private static final int ENTRY_OVERHEAD_BYTES = 192;
 
     /** Shared by the process. Entries of closed segments reference no file, and age out. */
@@ -36,6 +35,7 @@ final class TermLookup {
     static void findTerms(TermBatch keys, List<BlockTerms> blocks) {
         Prefetcher prefetcher = Prefetcher.getForThread();
         int batchSize = 1 + LOOKUPS_PER_BATCH / Math.max(1, keys.count);
+        int[] slots = new int[Math.min(batchSize, blocks.size()) * keys.count];
         for (int start = 0; start < blocks.size(); start += batchSize) {
             int end = Math.min(blocks.size(), start + batchSize);
             for (int i = start; i < end; i++) {
@@ -46,19 +46,26 @@ final class TermLookup {
             prefetcher.loadLines();
             for (int i = start; i < end; i++) {
                 if (blocks.get(i).block instanceof SegmentBlock block) {
-                    block.prefetchRecords(keys, blocks.get(i), prefetcher);
+                    block.prefetchRecords(keys, slots, (i - start) * keys.count, prefetcher);
                 }
             }
             prefetcher.loadLines();
             for (int i = start; i < end; i++) {
-                blocks.get(i).block.findTerms(keys, blocks.get(i));
+                switch (blocks.get(i).block) {
+                    case SegmentBlock block -> block.findTerms(keys, slots, (i - start) * keys.count, blocks.get(i));
+                    case HeadBlock block -> block.findTerms(keys, blocks.get(i));
+                }
             }
         }
     }
 
-    /** {@code blocks} are all of one collection's blocks in one segment. */
-    static void findCachedTerms(List<ByteString> terms, List<BlockTerms> blocks) {
-        long firstBlockId = ((SegmentBlock) blocks.getFirst().block).blockId;
+    /**
+     * Returns read-only results in the form of {@link BlockTerms#allocateResults}.
+     *
+     * @param blocks all of one collection's blocks in one segment
+     */
+    static int[][] findCachedTerms(List<ByteString> terms, List<? extends Block> blocks) {
+        long firstBlockId = ((SegmentBlock) blocks.getFirst()).blockId;
         int[][] results = new int[terms.size()][];
         List<ByteString> missingTerms = new ArrayList<>();
         for (int term = 0; term < results.length; term++) {
@@ -69,45 +76,20 @@ final class TermLookup {
                 results[term] = cached;
             }
         }
-        if (!missingTerms.isEmpty()) {
-            List<BlockTerms> found = blocks.stream()
-                    .map(block -> block.createForOtherTerms(missingTerms.size()))
-                    .toList();
-            findTerms(TermBatch.copyOf(missingTerms), found);
-            for (int term = 0, missing = 0; term < results.length; term++) {
-                if (results[term] == null) {
-                    results[term] = packResults(found, missing++);
-                    // The request's bytes may alias a much larger buffer.
-                    RESULTS.put(
-                            new CacheKey(
-                                    firstBlockId,
-                                    ByteString.copyFrom(terms.get(term).toByteArray())),
-                            results[term]);
-                }
+        if (missingTerms.isEmpty()) {
+            return results;
+        }
+        int[][] found = BlockTerms.allocateResults(missingTerms.size(), blocks.size());
+        // A segment's results are the same at every snapshot.
+        findTerms(TermBatch.copyOf(missingTerms), BlockTerms.createForBlocks(blocks, 0, 0, found));
+        for (int term = 0, missing = 0; term < results.length; term++) {
+            if (results[term] == null) {
+                results[term] = found[missing++];
+                // The request's bytes may alias a much larger buffer.
+                ByteString bytes = ByteString.copyFrom(terms.get(term).toByteArray());
+                RESULTS.put(new CacheKey(firstBlockId, bytes), results[term]);
             }
         }
-        for (int index = 0; index < blocks.size(); index++) {
-            unpackResults(results, INTS_PER_BLOCK * index, blocks.get(index));
-        }
-    }
-
-    private static int[] packResults(List<BlockTerms> blocks, int term) {
-        int[] results = new int[INTS_PER_BLOCK * blocks.size()];
-        int index = 0;
-        for (BlockTerms block : blocks) {
-            results[index++] = block.ordinals[term];
-            results[index++] = block.postingOffsets[term];
-            results[index++] = (block.maxImpacts[term] << Character.SIZE) | block.postingCounts[term];
-        }
         return results;
-    }
-
-    private static void unpackResults(int[][] results, int index, BlockTerms block) {
-        for (int term = 0; term < results.length; term++) {
-            block.ordinals[term] = results[term][index];
-            block.postingOffsets[term] = results[term][index + 1];
-            block.maxImpacts[term] = results[term][index + 2] >>> Character.SIZE;
-            block.postingCounts[term] = results[term][index + 2] & 0xFFFF;
-        }
     }
 }

@@ -9,9 +9,10 @@ final class ThresholdEstimator {
     private static final int BUCKET_SHIFT = 17;
 
     private static final int BUCKET_COUNT = 1024;
-    private static final double STANDARD_DEVIATIONS = 3;
+    private static final double STANDARD_DEVIATIONS = 2.5;
+    private static final double RANK_MARGIN = 2.5;
     /** Covers the amount by which quantized scores usually exceed exact ones. */
-    private static final float QUANTIZATION_MARGIN = 0.97f;
+    private static final float QUANTIZATION_MARGIN = 0.98f;
 
     private final int hitCount;
     private final int highestBucket;
@@ -38,7 +39,8 @@ final class ThresholdEstimator {
     /** Returns 0 if there are too few scores. */
     float predictThreshold(double scannedShare) {
         double expectedCount = hitCount * scannedShare;
-        int rank = (int) (expectedCount + STANDARD_DEVIATIONS * (Math.sqrt(expectedCount) + 1));
+        double deviation = Math.sqrt(expectedCount * Math.max(0, 1 - scannedShare));
+        int rank = Math.min(hitCount, (int) (expectedCount + STANDARD_DEVIATIONS * deviation + RANK_MARGIN));
         if (rank > scoreCount) {
             return 0;
         }

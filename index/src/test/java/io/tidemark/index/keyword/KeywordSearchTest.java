@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -76,6 +75,55 @@ class KeywordSearchTest {
                 List.of(List.of("thanks"), List.of("writing", "thanks69000", "reply")));
     }
 
+    /** The segments' ids interleave, so a later block holds rows that win a tie and rows that lose it. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void skipsOnlyTiedRowsThatLoseById(int seed) throws IOException {
+        Random random = new Random(seed);
+        List<String> reply = Stream.concat(
+                        Stream.of("thanks", "team"), IntStream.range(0, 18).mapToObj(term -> "t" + term))
+                .toList();
+        List<Version> versions = new ArrayList<>();
+        List<Source<KeywordIndex>> sources = new ArrayList<>();
+        for (int segment = 0; segment < 8; segment++) {
+            int firstId = random.nextInt(2000);
+            for (int row = 0; row < 1500; row++) {
+                String text = random.nextInt(20) == 0
+                        ? String.join(" ", reply)
+                        : (reply.get(random.nextInt(8)) + " ").repeat(1 + random.nextInt(2))
+                                + "other ".repeat(random.nextInt(2000) == 0 ? 19 : random.nextInt(20, 23));
+                versions.add(new Version(
+                        1,
+                        ByteString.copyFromUtf8("%05d-%d".formatted(firstId + row, segment)),
+                        text,
+                        random.nextInt(100),
+                        1,
+                        random.nextInt(4) == 0 ? 2 : Long.MAX_VALUE));
+            }
+            List<Version> batch = List.copyOf(versions.subList(versions.size() - 1500, versions.size()));
+            sources.add(FakeRows.writeSegment(List.of(FakeRows.createHead(batch)), _ -> true));
+        }
+        NaiveScorer scorer = new NaiveScorer(versions);
+        List<PartitionSources<KeywordIndex>> partitions = List.of(new PartitionSources<>(sources));
+        for (List<String> terms : List.of(reply, List.of("thanks"), List.of("other"), List.of("other", "team"))) {
+            for (int hitCount : new int[] {1, 6, 100}) {
+                scorer.assertSearchIsExact(partitions, 1, 2, createRequest(hitCount, terms));
+                scorer.assertSearchIsExact(
+                        partitions, 1, 1, createRequest(hitCount, terms).setFilter(Version.createFilter(0, 50)));
+            }
+        }
+    }
+
+    /** Only a block of this size has sparse lists that are long enough to be searched after the sums are scanned. */
+    @Test
+    void equalsNaiveScorerOnFullBlocks() throws IOException {
+        Random random = new Random(5);
+        List<List<String>> texts = Stream.generate(() -> generateTokens(random, 4 + random.nextInt(24), 3000))
+                .limit(131_000)
+                .toList();
+        assertExactInHeadAndSegment(texts.size(), row -> String.join(" ", texts.get(row)), texts.subList(0, 8));
+    }
+
     @Test
     void repeatsSearchIfBestRowsComeFirst() throws IOException {
         assertExactInHeadAndSegment(
@@ -109,17 +157,12 @@ class KeywordSearchTest {
         for (int query = 0; query < 50; query++) {
             List<ByteString> terms = createRequest(1, generateTokens(random, 1 + random.nextInt(8), 1000))
                     .getTermsList();
-            Supplier<List<BlockTerms>> createBlocks = () -> LongStream.of(1, 2, 3)
-                    .mapToObj(id -> new BlockTerms(index.listBlocks(id).getFirst(), MAX_TS, 0, terms.size()))
+            List<? extends Block> blocks = LongStream.of(1, 2, 3)
+                    .mapToObj(id -> index.listBlocks(id).getFirst())
                     .toList();
-            List<BlockTerms> expected = createBlocks.get();
-            TermLookup.findTerms(TermBatch.copyOf(terms), expected);
-            List<BlockTerms> actual = createBlocks.get();
-            TermLookup.findCachedTerms(terms, actual);
-            assertThat(actual)
-                    .usingRecursiveFieldByFieldElementComparatorOnFields(
-                            "ordinals", "postingCounts", "maxImpacts", "postingOffsets")
-                    .isEqualTo(expected);
+            int[][] expected = BlockTerms.allocateResults(terms.size(), blocks.size());
+            TermLookup.findTerms(TermBatch.copyOf(terms), BlockTerms.createForBlocks(blocks, MAX_TS, 0, expected));
+            assertThat(TermLookup.findCachedTerms(terms, blocks)).isDeepEqualTo(expected);
         }
     }
 

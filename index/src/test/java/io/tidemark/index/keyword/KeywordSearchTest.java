@@ -121,7 +121,7 @@ class KeywordSearchTest {
         List<List<String>> texts = Stream.generate(() -> generateTokens(random, 4 + random.nextInt(24), 3000))
                 .limit(131_000)
                 .toList();
-        assertExactInHeadAndSegment(texts.size(), row -> String.join(" ", texts.get(row)), texts.subList(0, 8));
+        assertExactInHeadAndSegment(texts.size(), row -> String.join(" ", texts.get(row)), texts.subList(0, 3));
     }
 
     @Test

@@ -24,6 +24,7 @@ public final class BackgroundThreads {
     /** A tenth of a normal thread's weight, so background work still advances on a saturated machine. */
     private static final int NICE_VALUE = 10;
 
+    private static final int SEARCH_NICE_VALUE = 5;
     /** A ninth of a search thread's weight. */
     private static final int COMPILER_NICE_VALUE = 15;
 
@@ -35,7 +36,7 @@ public final class BackgroundThreads {
 
     /** For searches, which yield to log application and RPC but not to merges. */
     public static ThreadFactory createSearchFactory(String namePrefix) {
-        return createFactory(namePrefix, NICE_VALUE / 2);
+        return createFactory(namePrefix, SEARCH_NICE_VALUE);
     }
 
     private static ThreadFactory createFactory(String namePrefix, int niceValue) {
@@ -60,12 +61,22 @@ public final class BackgroundThreads {
                 false);
     }
 
+    /** For a node that compiles beside other nodes' searches. */
+    public static void lowerCompilerBelowSearches() {
+        lowerCompilerPriority(COMPILER_NICE_VALUE);
+    }
+
+    /** For a reader on cores of its own, where neither the compiler nor uncompiled searches may starve the other. */
+    public static void lowerCompilerToSearches() {
+        lowerCompilerPriority(SEARCH_NICE_VALUE);
+    }
+
     /** Lowers the JIT's threads, and so those that they start later. It needs Linux's {@code /proc}. */
-    public static void lowerCompilerPriority() {
+    private static void lowerCompilerPriority(int niceValue) {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
                 if (Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
-                    lowerPriority(Integer.parseInt(thread.getFileName().toString()), COMPILER_NICE_VALUE);
+                    lowerPriority(Integer.parseInt(thread.getFileName().toString()), niceValue);
                 }
             }
         } catch (IOException e) {

@@ -3,6 +3,7 @@ package io.tidemark.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import io.tidemark.api.node.Role;
 import io.tidemark.cli.Main;
+import io.tidemark.cli.node.HeapTrimmer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -58,6 +59,7 @@ record NodePlan(
 
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("-Xms" + HeapTrimmer.MAX_UNTRIMMED_BYTES);
         command.add("-Xmx" + computeHeapMebibytes(mainRole) + "m");
         int processorCount = computeProcessorCount(mainRole);
         command.add("-XX:ActiveProcessorCount=" + processorCount);
@@ -73,6 +75,7 @@ record NodePlan(
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "node"));
         command.add("--name=" + name);
         command.add("--roles=" + String.join(",", roleNames));
+        command.add("--shared-cores");
         command.add("--rpc-port=" + layout.getRpcPort(name));
         command.add("--controllers=" + String.join(",", controllers));
         command.add("--data-directory=" + dataDirectory);

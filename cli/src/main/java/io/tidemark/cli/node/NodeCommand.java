@@ -86,6 +86,11 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; see docs/configuration.md.")
     private Map<String, String> settings = new HashMap<>();
 
+    @Option(
+            names = "--shared-cores",
+            description = "Other nodes run on this node's cores, so its JIT compiler yields to them after a restart.")
+    private boolean sharesCores;
+
     @Mixin
     private CredentialsOption credentialsOption = new CredentialsOption();
 
@@ -96,21 +101,33 @@ public final class NodeCommand implements Callable<Integer> {
         // A refused start must not leave a data directory behind.
         ListenAddress.resolveHost(host, credentials != null);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
-        if (Files.exists(config.dataDirectory()) && !config.roles().contains(Role.LOG)) {
-            // A restarted node compiles for a minute beside nodes that carry its load. A new cluster has no such
-            // nodes, and a log node gets no slow start.
-            BackgroundThreads.lowerCompilerPriority();
+        if (Files.exists(config.dataDirectory())) {
+            lowerCompilerPriority(config.roles());
         }
         try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
             LOG.info(
                     "Starting {} with pid {}",
                     config.name(),
                     ProcessHandle.current().pid());
+            HeapTrimmer.start();
             startRoles(new NodeContext(config, credentials));
             LOG.info("{} is running as {} at {}", config.name(), roleNames, config.getAddress());
             Thread.currentThread().join();
         }
         return 0;
+    }
+
+    /** After a restart, other nodes carry this one's load while it compiles; see {@code journal/warm-start.md}. */
+    private void lowerCompilerPriority(Set<Role> roles) {
+        if (roles.contains(Role.LOG)) {
+            // A log node gets no slow start.
+            return;
+        }
+        if (sharesCores) {
+            BackgroundThreads.lowerCompilerBelowSearches();
+        } else if (isReader(roles)) {
+            BackgroundThreads.lowerCompilerToSearches();
+        }
     }
 
     private NodeConfig createConfig() {

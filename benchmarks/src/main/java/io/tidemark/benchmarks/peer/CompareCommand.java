@@ -193,7 +193,8 @@ public final class CompareCommand implements Callable<Integer> {
         PeerDatabase database = isOpenSearch
                 ? new OpenSearchDatabase(directory, processes, settings, memoryGibibytes)
                 : new PostgresqlDatabase(directory, processes, settings, memoryGibibytes);
-        return new PeerSystem(database, processes, settings, workload, directory, getOutput());
+        return new PeerSystem(
+                database, processes, settings, workload, directory, goodputOptions.getSamplesPerClass(), getOutput());
     }
 
     /**

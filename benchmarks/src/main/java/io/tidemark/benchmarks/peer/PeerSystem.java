@@ -33,7 +33,8 @@ final class PeerSystem implements MeasuredSystem {
 
     private static final int LOAD_BATCH_SIZE = 2000;
     private static final int MAX_LOAD_PARALLELISM = 16;
-    private static final int SAMPLES_PER_CLASS = 20;
+    /** A peer's recall is pooled over all trials, so each needs few samples. */
+    private static final int MAX_SAMPLES_PER_CLASS = 20;
 
     private final PeerDatabase database;
     private final ServerProcesses processes;
@@ -51,6 +52,7 @@ final class PeerSystem implements MeasuredSystem {
             PeerSettings settings,
             Workload workload,
             Path directory,
+            int samplesPerClass,
             PrintWriter output)
             throws IOException {
         this.database = database;
@@ -73,7 +75,7 @@ final class PeerSystem implements MeasuredSystem {
                 mirror,
                 new CpuMonitor(descriptorFile),
                 new TimeSeries(Writer.nullWriter()),
-                SAMPLES_PER_CLASS);
+                Math.min(MAX_SAMPLES_PER_CLASS, samplesPerClass));
     }
 
     private static String hashFile(Path file) throws IOException {

@@ -21,7 +21,7 @@ paragraph-long query.
   a row. The scanner adds all sparse terms into 15-bit sums, adds dense terms with SIMD until a sample shows few
   candidates, and probes the other dense terms.
 - **Predicted threshold.** After a share f of the rows, about k * f of the final hits have been seen. The threshold is the
-  approximate score at rank `k * f + 4 * sqrt(k * f) + 4`, less 4%. Exact scoring waits until the end. If the k-th exact
+  approximate score at rank `k * f + 2.5 * sqrt(k * f * (1 - f)) + 2.5`, at most k, less 2%. Exact scoring waits until the end. If the k-th exact
   score is below the prediction, the query is repeated without one, so a wrong prediction costs only time.
 
 Rejected without building: caching each term's `df` and advancing it along the end log. A mid-frequency term is queried
@@ -224,6 +224,88 @@ when it lies outside the other two. **The goal of 0.3 is missed by far.** A para
 
 The harness, which cancels drift, gave 4.34 and 2.54 ms at 15M documents on seed 1, with only the first three search changes.
 
+## Fourth round: one addition a posting, ties, and a floor from the broker
+
+### Where the time went
+
+On an 8-vCPU machine at 1,000 queries/s over 1M documents, keyword readers took 1.02 core-ms a query:
+
+| Part | Share of samples |
+|---|---:|
+| Search: scanning blocks 23%, exact scores 10%, filters 6%, lookups and statistics 7%, building hits 2% | 48% |
+| gRPC, sending responses and waiting for calls | 16% |
+| Applying the log and sealing heads | 9% |
+| Downloading, installing and scrubbing segments | 7% |
+| JIT compiler, three minutes after the start; garbage collection | 7%; 3% |
+| Fetching text | 4% |
+
+A throwaway harness again gave each variant a class loader in one JVM, alternated them every 50 queries, and compared a hash
+of every answer. It measured elapsed time, so a garbage collection pause can distort a small class. Except in the table
+below, the first variant always ran first, which cost it up to about 10% at 15M. At 15M documents and k = 6, on seed 1 (mean µs):
+
+| | Share of queries | Before | After |
+|---|---:|---:|---:|
+| Statistics round | 100% | 232 | 217 |
+| Search: one word | 18% | 453 | 245 |
+| 2 or 3 words | 54% | 854 | 642 |
+| 4 to 8 words | 19% | 1,532 | 1,240 |
+| Identifier | 4% | 5,104 | 576 |
+| Paragraph | 4% | 16,370 | 12,154 |
+| Canned reply | 1% | 15,214 | 7,193 |
+| Both rounds, mean; p99 | | 2,081; 25,354 | 1,432; 17,961 |
+
+### Roofline
+
+A dependent multiply and add took 1.43 ns, so the core ran at about 2.8 GHz. Adding one posting in Java, in the cache:
+
+| Loop | ns a posting |
+|---|---:|
+| 8,192 `short` sums, with a test for the end of a tile | 1.42 to 1.48 |
+| Without the test, unrolled 8 times: 8,192 sums; 65,536 | 0.98 to 1.08; 1.18 to 1.39 |
+| SIMD gather and scatter of `int` sums | 1.63 to 1.77 |
+| **`sums[posting & mask] += posting`**: 4,096 `int` sums; 65,536 | 0.45 to 0.59; 0.67 to 0.86 |
+
+Timers around each phase show that the mean query at 15M decodes about 290,000 postings, of which paragraphs supply 62%.
+Loading and decoding one takes 1.1 to 1.9 ns, or at least 24 ns a cache line: the rate measured above for runs of 16 lines. Adding
+one takes 0.9 to 1.3 ns. At 20 ns a line and 0.7 ns for each of 240,000 additions, **the postings alone take 0.44 ms, so this
+layout cannot reach 0.3 on this machine.** The search is at about a third of that bound.
+
+### A floor from the broker
+
+We gave the search an oracle's floor, which no broker could beat (mean µs, both rounds, before the changes below):
+
+| Floor | All | 2 or 3 words | Identifier | Paragraph |
+|---|---:|---:|---:|---:|
+| None | 1,462 | 715 | 3,048 | 12,597 |
+| The partition's true 6th score | 1,254 | 621 | 774 | 12,178 |
+| Its best score, near the collection's 200th | 1,144 | 508 | 544 | 11,971 |
+
+At 1M and k = 100, the true 100th score gave 242 µs instead of 275. A third to a half of the gain at 15M came from identifiers,
+which exact block maxima fix without a floor. A real floor would be lower, and would need a probe round or retries. We did not build it.
+
+### Changes
+
+| Change | Measure | Before, µs | After, µs | Kept |
+|---|---|---:|---:|---|
+| A dense term's exact best score in a block skips the block if it can only lose a tie on id | Unfiltered identifiers, 1M; 15M | 549; 4,312 | 271; 328 | Yes |
+| `short` sums in tiles that fit the L1 cache | Unfiltered paragraphs, 1M | 1,783 | 1,939 | No |
+| In the same variant: each list filtered by its own cutoff with SIMD `compress`; binary search of decoded lists | Unfiltered 2 or 3 words, 1M; 15M | 175; 568 | 175; 488 | Yes |
+| `int` sums that take a whole posting, with the two kept rows above | Unfiltered paragraphs, 1M; 15M | 1,777; 15,447 | 1,732; 11,791 | Yes |
+| The predicted rank is binomial and at most k; lookups are views of the cached arrays (not separated) | Unfiltered 2 or 3 words, 15M | 470 | 362 | Yes |
+| Prediction at 1.5 deviations and 1%, not 2.5 and 2% | All, 1M; 15M | 302; 1,295 | 319; 1,272 | No |
+| Candidates that share a losing term vector are removed before probing | Unfiltered canned replies, 15M | 13,456 | 11,256 | Yes |
+| Prune as soon as the cutoff exceeds most single postings | The same | 11,164 | 8,658 | Yes |
+| An attribute block keeps its last integer range; no bitmap for a segment outside the range | Range filters, 1M; 15M | 288; 899 | 301; 719 | Yes |
+| Add postings straight from the mapped file | Unfiltered paragraphs, 1M | 1,676 | 2,063 | No |
+| Decode and add 16 postings at a time | The same | 1,618 | 1,832 | No |
+| Cache lookups from 3 blocks, and do not prefetch filter bitmaps | All, 1M | 257 | 265 | No |
+| Keep each block's subtracted `df` with the cached lookup | Statistics, 15M, no writes | 217 | 196 | No: writes would reduce the gain |
+| Cache the rows of rare filters as lists | Filters on assignee, group or tag, 15M | 2,032 | 1,978 | No: few repeated in 15,000 queries |
+| Forbid inlining of the kernels | All, 1M; compiler seconds | 234; 24.6 | 233; 23.5 | No |
+
+We expected 2x from tiles, guessing that the sums missed the L1 cache, and got nothing. The loop was bound by its
+instructions. An `int` needs no shift, no second mask and no narrowing, which matters more than its size.
+
 ## Conditions, sorts and facets
 
 A request with any of them computes each block's exact set of matches as a bitmap, from postings and the subtracted-rows
@@ -248,9 +330,9 @@ order would not have helped, so their bitmaps are cached.
 
 - One dictionary and contiguous postings for a whole segment would turn runs of 14 lines into long ones. From the phase
   timings we estimate 20% at 1M documents; it needs a new format and an external merge of dictionaries.
-- Paragraphs are a third of the time at 1M and 40% at 15M. Their top scores are far below the sum of their terms' bounds,
+- Paragraphs are a third of the time at 1M and 45% at 15M. Their top scores are far below the sum of their terms' bounds,
   so they read nearly every sparse posting. Clustering similar rows would give useful bounds for ranges of rows.
 - An uncached filter still builds a whole bitmap: 1.9 MB at 15M documents.
 - A phrase of common words that rarely occurs reads the text of every row that has the words.
-- Ties are linear in the number of tied rows, and statistics at an old snapshot in the operations since then.
+- Ties among a few terms are linear in the number of tied rows, and statistics at an old snapshot in the operations since then.
 - Nothing was timed on real text.

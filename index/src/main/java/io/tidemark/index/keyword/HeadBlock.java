@@ -166,11 +166,16 @@ final class HeadBlock extends Block {
     synchronized void findTerms(TermBatch keys, BlockTerms terms) {
         invertRows();
         dictionary.findTerms(keys, keys.ordinals);
+        // The cache misses of this short loop overlap.
+        int[] starts = new int[keys.count];
+        for (int term = 0; term < keys.count; term++) {
+            starts[term] = keys.ordinals[term] < 0 ? 0 : postings.getStart(keys.ordinals[term]);
+        }
         for (int term = 0; term < keys.count; term++) {
             int ordinal = keys.ordinals[term];
             if (ordinal >= 0) {
                 int postingCount = postings.countPostings(ordinal, terms.rowCount);
-                terms.setTerm(term, ordinal, postings.getStart(ordinal), postingCount, Bm25.MAX_IMPACT);
+                terms.setTerm(term, ordinal, starts[term], postingCount, Bm25.MAX_IMPACT);
             }
         }
     }

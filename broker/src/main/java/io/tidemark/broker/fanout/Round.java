@@ -25,6 +25,8 @@ public final class Round {
     /** A call that has used this fraction of the timeout is failed over regardless of the hedge budget. */
     private static final int FAILOVER_TIMEOUT_DIVISOR = 3;
 
+    private static final int COLD_FAILOVER_TIMEOUT_DIVISOR = 2;
+
     /** A round with this many calls nearly always has a straggler; see {@code journal/scaling.md}. */
     private static final int WIDE_ROUND_CALL_COUNT = 16;
     /** A wide round hedges early once at most this fraction of its calls is pending. */
@@ -167,9 +169,16 @@ public final class Round {
         if (isSilent) {
             reader.markSuspected();
         }
-        List<Target> targets =
-                chooseTargets(call, candidate -> candidate.isResponsive(nowNanos) && !call.isWaitingFor(candidate));
         long failoverNanos = fanOut.getDeadline().getTimeoutNanos() / FAILOVER_TIMEOUT_DIVISOR;
+        // A cold reader loses to a slow one, and each call costs it many times the CPU.
+        boolean allowsColdReader = !reader.isResponsive(nowNanos)
+                || reader.getSlowStart().isCold(nowNanos)
+                || nowNanos - call.startNanos >= fanOut.getDeadline().getTimeoutNanos() / COLD_FAILOVER_TIMEOUT_DIVISOR;
+        List<Target> targets = chooseTargets(
+                call,
+                candidate -> candidate.isResponsive(nowNanos)
+                        && !call.isWaitingFor(candidate)
+                        && (allowsColdReader || !candidate.getSlowStart().isCold(nowNanos)));
         if (targets.isEmpty()) {
             if (!reader.isResponsive(nowNanos)) {
                 reportStall(call, nowNanos);

@@ -35,6 +35,7 @@ final class DeltaBacklogScenario extends Scenario {
     private static final int HEAP_SAMPLE_COUNT = 10;
     private static final double MAX_CPU_RATIO = 2;
     private static final double MAX_HEAP_GROWTH_MEBIBYTES = 64;
+    private static final long MAX_STEADY_RUN_BYTES = 128 << 20;
     private static final Duration STEADY_DURATION = Duration.ofSeconds(60);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofHours(1);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
@@ -173,10 +174,11 @@ final class DeltaBacklogScenario extends Scenario {
         });
     }
 
-    /** Returns when the backlog is flushed and the indexer has finished the merges that follow. */
+    /** Returns when the backlog is flushed and merged, and the readers have replaced their runs. */
     private static void drainDeltas(Testbed testbed, Verdict verdict) {
         long startNanos = System.nanoTime();
         long backlogTs = testbed.client.getStatus().watermarkTs();
+        long backlogRunBytes = ResourceProbe.measureRunBytes(testbed.cluster);
         testbed.client.setIndexingPaused(false);
         ManagedCluster.waitUntil("the flush of the backlog", CATCH_UP_TIMEOUT, () -> {
             Testbed.waitFor(IDLE_INTERVAL);
@@ -184,6 +186,11 @@ final class DeltaBacklogScenario extends Scenario {
                     .allMatch(partition -> partition.get("flushed_ts").asLong() >= backlogTs);
         });
         verdict.putFigure("drain_seconds", Testbed.computeSecondsSince(startNanos));
+        ManagedCluster.waitUntil("the replacement of the runs", CATCH_UP_TIMEOUT, () -> {
+            Testbed.waitFor(IDLE_INTERVAL);
+            return ResourceProbe.measureRunBytes(testbed.cluster)
+                    < Math.max(MAX_STEADY_RUN_BYTES, backlogRunBytes / 100);
+        });
         ManagedCluster.waitUntil(
                 "an idle indexer", CATCH_UP_TIMEOUT, () -> measureCores(testbed.cluster, "indexer") < 0.1);
         verdict.putFigure("merged_disk_mib", measureDiskMebibytes(testbed.cluster));

@@ -40,6 +40,14 @@ final class ResourceProbe {
                 .sum();
     }
 
+    /** Returns the size of the delta runs of all readers. */
+    static long measureRunBytes(ManagedCluster cluster) {
+        return cluster.listNodes().stream()
+                .map(node -> Path.of(node.dataDirectory(), node.roles().getFirst(), "runs"))
+                .mapToLong(directory -> measureDirectoryBytes(directory.toFile()))
+                .sum();
+    }
+
     /** Returns the largest live heap among the readers. It forces a full collection, so call it outside a phase. */
     static double measureReaderHeapMebibytes(ManagedCluster cluster) {
         return cluster.listNodes().stream()

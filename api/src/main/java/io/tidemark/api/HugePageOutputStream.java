@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidemark.api.node.CpuBudget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -72,5 +73,6 @@ public final class HugePageOutputStream extends OutputStream {
             file.force(false);
             unsyncedBytes = 0;
         }
+        CpuBudget.chargeCurrentTask();
     }
 }

@@ -36,6 +36,8 @@ final class Coordinator {
     private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final long MAX_FLUSH_BYTES = 64 << 20;
+    /** A backlog keeps the buffer full, and the garbage collection of a large one cannot be paced. */
+    private static final long MAX_DRAIN_BUFFER_BYTES = 96 << 20;
     /** Flushes start when this fraction of the buffer waits, so the subscription can continue while they run. */
     private static final int FLUSH_THRESHOLD_DIVISOR = 3;
 
@@ -54,6 +56,7 @@ final class Coordinator {
     private final StepLoop loop = new StepLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
     private final ExecutorService taskExecutor =
             Executors.newCachedThreadPool(BackgroundThreads.createFactory("indexer-task-"));
+    private final DrainPacer drainPacer = new DrainPacer();
     private final EditCommitter committer;
     private final FlushSchedule schedule;
     private final List<PartitionState> states;
@@ -111,16 +114,30 @@ final class Coordinator {
                 startFlushes(buffer, nowNanos);
             } else if (states.stream().noneMatch(PartitionState::isFlushing)) {
                 // No edit can move flushed_ts now, so the view's value is where the subscription must start.
-                LogBuffer newBuffer = new LogBuffer(assigned, view, maxBufferBytes, loop::requestStep);
-                newBuffer.subscribe(log);
+                LogBuffer newBuffer = new LogBuffer(assigned, view, this::getMaxBufferBytes, loop::requestStep);
+                newBuffer.subscribe(
+                        log,
+                        drainPacer.paceConsumer(newBuffer, view.getLatestCut().getTs() - backlogMicros));
                 buffer = newBuffer;
             }
             startMerges(nowNanos);
+            if (drainPacer.isDraining() && isDrained()) {
+                drainPacer.endDrain();
+            }
         }
         if (!assigned.isEmpty() || committer.getAttemptId() != EditCommitter.NO_ATTEMPT) {
             committer.submitCommand(!runningTaskKinds.isEmpty());
         }
         deleteStaleFiles();
+    }
+
+    private long getMaxBufferBytes() {
+        return drainPacer.isDraining() ? Math.min(maxBufferBytes, MAX_DRAIN_BUFFER_BYTES) : maxBufferBytes;
+    }
+
+    private boolean isDrained() {
+        return !runningTaskKinds.contains(Task.Kind.LARGE_MERGE)
+                && assignedPartitions.stream().noneMatch(this::hasBacklog);
     }
 
     private void startFlushes(LogBuffer source, long nowNanos) {
@@ -130,8 +147,8 @@ final class Coordinator {
         long waitingBytes =
                 backlogs.stream().mapToLong(LogBuffer.Backlog::sizeBytes).sum();
         for (LogBuffer.Backlog backlog : backlogs) {
-            boolean isLarge =
-                    backlog.sizeBytes() >= MAX_FLUSH_BYTES || waitingBytes > maxBufferBytes / FLUSH_THRESHOLD_DIVISOR;
+            boolean isLarge = backlog.sizeBytes() >= MAX_FLUSH_BYTES
+                    || waitingBytes > getMaxBufferBytes() / FLUSH_THRESHOLD_DIVISOR;
             waitingBytes -= backlog.sizeBytes();
             if ((isLarge || schedule.isDue(backlog.partition()))
                     && (backlog.sizeBytes() == 0 || canStart(backlog.partition(), Task.Kind.FLUSH, nowNanos))) {
@@ -220,7 +237,7 @@ final class Coordinator {
         runningTaskKinds.add(task.getKind());
         taskExecutor.execute(() -> {
             try {
-                List<SegmentInfo> segments = work.get();
+                List<SegmentInfo> segments = drainPacer.callTask(work);
                 loop.execute(() -> handleUpload(task, segments));
             } catch (IOException | RuntimeException | Error e) {
                 loop.execute(() -> handleFailure(task, e));

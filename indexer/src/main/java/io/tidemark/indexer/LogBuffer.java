@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +39,7 @@ final class LogBuffer implements LogClient.LogConsumer {
     private static final int BULK_GROWTH_DIVISOR = 8;
 
     private final BitSet partitions;
-    private final long maxBytes;
+    private final LongSupplier maxBytes;
     private final Runnable fullListener;
     private final Map<Integer, PartitionBuffer> buffers = new HashMap<>();
     private LogClient.@Nullable Subscription subscription;
@@ -79,7 +80,7 @@ final class LogBuffer implements LogClient.LogConsumer {
         long sizeBytes;
     }
 
-    LogBuffer(BitSet partitions, ClusterView view, long maxBytes, Runnable fullListener) {
+    LogBuffer(BitSet partitions, ClusterView view, LongSupplier maxBytes, Runnable fullListener) {
         this.partitions = partitions;
         this.maxBytes = maxBytes;
         this.fullListener = fullListener;
@@ -91,8 +92,9 @@ final class LogBuffer implements LogClient.LogConsumer {
         }
     }
 
-    void subscribe(LogClient log) {
-        subscription = log.subscribe((BitSet) partitions.clone(), throughTs, this);
+    /** @param consumer passes everything to this buffer */
+    void subscribe(LogClient log, LogClient.LogConsumer consumer) {
+        subscription = log.subscribe((BitSet) partitions.clone(), throughTs, consumer);
     }
 
     @Override
@@ -112,7 +114,7 @@ final class LogBuffer implements LogClient.LogConsumer {
         }
         this.throughTs = Math.max(this.throughTs, throughTs);
         try {
-            while (totalBytes > maxBytes && !isEnded) {
+            while (totalBytes > maxBytes.getAsLong() && !isEnded) {
                 fullListener.run();
                 wait(RECHECK_MILLIS);
             }

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class BacklogGate {
     /** Under continuous load, or with a paused indexer, the merge may never come. */
-    static final long MAX_WAIT_NANOS = TimeUnit.MINUTES.toNanos(4);
+    static final long MAX_WAIT_NANOS = TimeUnit.MINUTES.toNanos(15);
 
     private static final long LARGE_MERGE_SIZE = 1 << 20;
 

@@ -18,10 +18,14 @@ final class ReplicaChooser {
     private static final int COST_PER_LATENCY_MS = 2;
 
     private static final int WARM_UP_COST = 128;
-    private static final int COLD_COST = 1 << 19;
-    private static final int SUSPECTED_COST = 1 << 20;
-    private static final int BEHIND_COST = 1 << 21;
+    private static final int SUSPECTED_COST = 1 << 18;
+    private static final int BEHIND_COST = 1 << 19;
+    /** A warm reader that pauses or trails briefly still answers before a cold one. */
+    private static final int COLD_COST = 1 << 20;
+
+    private static final int FAR_BEHIND_COST = 1 << 21;
     private static final int SILENT_COST = 1 << 22;
+    private static final long FAR_BEHIND_MICROS = 500_000;
 
     private ReplicaChooser() {}
 
@@ -53,6 +57,7 @@ final class ReplicaChooser {
                         + (reader.getSlowStart().isCold(nowNanos) ? COLD_COST : 0)
                         + (reader.isSuspected() ? SUSPECTED_COST : 0)
                         + (appliedTs < snapshotTs ? BEHIND_COST : 0)
+                        + (snapshotTs - appliedTs > FAR_BEHIND_MICROS ? FAR_BEHIND_COST : 0)
                         + (reader.isResponsive(nowNanos) ? 0 : SILENT_COST);
                 if (cost < lowestCost) {
                     lowestCost = cost;

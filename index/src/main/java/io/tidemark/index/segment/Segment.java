@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A memory-mapped segment. It starts with one reference and is unmapped when the last one is closed; a later access
- * throws {@link IllegalStateException} instead of reading freed memory.
+ * A memory-mapped segment. It starts with one reference and is unmapped when the last one is closed. Hold a
+ * reference during every access: not all reads are checked, so a later one can crash the process.
  */
 public final class Segment extends RowSource implements AutoCloseable {
     private final SegmentInfo info;

@@ -37,7 +37,7 @@ final class Coordinator {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final long MAX_FLUSH_BYTES = 64 << 20;
     /** A backlog keeps the buffer full, and the garbage collection of a large one cannot be paced. */
-    private static final long MAX_DRAIN_BUFFER_BYTES = 96 << 20;
+    private static final long MAX_DRAIN_BUFFER_BYTES = 192 << 20;
     /** Flushes start when this fraction of the buffer waits, so the subscription can continue while they run. */
     private static final int FLUSH_THRESHOLD_DIVISOR = 3;
 

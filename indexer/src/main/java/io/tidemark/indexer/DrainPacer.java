@@ -5,6 +5,7 @@ import io.tidemark.api.log.LogClient.LogConsumer;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.node.CpuBudget;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.apache.lucene.util.IOSupplier;
 
@@ -18,11 +19,16 @@ final class DrainPacer {
     /** The CPU time that reading one mutation takes from the log node and from this node's garbage collector. */
     private static final long MUTATION_CPU_NANOS = 3_000;
 
+    /** The budget may be less than new writes need, so pacing ends after this time. */
+    private static final long MAX_DRAIN_NANOS = Duration.ofMinutes(20).toNanos();
+
     private final CpuBudget budget = new CpuBudget();
-    private volatile boolean isDraining;
+    private volatile boolean hasBacklog;
+    private volatile long subscriptionNanos;
 
     /** @param backlogTs mutations through this timestamp are the backlog */
     LogConsumer paceConsumer(LogConsumer consumer, long backlogTs) {
+        subscriptionNanos = System.nanoTime();
         return new LogConsumer() {
             private long backlogMutationCount;
 
@@ -34,7 +40,9 @@ final class DrainPacer {
                 }
                 backlogMutationCount += mutations.size();
                 if (backlogMutationCount >= MIN_BACKLOG_MUTATION_COUNT) {
-                    isDraining = true;
+                    hasBacklog = true;
+                }
+                if (isDraining()) {
                     budget.spendCpu(MUTATION_CPU_NANOS * mutations.size());
                 }
             }
@@ -47,14 +55,14 @@ final class DrainPacer {
     }
 
     boolean isDraining() {
-        return isDraining;
+        return hasBacklog && System.nanoTime() - subscriptionNanos < MAX_DRAIN_NANOS;
     }
 
     void endDrain() {
-        isDraining = false;
+        hasBacklog = false;
     }
 
     <T> T callTask(IOSupplier<T> task) throws IOException {
-        return isDraining ? budget.callTask(task::get) : task.get();
+        return isDraining() ? budget.callTask(task::get) : task.get();
     }
 }

@@ -11,9 +11,9 @@ import java.util.function.Supplier;
  * on a saturated machine every wake-up waits for a core. See {@code journal/delta-backlog.md}. Thread-safe.
  */
 public final class CpuBudget {
-    private static final double SPARE_CORE_SHARE = 0.2;
+    private static final double SPARE_CORE_SHARE = 0.3;
     /** The work still advances on a saturated machine. */
-    private static final double MIN_CORE_COUNT = 0.25;
+    private static final double MIN_CORE_COUNT = 0.5;
     /** While other work uses less of the machine, there is no limit. */
     private static final double MIN_OTHER_UTILIZATION = 0.3;
 

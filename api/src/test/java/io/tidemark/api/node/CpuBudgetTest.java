@@ -39,8 +39,8 @@ class CpuBudgetTest {
     @Test
     void limitFollowsTheOtherLoad() {
         assertThat(measureUsedCores(2)).isEqualTo(1);
-        assertThat(measureUsedCores(5)).isCloseTo(0.6, withinPercentage(5));
-        assertThat(measureUsedCores(8)).isCloseTo(0.25, withinPercentage(5));
+        assertThat(measureUsedCores(5)).isCloseTo(0.9, withinPercentage(5));
+        assertThat(measureUsedCores(8)).isCloseTo(0.5, withinPercentage(5));
         assertThat(measureUsedCores(0)).isCloseTo(1, withinPercentage(5));
     }
 

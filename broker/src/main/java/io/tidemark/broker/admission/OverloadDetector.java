@@ -10,15 +10,13 @@ final class OverloadDetector {
     static final long WINDOW_NANOS = Duration.ofMillis(40).toNanos();
     /** A queue of this age is overload whatever its cause. */
     static final long STANDING_QUEUE_NANOS = Duration.ofSeconds(3).toNanos();
-    /** A queue of this age is overload once a read has timed out in it. */
+    /** A queue of this age is overload once a read has timed out in it, or soon after another overload. */
     static final long EXPIRING_QUEUE_NANOS = Duration.ofMillis(700).toNanos();
 
     /** Clients move between brokers, so an overload that has just ended here often returns. */
     static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
     /** A load just above capacity overloads the cluster repeatedly, and only its first queue is waited out. */
     private static final long RECURRENCE_NANOS = Duration.ofSeconds(20).toNanos();
-
-    private static final long RECURRING_QUEUE_NANOS = Duration.ofMillis(150).toNanos();
 
     /** A queue that empties only because its reads were refused has not drained. */
     private static final long REFUSAL_MEMORY_NANOS = Duration.ofMillis(100).toNanos();
@@ -136,7 +134,9 @@ final class OverloadDetector {
         } else if (hasRecentOverload(nowNanos)) {
             isOverloaded = getQueueAgeNanos(nowNanos) > WINDOW_NANOS;
         } else {
-            isOverloaded = isSurge() || getQueueAgeNanos(nowNanos) > getMaxQueueAgeNanos(hasRefused, nowNanos);
+            boolean isLikely = hasRefused || nowNanos - lastOverloadNanos < RECURRENCE_NANOS;
+            isOverloaded =
+                    isSurge() || getQueueAgeNanos(nowNanos) > (isLikely ? EXPIRING_QUEUE_NANOS : STANDING_QUEUE_NANOS);
         }
         if (isOverloaded) {
             lastOverloadNanos = nowNanos;
@@ -145,13 +145,6 @@ final class OverloadDetector {
         } else if (!hasRecentOverload(nowNanos)) {
             isSevere = false;
         }
-    }
-
-    private long getMaxQueueAgeNanos(boolean hasRefused, long nowNanos) {
-        if (nowNanos - lastOverloadNanos < RECURRENCE_NANOS) {
-            return RECURRING_QUEUE_NANOS;
-        }
-        return hasRefused ? EXPIRING_QUEUE_NANOS : STANDING_QUEUE_NANOS;
     }
 
     private boolean hasRecentOverload(long nowNanos) {

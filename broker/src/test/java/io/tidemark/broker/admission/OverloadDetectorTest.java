@@ -93,7 +93,7 @@ class OverloadDetectorTest {
         simulateLoad(4_000, 3, 2);
         simulateLoad(8_000, 3, 4);
         assertThat(detector.isOverloaded()).isFalse();
-        simulateLoad(200, 3, 2);
+        simulateLoad(1_000, 3, 2);
         assertThat(detector.isOverloaded()).isTrue();
 
         simulateLoad(25_000, 3, 4);

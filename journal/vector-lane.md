@@ -6,7 +6,7 @@ Hashed embeddings are nearly isotropic, so graph indexes fail on them: in early 
 0.97 at 1M rows. The lane must reach recall 0.95 at 10 and 0.90 at 100, and replicas with different segment layouts must
 return identical pages. The targets are 0.5 core-ms for k = 100 over 1M documents (1 ms unbatched), and 1.0 core-ms for
 k = 10 on a 15M-row partition. The sections up to "Options" describe the first version, which missed all three.
-The later ones describe what changed; today's search is in "Scoring by descending estimate". **The 15M target is still missed.**
+The later ones describe what changed; today's search is in "Scoring by descending estimate" and "Better codes". **The 15M target is still missed.**
 
 ## Design
 
@@ -276,6 +276,101 @@ The targets of 1.0 and 1.5 are missed, and unfiltered queries are slower than be
 Lists have now run in a whole cluster: 4.2M short random documents in one partition with two replicas, under writes, before the last tuning step.
 For 60 queries each with no filter and with 10%, 1% and 0.1%, recall was at least 0.997 at 10 and 0.963 at 100, repeated requests at one snapshot
 through both brokers returned the same hits, and five pages joined into the one-page result.
+
+## Better codes, and filters on lists
+
+### Problem
+
+In a cluster at 1,000 queries/s, 69% of a vector reader's CPU was search: the scan kernel 25 points, loading and scoring vectors 12, collecting candidates 5 and
+visibility 5. The rest was the JIT compiler (10), gRPC (7), and applying and sealing writes (5). I began with the bookkeeping and gained only 4%, so I measured the limits.
+
+### Roofline
+
+C and assembly loops on the 8-core Zen 5 virtual machine that all figures of this section come from. It runs at 3.25 GHz, and its speed drifted by 1.6x within minutes.
+
+| Operation | Bound |
+|---|---|
+| One block: 16 loads, masks, permutes and additions | 5.7 ns from the level 1 cache; 7.2 from level 2 |
+| A permute from two registers (128 entries) | The same as from one: 0.16 ns |
+| Sequential read (in Java) | 45-60 ns/KB |
+| A random row | 250-350 ns alone; 10-14 in a loop of loads; 5-8 with a prefetch instruction, which Java lacks |
+| Scoring a cached row (in Java) | 4.3 ns |
+
+| Core-ms, calculated for the final code | Scan arithmetic | Scan memory | Scored rows | Sum |
+|---|---|---|---|---|
+| 1M, batch 16 | 13,700 blocks: 0.08 | 17 MB / 16: 0.05 | 1,900: 0.03 | 0.16 |
+| 15M unfiltered, batch 64 | 89,000 blocks: 0.51 | 240 MB / 64: 0.19 | 2,100: 0.04 | 0.74 |
+
+The kernel was at its bound, but a table of twice the size is free, and each code's byte had two unused bits.
+
+### Design
+
+- **7-bit codes.** The codebook is 64 axes in both signs, from 400 rounds of k-means; the mean squared error falls from 0.180 to 0.130. The tables fill 32 registers,
+  so the kernel makes two passes over a window. Older files are recoded when they are opened, because a level must be the same in every segment.
+- **Corrected encoding.** The dot product of a row with its own encoding had a standard deviation of 0.044, and that error enters the estimate of every similar
+  query. Two greedy replacements of a code bring it to about 0.014. In a simulation an estimate's error fell from 0.0425 to 0.0393, 0.0383 and 0.0380 with
+  one, two and three. Encoding takes 1.32 µs, against 0.89 with the old codes. I had first dismissed this, having guessed that deviation too low.
+- **Zones.** Rows ascend within a list, so a block holds rows of one or two of 64 row ranges. A date range skips the other blocks.
+- **Filters in slot order.** Testing the candidates of a list scan costs cache misses in inverse proportion to the selectivity. The file now has each row's slot,
+  and a filter is reordered if it is sparse or has been used eight times. The result is cached while the segment caches the filter, in at most a sixteenth of the heap.
+  Exact search now begins below one match in 600 documents, not 60. A second, flatter line for the list level keeps the recall of filtered queries.
+- The margins are 0.057 and 0.066, the narrowest tried at which no query class had lower recall than before.
+
+### Measurements
+
+One JVM with a class loader for each version, which take turns on the same queries; the median of the turns' ratios of thread CPU. Seed 1.
+
+| Change, in order | 1M, batch 12 or 16 | 15M unfiltered | 15M filtered |
+|---|---|---|---|
+| Scores tested before visibility; ranks tracked, not searched (identical results) | 0.96 | not timed | not timed |
+| 7-bit codes | 0.86 | 0.95 | 0.92 |
+| Zones, slot order and list constants; with both rows above, against the release | 0.83 | 0.80 | 0.70 |
+| Of that: windows of 32 blocks for lists, not 256 | | 0.92 | 1.13 |
+| Vectorized mask fill; no masks for skipped windows | 1.01 | 0.95 | 0.98 |
+| Tables and levels in aligned native memory | 1.00 | 0.97 | 0.98 |
+| Scores added to the histograms in bulk; prediction in integers (identical results) | 0.93 | not timed | not timed |
+| Corrected encoding, at the margin 0.055 | 0.95 | 0.97 | 0.97 |
+
+| 1M documents, seed 7, 8,192 queries | Time at batch 1; 8; 16; 32 | Recall at 10; 100 | Unfiltered | Filtered |
+|---|---|---|---|---|
+| Release 0.2.0 | 1.38; 0.69; 0.53; 0.52 ms | 0.998; 0.973 | 0.998; 0.968 | 0.999; 0.979 |
+| Now | 1.04; 0.50; 0.40; 0.39 ms | 0.999; 0.977 | 0.999; 0.971 | 1.000; 0.985 |
+
+A query scores 1,900 rows, not 3,700. Results are the same at every vector width. With AVX2 a query takes 0.90 of its former time, and **with 128-bit vectors 1.08**
+(1.04 and 1.29 before that kernel kept its tables in registers, and before the corrected encoding). No Intel or ARM machine was measured; a two-register permute may cost more there.
+
+| 15M documents, seed 1, batches of one kind | No filter | Any filter | 0.1% | 1% | Tags | Date range | 8% | 40-50% |
+|---|---|---|---|---|---|---|---|---|
+| Time against the release | 0.72 | 0.67 | 0.94 | 0.56 | 0.64 | 0.59 | 0.69 | 0.64 |
+| Recall of the release | 0.975 | 0.981 | 1 | 1 | 0.987 | 0.973 | 0.965 | 0.973 |
+| Recall now | 0.977 | 0.982 | 1 | **0.992** | **0.986** | 0.978 | 0.975 | 0.974 |
+
+Filters between 0.17% and 1.7% were searched exactly, so their recall is lower now, although that of filtered queries as a class is not.
+
+In a whole cluster (`bench run`, 1M documents, seed 7, 1,500 queries/s, the second trial of 40 s), the release alternated with a copy that had only the new vector classes.
+The keyword readers were unchanged, so their time shows the machine's drift. Against them, the vector readers cost 0.89 of before (ratio of medians).
+
+| Core-ms a query, by run | Vector readers | Keyword readers | Ratio |
+|---|---|---|---|
+| Release 0.2.0 | 0.72; 1.11; 0.97 | 0.63; 1.15; 0.95 | 1.14; 0.97; 1.03 |
+| Now | 0.78; 0.77; 0.81 | 0.85; 0.88; 0.88 | 0.92; 0.88; 0.92 |
+
+Every first trial, on the cold cluster, failed the latency gates, as did the release's second trial in run 2.
+
+| Tried | Result | Decision |
+|---|---|---|
+| A score floor, from an oracle: the query's own final level | 0.81 at 15M unfiltered, with identical results | Not built: a broker needs a probing round to learn a floor, and its floor would be less exact |
+| The same, 6 and 9 levels higher, as a floor from 200 partitions might be | 0.66; 0.61. The scanned blocks fall by only 26% and 31% | Not built: results would also depend on it |
+| One pass, with 6 of 32 tables loaded for each block | 14-16 against 9-12 ns a block | Rejected |
+| Four blocks in registers, tables streamed | 8.5 against 8.8 ns a block | No gain |
+| Staggered windows, so that each query loads a part of the codes | 0.85-1.5 at 32 blocks, by kernel and run; up to 2.6 at 8 and 16 | Rejected |
+| Windows of 64 blocks | 1.11 at 1M; 1.06 at 15M | Rejected |
+| List slopes 1, 1.4 and 3.2; the rule at ranks 24 and 80 | 0.96-1.09, and the faster ones had lower recall | Slope 2.4 and rank 40 |
+| Filter words loaded 1 and 16 KB at a time, not 4 | 0.98; 1.03 at 15M filtered | Not kept |
+| Fewer collected candidates | 0.98-1.02, with up to 4% second scans | Not kept |
+| 32 cells in each list; two sets of lists; skipping a block after half of its subspaces | Calculated only: 9% fewer blocks; the saved arithmetic equals the added memory traffic; 77% of the blocks pass | Not built |
+
+Lists for segments below 2^20 rows would save about 8% of the blocks at 15M (calculated), but every partition of that size would pay for them in its merges.
 
 ## Client vectors
 

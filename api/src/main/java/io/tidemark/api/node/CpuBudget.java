@@ -56,11 +56,6 @@ public final class CpuBudget {
         return ScopedValue.where(CURRENT_TASK, new Task(this)).call(task);
     }
 
-    /** As {@link #callTask}, without a result. */
-    public void runTask(Runnable task) {
-        ScopedValue.where(CURRENT_TASK, new Task(this)).run(task);
-    }
-
     /** Within a budget's task, spends the thread's CPU time since the last call. Otherwise it does nothing. */
     public static void chargeCurrentTask() {
         if (CURRENT_TASK.isBound()) {

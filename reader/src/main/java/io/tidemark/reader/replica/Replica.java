@@ -2,6 +2,7 @@ package io.tidemark.reader.replica;
 
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.node.CpuBudget;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
@@ -156,16 +157,17 @@ final class Replica {
             return;
         }
         isInstalling = true;
-        (backlogGate.hasBacklog() ? backlogExecutor : installExecutor).execute(() -> runInstallation(loadListener));
+        boolean endsBacklog = backlogGate.hasBacklog();
+        (endsBacklog ? backlogExecutor : installExecutor).execute(() -> runInstallation(endsBacklog, loadListener));
         backlogGate.recordInstallation();
     }
 
-    private void runInstallation(Runnable loadListener) {
+    private void runInstallation(boolean isPaced, Runnable loadListener) {
         boolean wasLoaded = isLoaded();
         try {
             PartitionManifest manifest = view.getManifest(partition);
             restoreRuns(manifest.getFlushedTs());
-            installManifest(manifest);
+            installManifest(manifest, isPaced);
         } catch (IOException | RuntimeException | Error e) {
             nextInstallNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             if (e instanceof IOException) {
@@ -199,7 +201,7 @@ final class Replica {
         return previousRunDirectory != null;
     }
 
-    private void installManifest(PartitionManifest manifest) throws IOException {
+    private void installManifest(PartitionManifest manifest, boolean isPaced) throws IOException {
         Set<String> keys = new LinkedHashSet<>();
         for (SegmentInfo segment : manifest.getSegmentsList()) {
             for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, options.components())) {
@@ -210,8 +212,14 @@ final class Replica {
         cache.retainObjects(keys::contains);
         Set<Path> corruptFiles = new HashSet<>();
         while (!isRetired) {
-            for (String key : keys) {
-                cache.fetchObject(key, isServing());
+            if (isPaced) {
+                // Only the download waits for the budget, because the installation holds the partition's locks.
+                new CpuBudget().callTask(() -> {
+                    fetchObjects(keys);
+                    return true;
+                });
+            } else {
+                fetchObjects(keys);
             }
             try {
                 index.installManifest(manifest);
@@ -224,6 +232,12 @@ final class Replica {
                 }
                 LOG.warn("{}; downloading it again", e.getMessage());
             }
+        }
+    }
+
+    private void fetchObjects(Set<String> keys) throws IOException {
+        for (String key : keys) {
+            cache.fetchObject(key, isServing());
         }
     }
 

@@ -7,7 +7,6 @@ import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.node.BackgroundThreads;
-import io.tidemark.api.node.CpuBudget;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.Role;
 import io.tidemark.index.partition.PartitionOptions;
@@ -56,7 +55,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final PartitionOptions options;
     private final ExecutorService installExecutor = createBackgroundPool("reader-install-", INSTALL_THREAD_COUNT);
     private final ExecutorService backlogExecutor = createBackgroundPool("reader-backlog-", 1);
-    private final CpuBudget backlogBudget = new CpuBudget();
     private final ScheduledExecutorService scrubExecutor =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("reader-scrub-"));
     private final ThreadPoolExecutor sealExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
@@ -125,10 +123,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
         return Executors.newFixedThreadPool(threadCount, BackgroundThreads.createFactory(namePrefix));
     }
 
-    private void submitBacklogInstallation(Runnable task) {
-        backlogExecutor.execute(() -> backlogBudget.runTask(task));
-    }
-
     /** A seal has the priority of the mutations that made it necessary. */
     private void submitSeal(Runnable task) {
         (bulkPool.equals(ForkJoinTask.getPool()) ? bulkPool : sealExecutor).execute(task);
@@ -172,7 +166,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 replica.getIndex().close();
                 hasStaleDirectories = true;
             }
-            replica.refreshManifest(installExecutor, this::submitBacklogInstallation, wakeups::release);
+            replica.refreshManifest(installExecutor, backlogExecutor, wakeups::release);
             replica.getIndex().allowLargeHeads(headOperationLimit);
             replica.updateBulkLoad();
         }
@@ -206,7 +200,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 runDirectory.resolve(partition + "-" + replicaSequence++),
                 findPreviousRuns(partition));
         replicas.addReplica(replica);
-        replica.refreshManifest(installExecutor, this::submitBacklogInstallation, wakeups::release);
+        replica.refreshManifest(installExecutor, backlogExecutor, wakeups::release);
     }
 
     private @Nullable Path findPreviousRuns(int partition) throws IOException {

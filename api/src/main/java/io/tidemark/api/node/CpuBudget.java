@@ -56,6 +56,13 @@ public final class CpuBudget {
         return ScopedValue.where(CURRENT_TASK, new Task(this)).call(task);
     }
 
+    /** Runs {@code step} without a pause, and then spends its CPU time. */
+    public void runStep(Runnable step) {
+        long startCpuNanos = readThreadCpuNanos();
+        step.run();
+        spendCpu(readThreadCpuNanos() - startCpuNanos);
+    }
+
     /** Within a budget's task, spends the thread's CPU time since the last call. Otherwise it does nothing. */
     public static void chargeCurrentTask() {
         if (CURRENT_TASK.isBound()) {

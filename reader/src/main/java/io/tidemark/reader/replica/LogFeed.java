@@ -40,6 +40,7 @@ final class LogFeed implements LogClient.LogConsumer {
 
     private final ClusterView view;
     private final ForkJoinPool bulkPool;
+    private final RestartPacer pacer;
     private final boolean startedIsolated;
     private final Runnable progressListener;
     private final List<Replica> replicas;
@@ -61,9 +62,11 @@ final class LogFeed implements LogClient.LogConsumer {
             boolean isIsolated,
             ClusterView view,
             ForkJoinPool bulkPool,
+            RestartPacer pacer,
             Runnable progressListener) {
         this.startedIsolated = isIsolated;
         this.bulkPool = bulkPool;
+        this.pacer = pacer;
         this.replicas = new CopyOnWriteArrayList<>(replicas);
         this.subscribedPartitionCount = replicas.size();
         this.view = view;
@@ -96,8 +99,10 @@ final class LogFeed implements LogClient.LogConsumer {
         }
         Consumer<Replica> applyToReplica = replica -> {
             List<Mutation> slice = mutationsByPartition.getOrDefault(replica.getPartition(), List.of());
-            if (!replica.applyMutations(slice, throughTs)) {
-                replicas.remove(replica);
+            if (slice.isEmpty()) {
+                applySlice(replica, slice, throughTs);
+            } else {
+                pacer.runStep(() -> applySlice(replica, slice, throughTs));
             }
         };
         if (mutations.size() >= MIN_LARGE_BATCH_SIZE) {
@@ -119,6 +124,12 @@ final class LogFeed implements LogClient.LogConsumer {
         }
         appliedTs = throughTs;
         progressListener.run();
+    }
+
+    private void applySlice(Replica replica, List<Mutation> slice, long throughTs) {
+        if (!replica.applyMutations(slice, throughTs)) {
+            replicas.remove(replica);
+        }
     }
 
     private void recordLargeBatch(Map<Integer, List<Mutation>> mutationsByPartition, int mutationCount) {

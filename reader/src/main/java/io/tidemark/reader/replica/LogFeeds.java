@@ -19,13 +19,15 @@ final class LogFeeds {
     private final LogClient log;
     private final ClusterView view;
     private final ForkJoinPool bulkPool;
+    private final RestartPacer pacer;
     private final Runnable progressListener;
     private final List<LogFeed> feeds = new ArrayList<>();
 
-    LogFeeds(LogClient log, ClusterView view, ForkJoinPool bulkPool, Runnable progressListener) {
+    LogFeeds(LogClient log, ClusterView view, ForkJoinPool bulkPool, RestartPacer pacer, Runnable progressListener) {
         this.log = log;
         this.view = view;
         this.bulkPool = bulkPool;
+        this.pacer = pacer;
         this.progressListener = progressListener;
     }
 
@@ -89,7 +91,7 @@ final class LogFeeds {
 
     private void startFeed(List<Replica> replicas, boolean isIsolated) {
         if (!replicas.isEmpty()) {
-            LogFeed feed = new LogFeed(replicas, isIsolated, view, bulkPool, progressListener);
+            LogFeed feed = new LogFeed(replicas, isIsolated, view, bulkPool, pacer, progressListener);
             feed.start(log);
             feeds.add(feed);
         }

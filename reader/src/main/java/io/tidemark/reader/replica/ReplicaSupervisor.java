@@ -96,8 +96,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.replicas = replicas;
         this.view = view;
         this.store = store;
-        this.feeds = new LogFeeds(log, view, bulkPool, progressListener);
         Path directory = config.dataDirectory().resolve(role.getWireName());
+        this.feeds = new LogFeeds(log, view, bulkPool, new RestartPacer(Files.exists(directory)), progressListener);
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
         this.runDirectory = directory.resolve("runs");
         this.previousRunDirectory = directory.resolve("previous-runs");

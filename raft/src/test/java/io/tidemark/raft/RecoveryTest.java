@@ -91,6 +91,9 @@ class RecoveryTest {
         group.appendValue("fourth");
         for (int index = 0; index < 3; index++) {
             group.waitForValues(index, "first", largeValue, "third", "fourth");
+        }
+        // A follower that still lagged would receive the leader's snapshot instead of those values.
+        for (int index = 0; index < 3; index++) {
             var state = group.nodes[index].state();
             group.nodes[index].member().compactLog(state.term, state.index, ByteString.copyFromUtf8("compacted"));
         }

@@ -241,7 +241,7 @@ On an 8-vCPU machine at 1,000 queries/s over 1M documents, keyword readers took 
 
 A throwaway harness again gave each variant a class loader in one JVM, alternated them every 50 queries, and compared a hash
 of every answer. It measured elapsed time, so a garbage collection pause can distort a small class. Except in the table
-below, the first variant always ran first, which cost it up to about 10% at 15M. At 15M documents and k = 6, on seed 1 (mean µs):
+below, the first variant always ran first, which may have cost it up to 10% at 15M. At 15M documents and k = 6, on seed 1 (mean µs):
 
 | | Share of queries | Before | After |
 |---|---:|---:|---:|
@@ -268,11 +268,11 @@ A dependent multiply and add took 1.43 ns, so the core ran at about 2.8 GHz. Add
 Timers around each phase show that the mean query at 15M decodes about 290,000 postings, of which paragraphs supply 62%.
 Loading and decoding one takes 1.1 to 1.9 ns, or at least 24 ns a cache line: the rate measured above for runs of 16 lines. Adding
 one takes 0.9 to 1.3 ns. At 20 ns a line and 0.7 ns for each of 240,000 additions, **the postings alone take 0.44 ms, so this
-layout cannot reach 0.3 on this machine.** The search is at about a third of that bound.
+layout cannot reach 0.3 on this machine.** A query takes about three times that bound.
 
 ### A floor from the broker
 
-We gave the search an oracle's floor, which no broker could beat (mean µs, both rounds, before the changes below):
+We gave the search a floor taken from its own answer (mean µs, both rounds, before the changes below):
 
 | Floor | All | 2 or 3 words | Identifier | Paragraph |
 |---|---:|---:|---:|---:|
@@ -281,7 +281,7 @@ We gave the search an oracle's floor, which no broker could beat (mean µs, both
 | Its best score, near the collection's 200th | 1,144 | 508 | 544 | 11,971 |
 
 At 1M and k = 100, the true 100th score gave 242 µs instead of 275. A third to a half of the gain at 15M came from identifiers,
-which exact block maxima fix without a floor. A real floor would be lower, and would need a probe round or retries. We did not build it.
+which exact block maxima fix without a floor. A floor that a broker knows in advance needs a margin, and a probe round or retries. We did not build it.
 
 ### Changes
 

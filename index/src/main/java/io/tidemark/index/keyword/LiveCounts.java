@@ -9,6 +9,9 @@ import org.apache.lucene.util.FixedBitSet;
  * The block's monitor guards this object.
  */
 final class LiveCounts {
+    /** One correction costs about as much as counting this many rows again. */
+    private static final int ROWS_PER_CORRECTION = 16;
+
     /** The block's part of the end log: the index in the whole log in the high half, the row in the low half. */
     private long[] endLog = {};
 
@@ -56,9 +59,32 @@ final class LiveCounts {
 
     /** Adds the rows that are visible at the snapshot of {@code terms}. */
     void countVisibleRows(BlockTerms terms, CollectionCounts counts) {
+        FixedBitSet unendedRows;
         synchronized (terms.block) {
-            addVisibleRows(terms, counts);
+            subtractEndedRows(terms.block, terms.endedCount);
+            if (!needsManyCorrections(terms)) {
+                addVisibleRows(terms, counts);
+                return;
+            }
+            unendedRows = findUnendedRows(terms);
         }
+        OldSnapshotCounter.countCommittedRows(terms, unendedRows, counts);
+    }
+
+    private boolean needsManyCorrections(BlockTerms terms) {
+        int index = subtractedCount - 1 - terms.rowCount / ROWS_PER_CORRECTION;
+        return terms.block instanceof SegmentBlock
+                && ((lastSubtractedIndex >= terms.endedCount && index >= 0 && !hasEntryBelow(index, terms.endedCount))
+                        || OldSnapshotCounter.hasManyUncommittedRows(terms));
+    }
+
+    private FixedBitSet findUnendedRows(BlockTerms terms) {
+        FixedBitSet bits = new FixedBitSet(terms.rowCount);
+        bits.set(0, terms.rowCount);
+        for (int i = 0; hasEntryBelow(i, terms.endedCount); i++) {
+            bits.clear((int) endLog[i]);
+        }
+        return bits;
     }
 
     /** Loads the counters of {@code terms} into the CPU cache without the monitor, and returns an arbitrary value. */
@@ -95,7 +121,6 @@ final class LiveCounts {
     private void addVisibleRows(BlockTerms terms, CollectionCounts counts) {
         Block block = terms.block;
         int endedCount = terms.endedCount;
-        subtractEndedRows(block, endedCount);
         counts.documentCount += terms.rowCount - subtractedCount;
         counts.totalLength += block.sumLengths(terms.rowCount) - subtractedLength;
         for (int term = 0; term < terms.getTermCount(); term++) {

@@ -306,6 +306,31 @@ which exact block maxima fix without a floor. A floor that a broker knows in adv
 We expected 2x from tiles, guessing that the sums missed the L1 cache, and got nothing. The loop was bound by its
 instructions. An `int` needs no shift, no second mask and no narrowing, which matters more than its size.
 
+### Result
+
+Seed 7, three alternating runs on one 8-vCPU machine, with only the keyword and filter classes replaced. For
+`benchmarks/partition --role keyword-reader`, the segments were built once and linked into each run. Harness answers were identical.
+
+| | Before | After |
+|---|---|---|
+| 15M, all queries, core-ms | 2.24, 2.41, 2.04 | 1.45, 1.56, 1.48 |
+| Unfiltered | 2.35, 2.04, 1.88 | 1.34, 1.28, 1.05 |
+| Filtered | 2.26, 2.09, 1.95 | 1.74, 1.65, 1.59 |
+| Harness, 1M, k = 100: mean µs | 207, 263, 282 | 182, 236, 256 |
+| p99 | 1,867, 2,423, 2,523 | 1,481, 2,020, 2,093 |
+| Filters on assignee, group or tag | 210, 262, 282 | 211, 269, 295 |
+
+**The goal of 0.3 is missed by 5x, and the 1M-document cluster shows no clear gain.** In one run of each version on seed 1,
+keyword readers took 1.02 and 0.94 core-ms a query, but the search kept its share of their samples (48% and 49%). It costs
+twice as much there as in the harness, probably because other processes evict its data: reading 40 MB before each
+query raised the harness's means to 407 and 392 µs.
+
+### Old snapshots
+
+A block in which more than one row in 16 has ended since the snapshot, or about one in 8 is newer than it, is counted again from
+its postings instead of being corrected. At 1M documents, statistics 3,000, 60,000 and 250,000 writes in the past took 0.35, 3.2 and 13.9 ms
+before, and 0.41, 2.5 and 2.9 ms after (one run of 600 queries, after a short warm-up).
+
 ## Conditions, sorts and facets
 
 A request with any of them computes each block's exact set of matches as a bitmap, from postings and the subtracted-rows
@@ -334,5 +359,5 @@ order would not have helped, so their bitmaps are cached.
   so they read nearly every sparse posting. Clustering similar rows would give useful bounds for ranges of rows.
 - An uncached filter still builds a whole bitmap: 1.9 MB at 15M documents.
 - A phrase of common words that rarely occurs reads the text of every row that has the words.
-- Ties among a few terms are linear in the number of tied rows, and statistics at an old snapshot in the operations since then.
+- Ties among a few terms are linear in the number of tied rows. Statistics at an old snapshot are linear in the rows.
 - Nothing was timed on real text.

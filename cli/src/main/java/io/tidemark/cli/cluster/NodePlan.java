@@ -71,7 +71,11 @@ record NodePlan(
             // The default lets one restarted reader's JIT take three of eight cores from the nodes that carry its load.
             command.add("-XX:CICompilerCount=" + Math.max(2, processorCount / 2));
         }
-        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        List<String> inheritedOptions = ManagementFactory.getRuntimeMXBean().getInputArguments();
+        if (needsLargeRegions(mainRole) && inheritedOptions.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+            command.addAll(List.of("-XX:G1HeapRegionSize=8m", "-XX:MaxTenuringThreshold=2"));
+        }
+        command.addAll(inheritedOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "node"));
         command.add("--name=" + name);
         command.add("--roles=" + String.join(",", roleNames));
@@ -97,6 +101,14 @@ record NodePlan(
 
     private static String formatName(Role role, int index) {
         return role.getWireName() + "-" + index;
+    }
+
+    /**
+     * In small regions, a reader's 2 MiB buffers are humongous and start a marking cycle every few seconds. A small heap
+     * cannot afford large regions: it runs out of memory on the largest writes.
+     */
+    private static boolean needsLargeRegions(Role role) {
+        return (role == Role.KEYWORD_READER || role == Role.VECTOR_READER) && computeHeapMebibytes(role) >= 1024;
     }
 
     /**

@@ -95,9 +95,11 @@ public final class ReferenceMirror implements ReplayListener {
         if (!isForPeer()) {
             settleUnknownWrites();
         }
-        List.copyOf(unappliedWrites).parallelStream()
+        // Each request is released once it is applied, or a large load would be on the heap twice.
+        LongStream.range(0, unappliedWrites.size())
+                .parallel()
+                .mapToObj(_ -> unappliedWrites.remove())
                 .forEach(write -> getCollection(write.collection()).applyWrite(write.commitTs(), write.request()));
-        unappliedWrites.clear();
     }
 
     private void settleUnknownWrites() {

@@ -320,6 +320,8 @@ Seed 7, three alternating runs on one 8-vCPU machine, with only the keyword and 
 | p99 | 1,867, 2,423, 2,523 | 1,481, 2,020, 2,093 |
 | Filters on assignee, group or tag | 210, 262, 282 | 211, 269, 295 |
 
+One run of the unmodified command on a full build gave 1.47, 1.28 unfiltered and 1.35 filtered.
+
 **The goal of 0.3 is missed by 5x, and the 1M-document cluster shows no clear gain.** In one run of each version on seed 1,
 keyword readers took 1.02 and 0.94 core-ms a query, but the search kept its share of their samples (48% and 49%). It costs
 twice as much there as in the harness, probably because other processes evict its data: reading 40 MB before each

@@ -113,3 +113,5 @@ sending it. CPU covers all nodes from their first write until everything is flus
 Of the CPU, keyword readers take 33%, vector readers 23%, the indexer 20%, the log and controller 15% and the brokers 10%. The
 readers' backpressure sets the rate. The 100,000 documents/s of the target need 32 cores; on the shared machine at a load average of 60,
 the command reached 55,000.
+
+[write-tail-latency.md](write-tail-latency.md) replaces the fixed 6 ms, and [write-throughput.md](write-throughput.md) has the figures for 32 cores.

@@ -301,7 +301,7 @@ C and assembly loops on the 8-core Zen 5 virtual machine that all figures of thi
 | 1M, batch 16 | 13,700 blocks: 0.08 | 17 MB / 16: 0.05 | 1,900: 0.03 | 0.16 |
 | 15M unfiltered, batch 64 | 89,000 blocks: 0.51 | 240 MB / 64: 0.19 | 2,100: 0.04 | 0.74 |
 
-The kernel was at its bound, but a table of twice the size is free, and each code's byte had two unused bits.
+From the cache the kernel was near its bound (5.3-7.9 ns at batch 12), but a table of twice the size is free, and each code's byte had two unused bits.
 
 ### Design
 
@@ -356,6 +356,16 @@ The keyword readers were unchanged, so their time shows the machine's drift. Aga
 | Now | 0.78; 0.77; 0.81 | 0.85; 0.88; 0.88 | 0.92; 0.88; 0.92 |
 
 Every first trial, on the cold cluster, failed the latency gates, as did the release's second trial in run 2.
+
+`benchmarks/partition --role vector-reader --seed 7 --queries 4096 --threads 3`, in core-ms. In each of three runs both versions ran at the same time.
+
+| Version | All queries | Unfiltered | Filtered | Recall: all; unfiltered; filtered |
+|---|---|---|---|---|
+| Release 0.2.0 | 4.93; 4.34; 4.46 | 3.03; 3.26; 3.63 | 4.68; 4.92; 3.91 | 0.980; 0.976; 0.979 |
+| Commit 8275035, which also builds range bitmaps faster | 4.06; 3.19; 3.58 | 2.57; 2.47; 2.58 | 2.81; 3.41; 3.02 | 0.981; 0.978; 0.983 |
+
+**The targets of 1.0 and 1.5 are missed**, by 2.6x and 2.0x. Halfway through these changes the kernel took 64% of an unfiltered query, at about 15 ns a block, so further
+gains must come from fewer blocks or a quieter machine.
 
 | Tried | Result | Decision |
 |---|---|---|

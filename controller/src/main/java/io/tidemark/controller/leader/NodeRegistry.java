@@ -29,6 +29,9 @@ final class NodeRegistry {
     /** A slow node looks idle once its replicas have moved away; without this delay they would move straight back. */
     private static final int LAG_MEMORY_FACTOR = 6;
 
+    /** A restarted reader needs this long to get its share of the calls, and to report their rates. */
+    private static final long RECOVERY_MICROS = TimeUnit.MINUTES.toMicros(3);
+
     private final long replicaTimeoutMicros;
     private final LongSupplier monotonicMicros;
     private final Map<String, NodeRecord> nodes = new TreeMap<>();
@@ -41,6 +44,7 @@ final class NodeRegistry {
         NodeReport report = NodeReport.getDefaultInstance();
         long heartbeatMicros;
         long lagExpiryMicros = Long.MIN_VALUE;
+        long recoveryEndMicros = Long.MIN_VALUE;
         /** The replicas that have finished loading, and whether each one is caught up. */
         Map<Replica, Boolean> loadedReplicas = Map.of();
         /** When the planner first saw each assigned replica behind. */
@@ -77,6 +81,10 @@ final class NodeRegistry {
                     node.behindSinceMicros.remove(replica);
                 }
             }
+        }
+        boolean hasRestarted = !node.loadedReplicas.isEmpty() && (loadedReplicas.isEmpty() || !isAlive(node));
+        if (hasRestarted && nowMicros - node.heartbeatMicros <= replicaTimeoutMicros) {
+            node.recoveryEndMicros = node.heartbeatMicros + RECOVERY_MICROS;
         }
         node.report = report;
         node.heartbeatMicros = nowMicros;
@@ -156,6 +164,20 @@ final class NodeRegistry {
                     }
                 }));
         return rates;
+    }
+
+    /** Returns true if the node is silent, or has recently stopped serving all of its replicas. */
+    boolean isRecovering(String nodeName) {
+        NodeRecord node = nodes.get(nodeName);
+        return node != null && (!isAlive(node) || monotonicMicros.getAsLong() < node.recoveryEndMicros);
+    }
+
+    /** For a node that serves nothing because nothing is assigned to it. */
+    void endRecovery(String nodeName) {
+        NodeRecord node = nodes.get(nodeName);
+        if (node != null) {
+            node.recoveryEndMicros = Long.MIN_VALUE;
+        }
     }
 
     boolean hasLaggedRecently(String nodeName) {

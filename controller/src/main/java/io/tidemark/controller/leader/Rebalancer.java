@@ -32,7 +32,7 @@ final class Rebalancer {
     }
 
     static void startMoves(ReplicaLayout layout) {
-        if (layout.getDestinations().isEmpty()) {
+        if (layout.getDestinations().isEmpty() || layout.hasRecoveringHost()) {
             return;
         }
         Rebalancer rebalancer = new Rebalancer(layout);

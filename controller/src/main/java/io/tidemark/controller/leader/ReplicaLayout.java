@@ -71,6 +71,9 @@ final class ReplicaLayout {
         }
         for (NodeInfo node : registry.listLiveNodes(role)) {
             Host host = updateHost(node, drainingNodes);
+            if (host.replicas.isEmpty()) {
+                registry.endRecovery(node.getName());
+            }
             if (!host.isDraining) {
                 destinations.add(host);
             }
@@ -80,6 +83,13 @@ final class ReplicaLayout {
     /** Returns the hosts that may receive replicas. */
     List<Host> getDestinations() {
         return destinations;
+    }
+
+    /** Returns true while a host is being restarted. The weights then lack its calls. */
+    boolean hasRecoveringHost() {
+        return hostsByName.values().stream()
+                .anyMatch(host -> registry.isRecovering(host.node.getName())
+                        && host.replicas.values().stream().anyMatch(Replica::isStaying));
     }
 
     double getWeight(int partition) {

@@ -211,6 +211,24 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void callRatesMoveNoReplicaWhileAReaderRestarts() {
+        startReaders("a", "b", "c", "d", "e", "f", "g", "h");
+        runSeconds(20);
+        Placement original = placement;
+        liveNodes.remove("a");
+        runSeconds(3);
+        callRates.put(1, 5_000f);
+        runSeconds(3);
+        loadingNodes.add("a");
+        startReaders("a");
+        loadingNodes.clear();
+        runSeconds(150);
+        assertThat(placement).isEqualTo(original);
+        runSeconds(30);
+        assertThat(placement).isNotEqualTo(original);
+    }
+
+    @Test
     void randomChangesKeepEveryPartitionReplicatedAndEndInBalance() {
         for (int seed = 0; seed < 30; seed++) {
             Random random = new Random(seed);

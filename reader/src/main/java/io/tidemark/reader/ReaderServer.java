@@ -123,6 +123,8 @@ public final class ReaderServer implements AutoCloseable {
                 if (Uninterruptibles.awaitUninterruptibly(warmingCalls, TRAFFIC_TIMEOUT) || isClosed) {
                     return;
                 }
+            } else {
+                supervisor.stopRestartPacing();
             }
             new WarmUp(lane).run(directory, duration);
         } catch (IOException | RuntimeException e) {

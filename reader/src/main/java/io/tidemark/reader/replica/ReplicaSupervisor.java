@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.node.BackgroundThreads;
+import io.tidemark.api.node.CpuBudget;
 import io.tidemark.api.node.NodeConfig;
 import io.tidemark.api.node.Role;
 import io.tidemark.index.partition.PartitionOptions;
@@ -72,6 +73,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             BackgroundThreads.createSearchFactory("reader-unmap-"),
             (task, _) -> task.run());
 
+    private final RestartPacer restartPacer;
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("reader-supervisor").unstarted(this::runLoop);
@@ -97,7 +99,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.view = view;
         this.store = store;
         Path directory = config.dataDirectory().resolve(role.getWireName());
-        this.feeds = new LogFeeds(log, view, bulkPool, new RestartPacer(Files.exists(directory)), progressListener);
+        this.restartPacer = new RestartPacer(Files.exists(directory), new CpuBudget()::runStep);
+        this.feeds = new LogFeeds(log, view, bulkPool, restartPacer, progressListener);
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
         this.runDirectory = directory.resolve("runs");
         this.previousRunDirectory = directory.resolve("previous-runs");
@@ -126,6 +129,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
     /** A seal has the priority of the mutations that made it necessary. */
     private void submitSeal(Runnable task) {
         (bulkPool.equals(ForkJoinTask.getPool()) ? bulkPool : sealExecutor).execute(task);
+    }
+
+    /** For a reader whose partitions no other replica serves. */
+    public void stopRestartPacing() {
+        restartPacer.stopPacing();
     }
 
     public void start() {

@@ -1,7 +1,7 @@
 package io.tidemark.reader.replica;
 
-import io.tidemark.api.node.CpuBudget;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /**
  * Paces log application on a busy machine for a short time after a restart. Uncompiled vector code costs many times the CPU,
@@ -10,16 +10,22 @@ import java.time.Duration;
 final class RestartPacer {
     private static final Duration COLD_DURATION = Duration.ofSeconds(20);
 
-    private final CpuBudget budget = new CpuBudget();
-    private final long coldEndNanos;
+    private final Executor pacedExecutor;
+    private volatile long coldEndNanos;
 
-    RestartPacer(boolean isRestart) {
+    /** @param pacedExecutor runs a step on the calling thread, and then waits for its CPU budget */
+    RestartPacer(boolean isRestart, Executor pacedExecutor) {
+        this.pacedExecutor = pacedExecutor;
         coldEndNanos = System.nanoTime() + (isRestart ? COLD_DURATION.toNanos() : 0);
+    }
+
+    void stopPacing() {
+        coldEndNanos = System.nanoTime();
     }
 
     void runStep(Runnable step) {
         if (System.nanoTime() - coldEndNanos < 0) {
-            budget.runStep(step);
+            pacedExecutor.execute(step);
         } else {
             step.run();
         }

@@ -59,7 +59,6 @@ record NodePlan(
 
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("-Xms" + HeapTrimmer.MAX_UNTRIMMED_BYTES);
         command.add("-Xmx" + computeHeapMebibytes(mainRole) + "m");
         int processorCount = computeProcessorCount(mainRole);
         command.add("-XX:ActiveProcessorCount=" + processorCount);
@@ -72,8 +71,12 @@ record NodePlan(
             command.add("-XX:CICompilerCount=" + Math.max(2, processorCount / 2));
         }
         List<String> inheritedOptions = ManagementFactory.getRuntimeMXBean().getInputArguments();
-        if (needsLargeRegions(mainRole) && inheritedOptions.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-            command.addAll(List.of("-XX:G1HeapRegionSize=8m", "-XX:MaxTenuringThreshold=2"));
+        // A heap size from the user may be too small for these.
+        if (inheritedOptions.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+            command.add("-Xms" + HeapTrimmer.MAX_UNTRIMMED_BYTES);
+            if (needsLargeRegions(mainRole)) {
+                command.addAll(List.of("-XX:G1HeapRegionSize=8m", "-XX:MaxTenuringThreshold=2"));
+            }
         }
         command.addAll(inheritedOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "node"));

@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class QuerySearch {
     /** With fewer than one match in this many documents, scoring every match costs less than scanning lists. */
-    private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 600;
+    private static final int MAX_LIST_DOCUMENTS_PER_MATCH = 60;
 
     /** The candidates that one hit requires grow with this power of the matches a hit. It affects only the cost. */
     private static final double CANDIDATE_EXPONENT = 0.27;

@@ -313,7 +313,7 @@ From the cache the kernel was near its bound (5.3-7.9 ns at batch 12), but a tab
 - **Zones.** Rows ascend within a list, so a block holds rows of one or two of 64 row ranges. A date range skips the other blocks.
 - **Filters in slot order.** Testing the candidates of a list scan costs cache misses in inverse proportion to the selectivity. The file now has each row's slot,
   and a filter is reordered if it is sparse or has been used eight times. The result is cached while the segment caches the filter, in at most a sixteenth of the heap.
-  Exact search now begins below one match in 600 documents, not 60. A second, flatter line for the list level keeps the recall of filtered queries.
+  In the measurements below, exact search began below one match in 600 documents, not 60. That was then undone: it lowered the recall of a 1% filter from 1 to 0.992. A second, flatter line for the list level keeps the recall of filtered queries.
 - The margins are 0.057 and 0.066, the narrowest tried at which no query class had lower recall than before.
 
 ### Measurements

@@ -21,8 +21,14 @@ final class OverloadDetector {
     /** A queue that empties only because its reads were refused has not drained. */
     private static final long REFUSAL_MEMORY_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** A surge has this multiple of the peak throughput, which is more than the loss of one of two brokers causes. */
+    /** A surge has this multiple of the peak throughput. */
     private static final double SURGE_FACTOR = 2;
+    /** It also has this multiple of the recent demand, which is more than the loss of one of two brokers causes. */
+    private static final double STEP_FACTOR = 2.5;
+    /** The requests that a lost broker's clients repeat are within this many seconds of the recent demand. */
+    private static final double FAILOVER_BURST_SECONDS = 0.2;
+
+    private static final double RECENT_DEMAND_NANOS = Duration.ofSeconds(2).toNanos();
     /** A closed-loop burst, or the requests that a pause has held back, arrive within fewer windows. */
     private static final int SURGE_WINDOW_COUNT = 3;
     /** A lower peak throughput says nothing about the capacity. */
@@ -43,12 +49,15 @@ final class OverloadDetector {
     private int refusalCount;
     private int surgeWindowCount;
     private double surgeFactorSum;
+    /** The reads in the surge's windows beyond {@link #STEP_FACTOR} times the recent demand. */
+    private double stepExcessCount;
     // Smoothed, in reads a second.
     private double arrivalRate;
     private double completionRate;
     private double refusalRate;
-    /** Measured only while nothing queues. */
+    // Measured only while nothing queues.
     private double peakCompletionRate;
+    private double recentDemandRate;
 
     private boolean hasQueue;
     private long queueStartNanos;
@@ -70,7 +79,9 @@ final class OverloadDetector {
     }
 
     boolean isSurge() {
-        return surgeWindowCount >= SURGE_WINDOW_COUNT && surgeFactorSum > SURGE_FACTOR * surgeWindowCount;
+        return surgeWindowCount >= SURGE_WINDOW_COUNT
+                && surgeFactorSum > SURGE_FACTOR * surgeWindowCount
+                && stepExcessCount > FAILOVER_BURST_SECONDS * recentDemandRate;
     }
 
     /**
@@ -157,11 +168,17 @@ final class OverloadDetector {
         double demandFactor = peakCompletionRate < MIN_PEAK_RATE ? 0 : arrivalCount / seconds / peakCompletionRate;
         if (hasQueue && demandFactor > SEVERE_DEMAND_FACTOR) {
             surgeWindowCount++;
+            stepExcessCount += arrivalCount - STEP_FACTOR * recentDemandRate * seconds;
             // The cap keeps one large burst from raising the mean.
             surgeFactorSum += Math.min(demandFactor, 2 * SURGE_FACTOR);
         } else {
             surgeWindowCount = 0;
             surgeFactorSum = 0;
+            stepExcessCount = 0;
+        }
+        if (!hasQueue) {
+            recentDemandRate +=
+                    (1 - Math.exp(-elapsedNanos / RECENT_DEMAND_NANOS)) * (arrivalCount / seconds - recentDemandRate);
         }
         double weight = 1 - Math.exp(-elapsedNanos / SMOOTHING_NANOS);
         arrivalRate += weight * (arrivalCount / seconds - arrivalRate);

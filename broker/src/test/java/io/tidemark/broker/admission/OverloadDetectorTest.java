@@ -80,6 +80,16 @@ class OverloadDetectorTest {
     }
 
     @Test
+    void lossOfTheOtherBrokerIsNoSurge() {
+        int repeatedReadCount = 300;
+        simulateLoad(1, repeatedReadCount, 4);
+        simulateLoad(300, 6, 4);
+        simulateLoad(2_000, 6, 7);
+
+        assertThat(totalRefusalCount).isZero();
+    }
+
+    @Test
     void shedsSoonerOnceAReadHasTimedOutInTheQueue() {
         simulateLoad(750, 3, 0);
         detector.recordRefusal(nowNanos);

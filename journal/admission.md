@@ -71,3 +71,32 @@ of that is the replayer on the same cores.
 
 A load just at capacity is still served badly. At 3,714 queries/s on a VM that could answer 3,533, the queue grew to its timeout
 every 8 to 15 s, and the p99 was 680 ms. It looks exactly like a temporary loss of capacity.
+
+## With the replayer on its own cores
+
+One VM, 6 cores for the cluster and 2 for the replayer, 7,596 queries/s offered; one run a row. The first row searched the goodput, and
+the others took it from there, so their JVMs had never refused a request.
+
+| Step | p99 of answers | Refusals | Writes | Answers in the first second |
+|---|---:|---:|---:|---:|
+| Release 0.2.0 | 120 ms | 52 ms | 152 ms | 429 ms |
+| Brokers without uncommon traps, heaps that never shrink (dropped) | 155 ms | 98 ms | 186 ms | 318 ms |
+| Pretouched node heaps, indexer tasks at `SCHED_IDLE` (dropped) | 208 ms | 219 ms | 395 ms | 494 ms |
+| Replayer with a pretouched heap and without uncommon traps; no stack trace for a 429; proportional write budget | 140 ms | 48 ms | 141 ms | 205 ms |
+| The same with 8 MiB regions and earlier tenuring | 128 ms | 72 ms | 140 ms | 236 ms |
+
+**Most of the earlier misses were the replayer's.** In the worst seconds of the third row it was saturated while cluster cores were idle.
+So the pass owes more to the measurement than to the admission rules.
+
+- **Writes are shed in proportion.** One write for each read halved the writes of a workload with two, for as long as any read was
+  refused. The budget is now one write a read when half the reads are refused, and two at a quarter. Not measured by itself.
+- **Any overload lowers the target**, to 75 ms unless it is severe. At 1.5 times the goodput, answers had a p50 of 38 ms and a p99 of
+  175 ms. I have no run of the old code at that load on this VM.
+- **A queue within 20 s of an overload is shed after 700 ms**, not 3 s. I first chose 150 ms. At 70% of goodput that turned brief stalls
+  into 20 to 400 refusals each, which renewed the rule for minutes.
+- **The loss of a broker was a surge after all.** The peak decays, and the dead broker's clients repeat their requests, so the
+  survivor saw more than twice its peak. On 26 cores it then refused up to half the reads and 70% of the writes for 20 s, although it could
+  carry all of them. A surge must now also be 2.5 times the demand of the last two seconds, plus 200 ms of it. At 6,801 queries/s, the
+  refusals after a broker kill fell from 43,037 to 0.
+
+A surge that is recognized wrongly still costs 20 s where reads take over 55 ms without queueing. An earlier first probe would shorten that.

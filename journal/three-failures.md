@@ -1,6 +1,6 @@
 # The three failures at scale
 
-Every figure is from one run of `benchmarks/failure` on an 8-core, 32 GiB VM that also ran the replayer. The VMs were not
+Unless a section says otherwise, every figure is from one run of `benchmarks/failure` on an 8-core, 32 GiB VM that also ran the replayer. The VMs were not
 equal: one Python loop took from 0.05 to 0.18 CPU seconds on them, and the goodput on the cursor corpus was 4,428 on the
 fastest and 1,246 on a slow one. Other changes also landed between runs. So only large differences below
 mean anything. The current results are in [docs/failures-at-scale.md](../docs/failures-at-scale.md).
@@ -74,8 +74,46 @@ BM25 counts of old snapshots take 30% of a keyword reader's CPU, so one reader a
 
 The passes above owe much to low goodput searches, which single trials with a high write p99 had cut short. The final build found 1,870
 to 7,638 and failed all four runs, with 4,922 or more failed pages even at 1,309 and 1,446 queries/s. That is worse than the run at 1,585; I
-did not find out whether the VMs or a later commit caused it. Next I would move the corrections for an old snapshot out of the block's
-monitor, which every other search of that block needs, and run the restarted node on another machine.
+did not find out whether the VMs or a later commit caused it.
+
+## Restarts, with the replayer on its own cores
+
+I sampled `/proc/PID/task/*/schedstat` of every node each second, which gives each thread's running and waiting time. The goodput
+search now repeats a failed trial: one stall had ended a search at 1,006, on a corpus where the search on a second VM found 2,730.
+
+| Step; 6 cores, 1,911 queries/s, one VM | Refused | The restarted vector reader, in its first seconds |
+|---|---:|---|
+| Paced copies of calls ([warm-start.md](warm-start.md)) | stopped early | Searches 1.1 cores |
+| No early hedge to a cold reader; a warm reader that trails briefly is preferred | 12.3% | Searches 0.4 cores |
+| Old snapshots are recounted | 4.5% | Log application 0.9 to 1.5 cores, C2 0.25 |
+| `RestartPacer`; a recurring queue is shed later | 11.3% | Log application 0.1 to 0.2 cores, C2 0.45 |
+
+- **Real calls leaked to the cold reader**, from the code through hedges and through `min_ts` reads when it was ahead of its busy peer.
+- **Its log application ran the Vector API uncompiled**, at normal priority, and starved its own compiler. `RestartPacer` gives it a
+  `CpuBudget` for 20 s. That removed the cost, but the run as a whole was worse. A second cluster ran on the VM for part of that run's
+  load and warm-up, and I did not repeat it, so the pacer's net gain is not shown.
+- **A first page at an old snapshot** corrected the BM25 counts row by row, with mispredicted branches, inside the block's monitor: 29% of
+  the surviving keyword reader's CPU, for at most 42 of 1,911 queries a second. `OldSnapshotCounter` intersects the postings with a bitset
+  outside the monitor, and takes 15%. Most of that reads commit timestamps.
+- **The survivor can use its peer's cores.** It has threads for half the machine, and they ran 0.77 cores while they waited 1.9. With
+  the 6 cores over 90% busy, they get no more from the scheduler.
+- **Six cores are too few.** A node restarts every 30 s and compiles for about a minute, so the compilers alone take about one core.
+
+| 26 cores, 6,801 queries/s | Refused | Where |
+|---|---:|---|
+| Release 0.2.0 | 3.7% | 22 s after the first broker kill; 5 s after the first keyword restart |
+| All of the above but the recount | 9.0% | 21 s after each broker kill; 5 s after the first keyword restart |
+| With the recount; stopped after 123 s | 5.2% | 22 s after the first broker kill |
+| The loss of a broker is no surge ([admission.md](admission.md)) | 0.21% | 3 s after the first vector restart |
+
+The small machine had hidden the largest cause, a false overload with idle cores. What I took for the keyword restart was the start of
+the old-snapshot pages, at the same second. I did not find the cause of the last 3 s; the other three runs refused nothing there.
+I suspect a deoptimization in the survivor, and would log its compilations next.
+
+**GC pauses of 50 to 150 ms were mostly system time.** On these VMs the first touch of memory costs 2.6 to 4 ms a MiB, and 0.07 ms if
+it was just freed. In `overload`, the safepoints of all nodes summed to 10.4 s in 65 s, to 6.2 s with 8 MiB regions and a tenuring
+threshold of 2, and to 4.5 s with the GC threads at nice -10 as well. The last needs a privilege and did not change the p99, so it is not in
+the product. I also suspected the handshakes of closing shared arenas, but a reader made only 2.5 a second, and the ones I read took under 1 ms.
 
 ## Frozen partitions, a slow shard and a flood
 
@@ -111,5 +149,5 @@ measure this by itself.
   [delta-backlog.md](delta-backlog.md) has the fix.
 - **Readers' directories on tmpfs**, to give the log its own disk, ran the VM out of memory.
 - **Syncing only the uploads in steps** left the log's fsync stalls of 100 to 200 ms in place. All large files are now synced in steps.
-- **The goodput search trusts one 15 s trial.** A single fsync stall fails a trial, and once ended the search at 384 on a VM that
-  then answered 1,165 queries/s. Another ended at 862 on a VM that then answered 2,501. Check the trial lines before you believe a pass.
+- **The goodput search trusted one 15 s trial.** A single fsync stall fails a trial, and once ended the search at 384 on a VM that
+  then answered 1,165 queries/s. Another ended at 862 on a VM that then answered 2,501. It now repeats a failed trial.

@@ -43,6 +43,8 @@ record OpenSearchNode(HttpClient client, int firstPort, int index) {
                 path.data: %s
                 path.logs: %s
                 http.compression: false
+                # A check that spans the pause between two runs would time out, and remove the replica.
+                monitor.fs.health.enabled: false
                 cluster.routing.allocation.disk.threshold_enabled: false
                 indices.recovery.max_bytes_per_sec: 0
                 indices.memory.index_buffer_size: 30%%

@@ -163,10 +163,54 @@ Both cores are busy with a cold JVM, and no option gains much more than a second
 yields the CPU, by design. After a power loss it finds 50 or more short cache files, and starts a manifest's installation again for
 each; comparing all sizes first would avoid that, but was not measured.
 
+## The third check: a large collection, overload and patch races
+
+The cut and log path, broker shutdown, patches, reader rejoin, vector codes and write shedding had changed. Both runs used
+`5a4e12e`; later commits, including the pause of rebalancing during a restart, were not checked.
+
+14 virtual machines (AMD EPYC): 3 controller and log nodes, 2 indexers, 3 keyword and 2 vector readers, 2 brokers and MinIO, each
+alone on 2 cores, and a 6-core client. TLS, the settings and the checks of each promise were those of the second check.
+`bench scale` added 50 queries/s and about 100 changes/s. The faults were scripted, and each schedule ran once.
+
+| Run | Writers, searchers | Background documents | Traffic | Faults | Acknowledged writes | Checked answers | Result |
+|---|---|---|---|---|---|---|---|
+| 7 | 128, 24 | 20,000 | 530 s | 29 | 632,322 | 122,280 | No violation of P1 to P7. **4 of 9 reader restarts missed P8's 10 s.** |
+| 8 | 32, 8 | 2.6M, loaded during the run | 540 s | 13, and an overload | 196,574 | 44,244 | No violation of P1 to P7 |
+
+| Fault | Count in runs 7, 8 | Longest write gap | Failed requests | Rejoin in run 7 | Rejoin in run 8 |
+|---|---|---|---|---|---|
+| Log node (9 were power losses) | 10, 4 | 0.98 s | 0, but see below | 4.1 to 8.0 s | 6.4 to 16.9 s |
+| Reader | 11, 5 | none | 0 | 5.4, 5.4, 9.6, 9.6, 9.9, **12.6, 14.0, 14.0, 19.0 s** | 11.2 to 30.0 s |
+| Indexer or object store | 3, 1 | none | 0 | not timed | not timed |
+| Broker: SIGTERM | 2, 2 | none | only `connection_failed`; none unanswered | 7.7, 8.0 s | 5.7, 5.9 s |
+| Broker: kill, or cut off with a log node and a reader | 2, 0 | none | those sent to it | 8.8 s | |
+| Power loss of all log nodes, for 5 s | 1, 0 | 14.3 s | all writes and fresh reads | 8.6 to 10.0 s | |
+| Power loss of everything, for 7 to 13 s | 0, 1 | 24.8 s | all; the read gap was 37.6 s | | Readers: 26 to 46 s |
+
+Six reads of run 8 timed out as the bulk load ended, 8 s after a log node's power loss; the cause is unknown. Another of those
+power losses fell into the overload, whose refusals cannot be told from its own. No node exited by itself or logged an error.
+
+| Further check | Result |
+|---|---|
+| Up to four pages from alternating brokers in the large collection: one snapshot, order, no repeated hit or missing rank, live versions, and recomputed vector scores | All 1,369 searches (5,458 pages) passed. The 399 exact or keyword ones equalled one long page. 16 more were abandoned while everything was down. |
+| Exact searches and keyword counts, repeated at a pin for 150 s | All 3,181 answers were unchanged. |
+| Two concurrent patches through different brokers, which exceed the value limit only together | All 104 acknowledged patches had applied, and none of the 6 refused requests had committed. 93 got `commit_unknown`, and 9 no response. |
+| 4,000 queries/s for 35 s | 4,184 of `verify`'s writes were shed, and none of them committed. |
+| Three power losses during the bulk load | `document_count` was exactly 2,600,000. |
+| A future `min_ts` with `timeout_ms` 300 | 769 refusals and no answer. The client saw five take over 500 ms, at most 1,174 ms with connecting, each just after a broker's restart. |
+
+Each vector reader had all 8 partitions, so the large collection met the condition for split vector calls; no metric confirms the
+split. That collection had no brute-force reference, so its keyword scores were only compared with each other.
+
+A reader counts as rejoined when it serves all of its partitions at most 2 s behind. The slow rejoins of run 7 followed an empty
+disk, a power loss, an old disk and a kill, in the table's order. In the three that were examined, the reader registered after about
+4 s and served nothing for the first 8 to 10 s. Two were also assigned a sixth partition meanwhile, which cost about 2 s. The slowest served
+everything after 12.8 s, and then lost the log node from which it was catching up.
+
 ## Not covered
 
 - A file that is damaged while its process runs. A Raft leader that cannot read an old log segment cannot catch a follower up
   until it restarts or loses the leadership.
 - `raft-meta.conf` has no checksum, so damage that still parses goes unnoticed.
-- Large indexes: the largest collection has 16,407 documents, so every download and merge is short.
-- A lost object store. Runs 4 to 6 had no full disk and no clock step.
+- Large indexes: only run 8 had more than a few tens of thousands of documents, and its partitions had 325,000 each.
+- A lost object store. Runs 4 to 8 had no full disk and no clock step.

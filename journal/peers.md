@@ -151,3 +151,32 @@ These experiments on one 8-core machine changed nothing in the product:
 | Scheduler slices of 0.3 ms for RPC threads, or 20 ms for searches | Median of each second's write p99: 117 and 116 ms, against 118 |
 | `SCHED_IDLE` for searches and merges | Write p99 100 ms, but query p99 140 against 120 |
 | One partition for 1M documents, not two (single runs) | Keyword readers 0.97 against 1.05 core-ms a query; vector readers 0.99 against 0.98 |
+
+## Both workloads again: 15.7x to 28x, and 11x
+
+Commit `96cd391`, seed 23; [the figures](../docs/performance.md#against-peers) replace those of `23de93b` (1,360, 1,209 and 1,530 against
+83, 118 and 105). The machine differs, so the rise is not all ours. The changes in between are the removal of the second scan and the
+last rounds in [vector-lane.md](vector-lane.md) and [keyword-lane.md](keyword-lane.md).
+
+`compare` printed 27.9, the ratio of the medians. We do not claim it, for two reasons.
+
+- The peer's p99 hardly depends on the rate. In its second run it was 159, 157, 203, 176, 151, 173 and 112 ms from 144 down to 81 queries/s,
+  after 142 ms at 144 in the first. The host took about 6% of our cores at that time, and the peer's force-merged index was ageing. We did
+  not separate the two.
+- The third run was unfair. SIGSTOP had interrupted OpenSearch's disk check, which then reported 158 s, so the node dropped its replica
+  and copied it again. It happened in both workloads. The check is now off. We had not looked for this in the runs of `23de93b`.
+
+Tidemark failed 2,374 and 2,488 queries/s with 6.0 to 6.5 cores in use. Sampled twice a second at the goodput, searches took about 2.9
+cores and the brokers' handlers 0.6. A merge with its downloads takes up to 1.4 more for a second or two, which leaves under one core
+idle. So those bursts set the limit; spreading them out is the next thing to try. In a fast phase of the same machine, `21ef55e` passed
+3,000 queries/s on 4.4 cores, and minutes later failed it on 6.6.
+
+## 10M documents
+
+One segment would make each search of the peer single-threaded, so it got four segments and concurrent segment search. That is the only
+layout that we tried: the load took 18,346 CPU-s. The gate needs `ef_search` up to 3,409. There it failed 50, 33 and 22 queries/s with a
+p99 of 253, 236 and 231 ms. Lower rates cannot help: the `public` and `status` filter is 5% of the queries, and its median was 192 ms.
+
+Two attempts at the comparison failed in our own set-up. The first filled the disk, because a bulk load leaves three times its size in
+the object store for a minute. The log nodes stopped, as designed, and the cluster started again once there was space. The second ran
+out of a 34 GB heap, because the replayer kept every loaded request until its reference had applied the last one.

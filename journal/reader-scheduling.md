@@ -40,3 +40,19 @@ that are already admitted still have to be applied.
 
 A subscription first counted as current only when it received a recent batch. One that started at the latest cut of an idle log
 was then never joined with the others. It is now judged by its position.
+
+## Splitting a large vector call
+
+A batch runs on one thread, and all its searches finish together. At 10M documents a search costs several milliseconds, so a batch of 32
+would use most of the 150 ms while the reader's other threads are idle. This was calculated, not observed.
+
+| Option | Why, or why not |
+|---|---|
+| Limit a batch by its duration | Batches of 4 cost 1.6 times as much for each search as batches of 32 |
+| The reader splits a call by partition | Each part would need the full depth, because only the broker can ask again |
+| The broker splits above a number of partitions | My first version. It would not have split 10M documents on the default 8 partitions, and would have split a tiny collection on 200 |
+| **The broker splits by the rows that readers report** | It reuses the shallow depth, the second round and the hedging of a wide query |
+
+A part has at least 2^20 rows, and a reader gets at most eight. Results cannot change, because each partition's hits are defined by itself.
+With it, 10M documents on 24 cores had a p99 of 62 ms at 1,960 queries/s, and failed only when 21 cores were busy. There is no run without it,
+so its gain by itself is not measured. One partition of 15M rows still runs on one thread.

@@ -37,7 +37,7 @@ The ranges of the rates overlap. An earlier pair, with 28 batches and 1 MB of pr
 rate depends mostly on when the disk slows down. Only the bytes fell beyond the noise.
 
 **This is the rate of a 30 s trial after 15 s of warm-up, not a steady state.** The delta grew in every run, so the indexer flushed only
-about 70,000 to 90,000 documents/s.
+about 70,000 to 90,000 documents/s, and 50,000 to 65,000 before the changes.
 
 ## Import
 
@@ -57,3 +57,21 @@ regions removed nearly all collections that they caused and saved nothing. No JV
 Of the 299 s, JIT compilation took 76, the indexer's tasks 41, the log nodes without their compilers 39, the readers' log application 39, their
 runs 29 and their installation of segments 22. Below that the profile is flat. The target would need compiled code at start-up, and readers that
 write no runs during a load.
+
+## Result
+
+Commit `16ccd37`, three runs on another such machine. `benchmarks/ingest` had all 32 cores. For the other rows the cluster had 8 pinned cores
+and the client 8 others: `import --partitions 2` of 1M documents with seed 23, then `bench operations --skip-load --samples 300`.
+
+| Measure | Runs | Target |
+|---|---|---|
+| Documents/s | 91,600; 100,900; 85,200 | 100,000: missed in two runs |
+| Searchable p99 (s) | 1.42; 1.55; 1.21 | 2 |
+| Import, CPU-s of all nodes until 30 s after it | 198; 222; 202 | 114: missed |
+| The same for `21ef55e`, alternating | 219; 190; 191 | |
+| Hybrid p50 (ms) | 6.0; 5.4; 5.7 | 5: missed |
+| Acknowledgment p50 (ms) | 7.7; 6.2; 8.6 | 10 |
+| A get with `min_ts`, which bounds that wait, p99 (ms) | 4.3; 3.5; 4.0 | 30 |
+
+The import gained nothing. It is 5.1 to 5.8 times OpenSearch's rate, whose 1,142 CPU-s were measured on another machine, for one copy. The
+`import` process took about 19 s more. Each vector reader took 26 to 29 s instead of 23 to 24; I did not look for the cause.

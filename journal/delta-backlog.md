@@ -58,7 +58,16 @@ unmaps replaced files on a thread of their own, not in a search or under the wri
 
 ## What remains
 
-The paced drain has not run with 30 million rows. Its p99 still fails on 6 cores, and all its refusals are in the first 15 s, when
-the reader that has just restarted is still compiling. The budget ignores the garbage collector and the JIT compiler.
+**Pacing has not been shown to help at full size.** One run each, on different machines:
+
+| Rows; cluster cores; queries/s | Drain | Restart: refused; p99 | Drain: refused; p99 | Flushed after |
+|---|---|---|---|---|
+| 30 million; 8, with the replayer; 1,550 | Unpaced | 0; 159 ms | 0.24%; 215 ms | 198 s |
+| 5 million; 6; 1,033 | Paced | 0.15%; 203 ms | 0.85%; 622 ms | 152 s |
+| 30 million; 6; 1,033 | Paced | 12.6% | 0.56%; 465 ms | 633 s |
+
+With 5 million rows, all of the drain's refusals are in its first 15 s, when the reader that has just restarted is still compiling.
+With 30 million, a third are there, and most others come after the flush, while its segments are merged. Those were not profiled.
+The next step is both drains on one machine, and removing the pacing if it loses. The budget ignores the garbage collector and the JIT compiler.
 Dropping uploaded objects from the page cache was not tried. `MADV_RANDOM` would make the read-ahead setting
 unnecessary, but would slow cold scans and merges; it was not measured.

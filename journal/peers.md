@@ -177,6 +177,9 @@ One segment would make each search of the peer single-threaded, so it got four s
 layout that we tried: the load took 18,346 CPU-s. The gate needs `ef_search` up to 3,409. There it failed 50, 33 and 22 queries/s with a
 p99 of 253, 236 and 231 ms. Lower rates cannot help: the `public` and `status` filter is 5% of the queries, and its median was 192 ms.
 
+At its default recall it passed only 7 to 10 queries/s, with a p99 of 126 to 246 ms at every rate up to 50. `compare` printed a ratio of 294,
+which says more about the latency gate than about either system. The CPU for a query differs by about 15 times.
+
 Two attempts at the comparison failed in our own set-up. The first filled the disk, because a bulk load leaves three times its size in
 the object store for a minute. The log nodes stopped, as designed, and the cluster started again once there was space. The second ran
 out of a 34 GB heap, because the replayer kept every loaded request until its reference had applied the last one.

@@ -95,11 +95,13 @@ final class GarbageCollector {
 
     private void deleteOrphans() throws IOException, ExecutionException, TimeoutException, InterruptedException {
         List<String> storedKeys = store.listKeys(ObjectKeys.PREFIX);
-        List<String> orphanKeys = selectOrphans(storedKeys, awaitResult(controller.getGarbage(true)));
+        Garbage references = awaitResult(controller.getGarbage(true));
+        List<String> orphanKeys = selectOrphans(storedKeys, references);
         for (List<String> keys : Lists.partition(orphanKeys, DELETION_BATCH_SIZE)) {
             store.deleteObjects(keys);
             LOG.info("Deleted {} orphan objects", keys.size());
         }
+        store.abortUploads(key -> !selectOrphans(List.of(key), references).isEmpty());
     }
 
     /** Safe on any committed state, however old: an attempt that was aborted in it can never add a reference. */

@@ -8,10 +8,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -56,6 +59,30 @@ final class LocalObjectStore implements ObjectStore {
     }
 
     @Override
+    public byte[] putObjectIfAbsent(String key, byte[] content) throws IOException {
+        Path object = resolveKey(key);
+        if (!Files.exists(object)) {
+            Path upload = resolveUpload(key + "-" + UUID.randomUUID());
+            try {
+                syncPath(Files.write(upload, content));
+                // Unlike a rename, a link never replaces its target.
+                Files.createLink(object, upload);
+            } catch (FileAlreadyExistsException _) {
+                // A concurrent call created the object.
+            } finally {
+                Files.deleteIfExists(upload);
+            }
+        }
+        syncPath(directory);
+        return readObject(key);
+    }
+
+    @Override
+    public byte[] readObject(String key) throws IOException {
+        return Files.readAllBytes(resolveKey(key));
+    }
+
+    @Override
     public void getObject(String key, Path target) throws IOException {
         copyFile(resolveKey(key), target);
         writeBackCopy(target);
@@ -80,20 +107,38 @@ final class LocalObjectStore implements ObjectStore {
 
     @Override
     public void deleteObjects(List<String> keys) throws IOException {
+        DeletionFailures failures = new DeletionFailures();
         for (String key : keys) {
-            Files.deleteIfExists(resolveKey(key));
-            Files.deleteIfExists(resolveUpload(key));
+            failures.runDeletion(key, () -> {
+                Files.deleteIfExists(resolveKey(key));
+                Files.deleteIfExists(resolveUpload(key));
+            });
         }
         syncPath(directory);
+        failures.throwIfAny(directory.toString());
     }
 
     @Override
     public List<String> listKeys(String prefix) throws IOException {
+        return listFileNames(prefix).stream().filter(KEY.asMatchPredicate()).toList();
+    }
+
+    @Override
+    public void abortUploads(Predicate<String> isKeyAbandoned) throws IOException {
+        DeletionFailures failures = new DeletionFailures();
+        for (String name : listFileNames(UPLOAD_PREFIX)) {
+            String key = name.substring(UPLOAD_PREFIX.length());
+            if (isKeyAbandoned.test(key)) {
+                failures.runDeletion(key, () -> Files.deleteIfExists(resolveUpload(key)));
+            }
+        }
+        failures.throwIfAny(directory.toString());
+    }
+
+    private List<String> listFileNames(String prefix) throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             return files.map(file -> file.getFileName().toString())
-                    .map(name -> name.startsWith(UPLOAD_PREFIX) ? name.substring(UPLOAD_PREFIX.length()) : name)
-                    .filter(key -> key.startsWith(prefix) && KEY.matcher(key).matches())
-                    .distinct()
+                    .filter(name -> name.startsWith(prefix))
                     .sorted()
                     .toList();
         } catch (UncheckedIOException e) {

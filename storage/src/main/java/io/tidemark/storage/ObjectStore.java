@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** A flat namespace of immutable objects. A key has no path separator and does not start with a dot. */
 public interface ObjectStore extends AutoCloseable {
@@ -20,8 +21,17 @@ public interface ObjectStore extends AutoCloseable {
         return new LocalObjectStore(Path.of(location));
     }
 
-    /** Returns once every object survives a power loss. After a failure each one is absent or complete. */
+    /**
+     * Returns once every object survives a power loss. After a failure each one is unchanged or complete. A remote store
+     * rejects content that differs from what was read from the source file.
+     */
     void putObjects(Map<String, Path> sourceByKey) throws IOException;
+
+    /** Atomically and durably creates a small object unless {@code key} exists. Returns the content that is stored. */
+    byte[] putObjectIfAbsent(String key, byte[] content) throws IOException;
+
+    /** Returns the content of a small object. Throws {@code NoSuchFileException} if the object is absent. */
+    byte[] readObject(String key) throws IOException;
 
     /** Writes the object to {@code target}. Throws {@code NoSuchFileException} if the object is absent. */
     void getObject(String key, Path target) throws IOException;
@@ -34,11 +44,18 @@ public interface ObjectStore extends AutoCloseable {
         getObject(key, target);
     }
 
-    /** Durably deletes objects and their unfinished uploads. An absent key is not an error. */
+    /**
+     * Durably deletes objects, and what this instance's failed uploads of them left. An absent key is not an error.
+     *
+     * @throws PartialDeletionException if only the keys that it names remain
+     */
     void deleteObjects(List<String> keys) throws IOException;
 
-    /** Returns the sorted keys that start with {@code prefix}, including those of unfinished uploads. */
+    /** Returns the sorted keys of the complete objects that start with {@code prefix}. */
     List<String> listKeys(String prefix) throws IOException;
+
+    /** Deletes the unfinished uploads, of any process, whose keys match. One failure does not stop the others. */
+    void abortUploads(Predicate<String> isKeyAbandoned) throws IOException;
 
     @Override
     void close();

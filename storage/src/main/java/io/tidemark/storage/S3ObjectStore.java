@@ -1,43 +1,53 @@
 package io.tidemark.storage;
 
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.nio.channels.Channels;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
-import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Stores objects under a prefix of an S3 bucket. The SDK retries each request; segment files carry their own checksums. */
+/** Stores objects under a prefix of an S3 bucket. The SDK retries each request. */
 final class S3ObjectStore implements ObjectStore {
     static final long PART_BYTES = 64 << 20;
     private static final int DOWNLOAD_CHUNK_BYTES = 128 << 10;
@@ -48,6 +58,9 @@ final class S3ObjectStore implements ObjectStore {
     /** The short warm-up period keeps an idle limiter from saving up a burst. */
     private final RateLimiter backgroundRate = RateLimiter.create(
             BACKGROUND_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors(), Duration.ofMillis(1));
+
+    /** Lets {@link #deleteObjects} abort a failed upload without the permission to list the bucket's uploads. */
+    private final Map<String, String> unfinishedUploadIdsByKey = new ConcurrentHashMap<>();
 
     private final String bucket;
     private final String keyPrefix;
@@ -72,6 +85,8 @@ final class S3ObjectStore implements ObjectStore {
                 .region(Region.of(environment.getOrDefault("AWS_REGION", "us-east-1")))
                 .defaultsMode(DefaultsMode.STANDARD)
                 .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(Duration.ofSeconds(20)))
+                // MinIO before 2025 refuses a DeleteObjects request without Content-MD5.
+                .addPlugin(LegacyMd5Plugin.create())
                 // Some S3 servers refuse the SDK's default trailing checksums.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
@@ -98,50 +113,96 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     private void putObject(String key, Path source) throws IOException {
-        long sizeBytes = Files.size(source);
+        ByteSource content = MoreFiles.asByteSource(source);
+        long sizeBytes = content.size();
         runRequests("upload " + key, () -> {
-            if (sizeBytes <= PART_BYTES) {
-                client.putObject(request -> request.bucket(bucket).key(keyPrefix + key), source);
-            } else {
-                uploadParts(keyPrefix + key, source, sizeBytes);
+            if (sizeBytes > PART_BYTES) {
+                return uploadParts(key, content);
             }
+            return client.putObject(createPutRequest(key, content).build(), createBody(content));
         });
     }
 
-    /** A failed upload stays listed, so the collector of orphans aborts it. */
-    private void uploadParts(String objectKey, Path source, long sizeBytes) {
+    private PutObjectRequest.Builder createPutRequest(String key, ByteSource content) throws IOException {
+        return PutObjectRequest.builder().bucket(bucket).key(keyPrefix + key).contentMD5(computeMd5(content));
+    }
+
+    private CompleteMultipartUploadResponse uploadParts(String key, ByteSource content) throws IOException {
+        abortOwnUpload(key);
+        String objectKey = keyPrefix + key;
         String uploadId = client.createMultipartUpload(
                         request -> request.bucket(bucket).key(objectKey))
                 .uploadId();
+        unfinishedUploadIdsByKey.put(key, uploadId);
         List<CompletedPart> parts = new ArrayList<>();
-        for (long offset = 0; offset < sizeBytes; offset += PART_BYTES) {
+        for (long offset = 0; offset < content.size(); offset += PART_BYTES) {
             int partNumber = parts.size() + 1;
-            long partOffset = offset;
-            RequestBody body = RequestBody.fromContentProvider(
-                    () -> openAt(source, partOffset),
-                    Math.min(PART_BYTES, sizeBytes - offset),
-                    "application/octet-stream");
+            ByteSource part = content.slice(offset, PART_BYTES);
+            String md5 = computeMd5(part);
             String eTag = client.uploadPart(
                             request -> request.bucket(bucket)
                                     .key(objectKey)
                                     .uploadId(uploadId)
-                                    .partNumber(partNumber),
-                            body)
+                                    .partNumber(partNumber)
+                                    .contentMD5(md5),
+                            createBody(part))
                     .eTag();
             parts.add(CompletedPart.builder().partNumber(partNumber).eTag(eTag).build());
         }
-        client.completeMultipartUpload(request -> request.bucket(bucket)
+        CompleteMultipartUploadResponse response = client.completeMultipartUpload(request -> request.bucket(bucket)
                 .key(objectKey)
                 .uploadId(uploadId)
                 .multipartUpload(upload -> upload.parts(parts)));
+        unfinishedUploadIdsByKey.remove(key, uploadId);
+        return response;
     }
 
-    private static InputStream openAt(Path source, long offset) {
+    private static RequestBody createBody(ByteSource content) throws IOException {
+        return RequestBody.fromContentProvider(
+                () -> {
+                    try {
+                        return content.openStream();
+                    } catch (IOException failure) {
+                        throw new UncheckedIOException(failure);
+                    }
+                },
+                content.size(),
+                "application/octet-stream");
+    }
+
+    /** Content-MD5 is the only checksum that every S3 server verifies. */
+    @SuppressWarnings("deprecation")
+    private static String computeMd5(ByteSource content) throws IOException {
+        return Base64.getEncoder().encodeToString(content.hash(Hashing.md5()).asBytes());
+    }
+
+    @Override
+    public byte[] putObjectIfAbsent(String key, byte[] content) throws IOException {
         try {
-            return Channels.newInputStream(Files.newByteChannel(source).position(offset));
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
+            // Older servers ignore If-None-Match, and would replace the object.
+            return readObject(key);
+        } catch (NoSuchFileException _) {
+            PutObjectRequest request = createPutRequest(key, ByteSource.wrap(content))
+                    .ifNoneMatch("*")
+                    .build();
+            runRequests("create " + key, () -> {
+                try {
+                    client.putObject(request, RequestBody.fromBytes(content));
+                    return true;
+                } catch (S3Exception failure) {
+                    if (failure.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
+                        throw failure;
+                    }
+                    return false;
+                }
+            });
+            return readObject(key);
         }
+    }
+
+    @Override
+    public byte[] readObject(String key) throws IOException {
+        return readContent(key, InputStream::readAllBytes);
     }
 
     @Override
@@ -155,10 +216,8 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     private void downloadObject(String key, Path target, boolean isPaced) throws IOException {
-        runRequests("download " + key, () -> {
-            try (InputStream content =
-                            client.getObject(request -> request.bucket(bucket).key(keyPrefix + key));
-                    OutputStream output = new HugePageOutputStream(target)) {
+        readContent(key, content -> {
+            try (OutputStream output = new HugePageOutputStream(target)) {
                 byte[] chunk = new byte[DOWNLOAD_CHUNK_BYTES];
                 for (int length; (length = content.readNBytes(chunk, 0, chunk.length)) > 0; ) {
                     output.write(chunk, 0, length);
@@ -166,64 +225,117 @@ final class S3ObjectStore implements ObjectStore {
                         backgroundRate.acquire(length);
                     }
                 }
+            }
+            return target;
+        });
+    }
+
+    private interface ContentReader<T> {
+        T readContent(InputStream content) throws IOException;
+    }
+
+    @CanIgnoreReturnValue
+    private <T> T readContent(String key, ContentReader<T> reader) throws IOException {
+        return runRequests("download " + key, () -> {
+            try (ResponseInputStream<GetObjectResponse> content =
+                    client.getObject(request -> request.bucket(bucket).key(keyPrefix + key))) {
+                try {
+                    return reader.readContent(content);
+                } catch (IOException | RuntimeException failure) {
+                    // Closing alone would read the rest of the object.
+                    content.abort();
+                    throw failure;
+                }
             } catch (NoSuchKeyException absent) {
-                throw new NoSuchFileException("s3://" + bucket + "/" + keyPrefix + key);
+                throw new NoSuchFileException(getLocation() + key);
             }
         });
     }
 
     @Override
     public void deleteObjects(List<String> keys) throws IOException {
-        Set<String> objectKeys =
-                new HashSet<>(keys.stream().map(key -> keyPrefix + key).toList());
-        runRequests("delete " + keys.size() + " objects", () -> {
-            for (MultipartUpload upload : streamUploads()
-                    .filter(upload -> objectKeys.contains(upload.key()))
-                    .toList()) {
-                client.abortMultipartUpload(
-                        request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId()));
-            }
-            for (List<ObjectIdentifier> batch : objectKeys.stream()
-                    .map(key -> ObjectIdentifier.builder().key(key).build())
-                    .gather(Gatherers.windowFixed(MAX_KEYS_PER_DELETE))
-                    .toList()) {
-                List<S3Error> errors = client.deleteObjects(request -> request.bucket(bucket)
-                                .delete(delete -> delete.objects(batch).quiet(true)))
-                        .errors();
-                if (!errors.isEmpty()) {
-                    throw new IOException("Cannot delete " + errors.size() + " objects: " + errors.getFirst());
+        DeletionFailures failures = new DeletionFailures();
+        for (List<String> batch : Lists.partition(keys, MAX_KEYS_PER_DELETE)) {
+            List<ObjectIdentifier> objects = batch.stream()
+                    .map(key -> ObjectIdentifier.builder().key(keyPrefix + key).build())
+                    .toList();
+            // The response has status 200 even if every key fails.
+            List<S3Error> errors = runRequests(
+                    "delete " + batch.size() + " objects",
+                    () -> client.deleteObjects(request -> request.bucket(bucket)
+                                    .delete(delete -> delete.objects(objects).quiet(true)))
+                            .errors());
+            for (S3Error error : errors) {
+                int index = objects.indexOf(
+                        ObjectIdentifier.builder().key(error.key()).build());
+                // An error that names no requested key confirms none of them.
+                for (String key : index < 0 ? batch : List.of(batch.get(index))) {
+                    failures.addFailure(key, error.code() + ": " + error.message());
                 }
             }
-        });
+        }
+        keys.forEach(key -> failures.runDeletion(key, () -> abortOwnUpload(key)));
+        failures.throwIfAny(getLocation());
     }
 
     @Override
     public List<String> listKeys(String prefix) throws IOException {
-        List<String> keys = new ArrayList<>();
-        runRequests(
+        return runRequests(
                 "list '" + prefix + "'",
-                () -> Stream.concat(
-                                client
-                                        .listObjectsV2Paginator(request ->
-                                                request.bucket(bucket).prefix(keyPrefix + prefix))
-                                        .contents()
-                                        .stream()
-                                        .map(S3Object::key),
-                                streamUploads()
-                                        .map(MultipartUpload::key)
-                                        .filter(key -> key.startsWith(keyPrefix + prefix)))
-                        .map(key -> key.substring(keyPrefix.length()))
-                        // A deeper key belongs to another store.
-                        .filter(key -> !key.contains("/"))
-                        .distinct()
+                () -> client
+                        .listObjectsV2Paginator(
+                                request -> request.bucket(bucket).prefix(keyPrefix + prefix))
+                        .contents()
+                        .stream()
+                        .flatMap(object -> parseKey(object.key()).stream())
                         .sorted()
-                        .forEach(keys::add));
-        return keys;
+                        .toList());
     }
 
-    /** Not all servers filter uploads by prefix. */
-    private Stream<MultipartUpload> streamUploads() {
-        return client.listMultipartUploadsPaginator(request -> request.bucket(bucket)).uploads().stream();
+    @Override
+    public void abortUploads(Predicate<String> isKeyAbandoned) throws IOException {
+        // MinIO returns no uploads for a prefix that is not a whole key.
+        List<MultipartUpload> uploads = runRequests(
+                "list unfinished uploads (s3:ListBucketMultipartUploads)",
+                () -> client.listMultipartUploadsPaginator(request -> request.bucket(bucket)).uploads().stream()
+                        .toList());
+        DeletionFailures failures = new DeletionFailures();
+        for (MultipartUpload upload : uploads) {
+            parseKey(upload.key())
+                    .filter(isKeyAbandoned)
+                    .ifPresent(key -> failures.runDeletion(key, () -> abortUpload(key, upload.uploadId())));
+        }
+        failures.throwIfAny(getLocation());
+    }
+
+    private void abortOwnUpload(String key) throws IOException {
+        String uploadId = unfinishedUploadIdsByKey.get(key);
+        if (uploadId != null) {
+            abortUpload(key, uploadId);
+        }
+    }
+
+    private void abortUpload(String key, String uploadId) throws IOException {
+        runRequests("abort the upload of " + key, () -> {
+            try {
+                client.abortMultipartUpload(
+                        request -> request.bucket(bucket).key(keyPrefix + key).uploadId(uploadId));
+            } catch (NoSuchUploadException _) {
+                // It was completed or aborted earlier.
+            }
+            return unfinishedUploadIdsByKey.remove(key, uploadId);
+        });
+    }
+
+    /** Returns empty for an object of another store: one outside the prefix, or in a deeper one. */
+    private Optional<String> parseKey(String objectKey) {
+        return objectKey.startsWith(keyPrefix) && objectKey.indexOf('/', keyPrefix.length()) < 0
+                ? Optional.of(objectKey.substring(keyPrefix.length()))
+                : Optional.empty();
+    }
+
+    private String getLocation() {
+        return "s3://" + bucket + "/" + keyPrefix;
     }
 
     @Override
@@ -231,16 +343,16 @@ final class S3ObjectStore implements ObjectStore {
         client.close();
     }
 
-    private interface Requests {
-        void run() throws IOException;
+    private interface Requests<T> {
+        T run() throws IOException;
     }
 
-    private void runRequests(String action, Requests requests) throws IOException {
+    @CanIgnoreReturnValue
+    private <T> T runRequests(String action, Requests<T> requests) throws IOException {
         try {
-            requests.run();
+            return requests.run();
         } catch (SdkException | UncheckedIOException failure) {
-            throw new IOException(
-                    "Cannot " + action + " in s3://" + bucket + "/" + keyPrefix + ": " + failure.getMessage(), failure);
+            throw new IOException("Cannot " + action + " in " + getLocation() + ": " + failure.getMessage(), failure);
         }
     }
 }

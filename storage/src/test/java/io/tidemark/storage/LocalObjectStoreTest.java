@@ -42,11 +42,17 @@ class LocalObjectStoreTest {
         store.putObjects(Map.of("a1-0.rows", source));
         store.putObjects(Map.of("b1-0.rows", source));
         Files.writeString(directory.resolve("store/.upload-a1-1.rows"), "con");
-        assertThat(store.listKeys("a")).containsExactly("a1-0.rows", "a1-1.rows");
+        assertThat(store.listKeys("a")).containsExactly("a1-0.rows");
         assertThatThrownBy(() -> store.getObject("a1-1.rows", source)).isInstanceOf(NoSuchFileException.class);
 
         store.deleteObjects(List.of("a1-0.rows", "a1-1.rows", "absent"));
         assertThat(store.listKeys("")).containsExactly("b1-0.rows");
+        assertThat(directory.resolve("store/.upload-a1-1.rows")).doesNotExist();
+    }
+
+    @Test
+    void oneConcurrentCreationWins() throws Exception {
+        ObjectStoreAssertions.assertOneCreationWins(store);
     }
 
     @Test

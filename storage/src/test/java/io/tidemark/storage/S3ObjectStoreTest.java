@@ -114,9 +114,23 @@ class S3ObjectStoreTest {
         try (ObjectStore store = openStore("s3://test/pages/")) {
             store.putObjects(Map.of("b", Files.writeString(directory.resolve("small"), "content")));
             assertThat(store.listKeys("a1")).isEqualTo(keys);
-            assertThat(store.listKeys("a2")).containsExactly("a2-0");
+            store.abortUploads("a1-0"::equals);
+            assertThat(client.listMultipartUploads(request -> request.bucket("test"))
+                            .uploads())
+                    .hasSize(1);
+            store.abortUploads("a2-0"::equals);
+            assertThat(client.listMultipartUploads(request -> request.bucket("test"))
+                            .uploads())
+                    .isEmpty();
             store.deleteObjects(store.listKeys("a"));
             assertThat(store.listKeys("")).containsExactly("b");
+        }
+    }
+
+    @Test
+    void oneConcurrentCreationWins() throws Exception {
+        try (ObjectStore store = openStore("s3://test/creation")) {
+            ObjectStoreAssertions.assertOneCreationWins(store);
         }
     }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /** A real local store with switchable failures. A failed upload leaves its objects behind, as a timed-out one can. */
 public final class FaultyStore implements ObjectStore {
@@ -48,6 +49,21 @@ public final class FaultyStore implements ObjectStore {
     @Override
     public List<String> listKeys(String prefix) throws IOException {
         return delegate.listKeys(prefix);
+    }
+
+    @Override
+    public byte[] putObjectIfAbsent(String key, byte[] content) throws IOException {
+        return delegate.putObjectIfAbsent(key, content);
+    }
+
+    @Override
+    public byte[] readObject(String key) throws IOException {
+        return delegate.readObject(key);
+    }
+
+    @Override
+    public void abortUploads(Predicate<String> isKeyAbandoned) throws IOException {
+        delegate.abortUploads(isKeyAbandoned);
     }
 
     @Override

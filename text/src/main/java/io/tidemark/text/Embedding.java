@@ -79,7 +79,7 @@ public final class Embedding {
             }
             long hash = hashToken(buffer, offset, length);
             int mask = slots.length - 1;
-            int slot = (int) hash & mask;
+            int slot = TokenTable.computeFirstSlot(hash, slots.length);
             for (; slots[slot] != 0; slot = (slot + 1) & mask) {
                 int index = slots[slot] - 1;
                 if (hashes[index] == hash && hasSameBytes(slices[index], buffer, offset, length)) {
@@ -102,7 +102,7 @@ public final class Embedding {
             slots = new int[2 * count * SLOTS_PER_TOKEN];
             int mask = slots.length - 1;
             for (int index = 0; index < count; index++) {
-                int slot = (int) hashes[index] & mask;
+                int slot = TokenTable.computeFirstSlot(hashes[index], slots.length);
                 while (slots[slot] != 0) {
                     slot = (slot + 1) & mask;
                 }

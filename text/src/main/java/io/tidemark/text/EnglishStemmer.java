@@ -10,6 +10,13 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 final class EnglishStemmer {
     private static final ThreadLocal<EnglishStemmer> INSTANCES = ThreadLocal.withInitial(EnglishStemmer::new);
 
+    /**
+     * Lucene classifies a "y" by recursion over the preceding ones, which is quadratic and overflows the stack. They
+     * alternate between vowel and consonant, and no rule counts beyond two alternations, so a longer run is passed
+     * without some of its pairs.
+     */
+    private static final int MAX_Y_RUN_LENGTH = 16;
+
     private final TokenStream filter = new PorterStemFilter(new TokenStream() {
         @Override
         public boolean incrementToken() {
@@ -30,23 +37,32 @@ final class EnglishStemmer {
      */
     int stemInPlace(byte[] buffer, int offset, int length) {
         char[] letters = term.resizeBuffer(length);
-        for (int i = 0; i < length; i++) {
+        int letterCount = 0;
+        int unchangedCount = 0;
+        for (int i = 0, runLength = 0; i < length; i++) {
             byte letter = buffer[offset + i];
             if (letter < 'a' || letter > 'z') {
                 return length;
             }
-            letters[i] = (char) letter;
+            letters[letterCount++] = (char) letter;
+            runLength = letter == 'y' ? runLength + 1 : 0;
+            if (runLength > MAX_Y_RUN_LENGTH) {
+                runLength -= 2;
+                letterCount -= 2;
+                unchangedCount = letterCount - runLength;
+            }
         }
-        term.setLength(length);
+        term.setLength(letterCount);
         try {
             filter.incrementToken();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         char[] stem = term.buffer();
-        for (int i = 0; i < term.length(); i++) {
-            buffer[offset + i] = (byte) stem[i];
+        int omittedCount = length - letterCount;
+        for (int i = unchangedCount; i < term.length(); i++) {
+            buffer[offset + omittedCount + i] = (byte) stem[i];
         }
-        return term.length();
+        return omittedCount + term.length();
     }
 }

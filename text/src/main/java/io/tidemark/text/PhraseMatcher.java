@@ -4,92 +4,98 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Phrase;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Queue;
 
 /**
- * Checks a text against the required and excluded phrases of a query, in one pass over its tokens. It runs the
- * shift-and algorithm on the concatenation of all phrases, with one bit for each phrase token.
+ * Checks a text against the required and excluded phrases of a query. It runs the Aho-Corasick algorithm over the
+ * tokens, so its time is linear in the text plus the phrases.
  */
 public final class PhraseMatcher {
     private final AnalyzerKind analyzer;
-    private final int wordCount;
     private final TokenTable table;
-    /** For each token of {@code table}, the positions that hold it. */
-    private final long[][] tokenPositions;
+    private final Node root = new Node(0);
+    private final BitSet requiredNodes = new BitSet();
+    private final BitSet excludedNodes = new BitSet();
+    private int nodeCount = 1;
 
-    private final long[] startPositions;
-    private final long[] requiredEndPositions;
-    private final long[] excludedEndPositions;
+    /** A prefix of a phrase. */
+    private static final class Node {
+        final int id;
+        final Map<Integer, Node> childrenByToken = HashMap.newHashMap(1);
+        /** The longest proper suffix that is also a node; the root's is itself. */
+        Node suffix = this;
+
+        Node(int id) {
+            this.id = id;
+        }
+    }
 
     /** Uses the analyzer and the phrases of {@code conditions}. Every phrase must have a token. */
     public PhraseMatcher(TextConditions conditions) {
         analyzer = conditions.getAnalyzer();
-        List<Phrase> phrases = Stream.concat(
-                        conditions.getRequiredPhrasesList().stream(), conditions.getExcludedPhrasesList().stream())
-                .toList();
-        wordCount =
-                Math.ceilDiv(phrases.stream().mapToInt(Phrase::getTokensCount).sum(), Long.SIZE);
-        startPositions = new long[wordCount];
-        requiredEndPositions = new long[wordCount];
-        excludedEndPositions = new long[wordCount];
-        Map<ByteString, long[]> positionsByToken = new LinkedHashMap<>();
-        int position = 0;
-        for (int index = 0; index < phrases.size(); index++) {
-            setBit(startPositions, position);
-            for (ByteString token : phrases.get(index).getTokensList()) {
-                setBit(positionsByToken.computeIfAbsent(token, _ -> new long[wordCount]), position++);
-            }
-            setBit(
-                    index < conditions.getRequiredPhrasesCount() ? requiredEndPositions : excludedEndPositions,
-                    position - 1);
-        }
-        table = new TokenTable(List.copyOf(positionsByToken.keySet()));
-        tokenPositions = positionsByToken.values().toArray(long[][]::new);
+        Map<ByteString, Integer> tokenIndexes = new LinkedHashMap<>();
+        conditions.getRequiredPhrasesList().forEach(phrase -> requiredNodes.set(insertPhrase(phrase, tokenIndexes)));
+        conditions.getExcludedPhrasesList().forEach(phrase -> excludedNodes.set(insertPhrase(phrase, tokenIndexes)));
+        table = new TokenTable(List.copyOf(tokenIndexes.keySet()));
+        linkSuffixes();
     }
 
     /** Returns whether {@code utf8} contains every required phrase and no excluded phrase. */
     public boolean matchesText(ByteString utf8) {
-        if (wordCount == 0) {
+        if (nodeCount == 1) {
             return true;
         }
         Scan scan = new Scan();
         Analyzer.tokenizeText(utf8, scan);
-        for (int word = 0; word < wordCount; word++) {
-            long reached = scan.reachedPositions[word];
-            if ((requiredEndPositions[word] & ~reached) != 0 || (excludedEndPositions[word] & reached) != 0) {
-                return false;
-            }
-        }
-        return true;
+        return !scan.reachedNodes.intersects(excludedNodes)
+                && requiredNodes.stream().allMatch(scan.reachedNodes::get);
     }
 
-    private static void setBit(long[] words, int position) {
-        words[position / Long.SIZE] |= 1L << position;
+    /** Returns the id of the phrase's last node. */
+    private int insertPhrase(Phrase phrase, Map<ByteString, Integer> tokenIndexes) {
+        Node node = root;
+        for (ByteString token : phrase.getTokensList()) {
+            int tokenIndex = tokenIndexes.computeIfAbsent(token, _ -> tokenIndexes.size());
+            node = node.childrenByToken.computeIfAbsent(tokenIndex, _ -> new Node(nodeCount++));
+        }
+        return node.id;
+    }
+
+    private void linkSuffixes() {
+        Queue<Node> parents = new ArrayDeque<>(List.of(root));
+        while (!parents.isEmpty()) {
+            Node parent = parents.remove();
+            parent.childrenByToken.forEach((token, child) -> {
+                child.suffix = parent.id == root.id ? root : followToken(parent.suffix, token);
+                parents.add(child);
+            });
+        }
+    }
+
+    private Node followToken(Node start, int token) {
+        Node node = start;
+        while (node.id != root.id && !node.childrenByToken.containsKey(token)) {
+            node = node.suffix;
+        }
+        return node.childrenByToken.getOrDefault(token, root);
     }
 
     private final class Scan implements TokenConsumer {
-        /** The positions at which a phrase's prefix ends with the latest token. */
-        private final long[] activePositions = new long[wordCount];
-
-        private final long[] reachedPositions = new long[wordCount];
+        private final BitSet reachedNodes = new BitSet();
+        private Node current = root;
 
         @Override
         public void acceptToken(byte[] buffer, int offset, int length) {
             int token = table.findStem(analyzer, buffer, offset, length);
-            if (token < 0) {
-                Arrays.fill(activePositions, 0);
-                return;
-            }
-            long carry = 0;
-            for (int word = 0; word < wordCount; word++) {
-                long previous = activePositions[word];
-                activePositions[word] = (previous << 1 | carry | startPositions[word]) & tokenPositions[token][word];
-                reachedPositions[word] |= activePositions[word];
-                carry = previous >>> (Long.SIZE - 1);
+            current = token < 0 ? root : followToken(current, token);
+            for (Node node = current; !reachedNodes.get(node.id); node = node.suffix) {
+                reachedNodes.set(node.id);
             }
         }
     }

@@ -4,9 +4,13 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** An immutable map from a query's distinct tokens to their indexes. A lookup allocates nothing. */
 public final class TokenTable {
+    /** The token hash is public, so a fixed mapping would let a text put all its tokens in one probe sequence. */
+    private static final long SLOT_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
+
     private final byte[][] tokens;
     /** Open addressing: a token's index plus 1, or 0 for an empty slot. */
     private final int[] slots;
@@ -35,9 +39,14 @@ public final class TokenTable {
                 : -1;
     }
 
+    /** Multiply-shift hashing; {@code slotCount} is a power of two above 1. */
+    static int computeFirstSlot(long hash, int slotCount) {
+        return (int) ((hash * SLOT_MULTIPLIER) >>> Long.numberOfLeadingZeros(slotCount - 1L));
+    }
+
     private int findSlot(byte[] buffer, int offset, int length) {
         int mask = slots.length - 1;
-        int slot = (int) Embedding.hashToken(buffer, offset, length) & mask;
+        int slot = computeFirstSlot(Embedding.hashToken(buffer, offset, length), slots.length);
         for (; slots[slot] != 0; slot = (slot + 1) & mask) {
             byte[] token = tokens[slots[slot] - 1];
             if (Arrays.equals(token, 0, token.length, buffer, offset, offset + length)) {

@@ -11,7 +11,6 @@ import com.ibm.icu.text.UnicodeSet;
 final class UnicodeTokenizer {
     private static final Normalizer2 NFKC_CASEFOLD = Normalizer2.getNFKCCasefoldInstance();
     private static final Normalizer2 NFD = Normalizer2.getNFDInstance();
-    private static final Normalizer2 NFC = Normalizer2.getNFCInstance();
     private static final UnicodeSet TOKEN_CHARACTERS = new UnicodeSet("[[:L:][:N:][:M:]]").freeze();
     private static final UnicodeSet MARKS = new UnicodeSet("[:M:]").freeze();
     private static final int PROLONGED_SOUND_MARK = 0x30FC;
@@ -29,7 +28,9 @@ final class UnicodeTokenizer {
     }
 
     static String normalizeText(String text) {
-        return NFC.normalize(stripLatinAccents(NFD.normalize(NFKC_CASEFOLD.normalize(text))));
+        // NFD is linear here, because the marks of its input are already in order.
+        return LinearNormalizer.NFC.normalizeText(
+                stripLatinAccents(NFD.normalize(LinearNormalizer.NFKC_CASEFOLD.normalizeText(text))));
     }
 
     /** Returns whether the text before {@code codePoint} and the text from it on can be normalized separately. */

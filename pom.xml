@@ -8,6 +8,9 @@
 
   <modules>
     <module>api</module>
+    <module>platform</module>
+    <module>security</module>
+    <module>node</module>
     <module>text</module>
     <module>storage</module>
     <module>raft</module>
@@ -17,10 +20,12 @@
     <module>indexer</module>
     <module>reader</module>
     <module>broker</module>
-    <module>client</module>
+    <module>clients/java</module>
     <module>verifier</module>
     <module>benchmarks</module>
+    <module>benchmarks/peers</module>
     <module>cli</module>
+    <module>cluster-tests</module>
   </modules>
 
   <properties>
@@ -99,6 +104,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>4.4.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
       <version>1.9.3</version>
@@ -153,6 +164,23 @@
               <goals>
                 <goal>generate</goal>
               </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.11.0</version>
+          <executions>
+            <execution>
+              <phase>package</phase>
+              <goals>
+                <goal>build-classpath</goal>
+              </goals>
+              <configuration>
+                <includeScope>runtime</includeScope>
+                <outputFile>${project.build.directory}/classpath.txt</outputFile>
+                <regenerateFile>true</regenerateFile>
+              </configuration>
             </execution>
           </executions>
         </plugin>

@@ -1,27 +1,25 @@
 # Sourced after toolchain.sh.
 
-classpath_file=$project_directory/cli/target/classpath.txt
-
 is_built() {
-  [[ -f $classpath_file && -z $(find "$project_directory"/{.,*}/pom.xml "$project_directory"/*/src/main \
-    -newer "$classpath_file" -print -quit) ]]
+  [[ -f $1 && -z $(find "$project_directory"/{.,*,*/*}/pom.xml "$project_directory"/{*,*/*}/src/main -newer "$1" -print -quit) ]]
 }
 
-# Builds if a source file is newer than the last build, and prints the list of jars.
+# Builds the module in directory $1 if a source file is newer than its last build, and prints its list of jars.
 build_classpath() {
-  if ! is_built; then
+  local classpath_file=$project_directory/$1/target/classpath.txt
+  if ! is_built "$classpath_file"; then
     mkdir -p "$project_directory/target"
     (
       # Concurrent first runs must not build at once.
       if command -v flock >/dev/null; then flock 9; fi
-      is_built && exit
+      is_built "$classpath_file" && exit
       echo "Building Tidemark..." >&2
       log_file=$project_directory/target/build.log
-      if ! run_maven package -DskipLint -Dmaven.test.skip=true >"$log_file" 2>&1 </dev/null; then
+      if ! run_maven package --projects "$1" --also-make -DskipLint -Dmaven.test.skip=true >"$log_file" 2>&1 </dev/null; then
         tail -n 40 "$log_file" >&2
         exit 1
       fi
     ) 9>"$project_directory/target/build.lock" || return
   fi
-  echo "$project_directory/cli/target/tidemark-cli.jar:$(<"$classpath_file")"
+  echo "$project_directory/$1/target/tidemark-${1##*/}.jar:$(<"$classpath_file")"
 }

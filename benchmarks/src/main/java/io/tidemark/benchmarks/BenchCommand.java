@@ -4,7 +4,6 @@ import io.tidemark.benchmarks.failure.FailureCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
 import io.tidemark.benchmarks.ingest.IngestCommand;
 import io.tidemark.benchmarks.partition.PartitionCommand;
-import io.tidemark.benchmarks.peer.CompareCommand;
 import io.tidemark.benchmarks.scale.ScaleCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -26,8 +25,7 @@ import picocli.CommandLine.Spec;
             FailureCommand.class,
             FaultsCommand.class,
             IngestCommand.class,
-            ScaleCommand.class,
-            CompareCommand.class
+            ScaleCommand.class
         })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchCommand implements Callable<Integer> {
@@ -38,6 +36,6 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() {
         throw new ParameterException(
                 spec.commandLine(),
-                "Missing subcommand: generate, run, operations, relevance, failure, faults, ingest, scale or compare");
+                "Missing subcommand: generate, run, operations, relevance, failure, faults, ingest or scale");
     }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks;
 
-import io.tidemark.api.node.Settings;
+import io.tidemark.node.Settings;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

@@ -2,11 +2,11 @@ package io.tidemark.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.NodeContext;
-import io.tidemark.api.node.Role;
-import io.tidemark.api.node.Settings;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Lane;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.NodeContext;
+import io.tidemark.node.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

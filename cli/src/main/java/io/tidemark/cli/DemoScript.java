@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /** The writes and searches that {@code tidemark demo} shows. */
-final class DemoScript {
+public final class DemoScript {
     static final String COLLECTION = "tickets";
     private static final String SAMPLE_RESOURCE = "sample-tickets.ndjson";
     private static final String QUERY = "order charged twice";
@@ -27,7 +27,7 @@ final class DemoScript {
     private final PrintWriter output;
     private int stepNumber;
 
-    DemoScript(TidemarkClient client, PrintWriter output) {
+    public DemoScript(TidemarkClient client, PrintWriter output) {
         this.client = client;
         this.output = output;
     }
@@ -42,7 +42,7 @@ final class DemoScript {
         return tickets;
     }
 
-    void runSteps() {
+    public void runSteps() {
         List<Document> tickets = readSampleTickets();
         client.createCollection(COLLECTION);
         printHeading("Load " + tickets.size() + " support tickets. A hybrid search fuses keyword and vector ranks.");

@@ -56,7 +56,7 @@ public final class Main {
     }
 
     /** Registers only the subcommand {@code name} if there is one, because reflection on the others delays start-up. */
-    static CommandLine createCommandLine(String name) {
+    public static CommandLine createCommandLine(String name) {
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> type.getAnnotation(Command.class).name().equals(name))
                 .toList();

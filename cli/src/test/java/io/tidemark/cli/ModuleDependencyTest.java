@@ -33,7 +33,7 @@ class ModuleDependencyTest {
                 .resideInAnyPackage("io.tidemark.index..", "io.tidemark.text..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("io.grpc..", "java.net..", "io.tidemark.api.node..")
+                .resideInAnyPackage("io.grpc..", "java.net..", "io.tidemark.node..")
                 .check(CLASSES);
     }
 

@@ -1,14 +1,14 @@
 package io.tidemark.controller;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.node.EventLoop;
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.NodeContext;
 import io.tidemark.controller.leader.ControllerMember;
 import io.tidemark.controller.leader.MemberEnvironment;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.state.StoredFormat;
+import io.tidemark.node.EventLoop;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.NodeContext;
 import io.tidemark.raft.RaftHost;
 import io.tidemark.raft.RaftMember;
 import io.tidemark.raft.ReplicatedStateMachine;

@@ -2,13 +2,13 @@ package io.tidemark.controller;
 
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
-import io.tidemark.api.node.EventLoop;
-import io.tidemark.api.node.NodeContext;
 import io.tidemark.controller.client.ClientProtocol;
 import io.tidemark.controller.client.MemberStream;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.ControllerGrpc;
 import io.tidemark.controller.proto.ServerMessage;
+import io.tidemark.node.EventLoop;
+import io.tidemark.node.NodeContext;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,6 @@
 package io.tidemark.controller;
 
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.Role;
-import io.tidemark.api.node.Settings;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
@@ -12,6 +10,8 @@ import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.SetPin;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.tidemark.indexer;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.LogClient.LogConsumer;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.api.node.CpuBudget;
+import io.tidemark.platform.CpuBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.tidemark.indexer;
 
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.NodeContext;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.NodeContext;
 import io.tidemark.storage.ObjectStore;
 
 /** The indexer role. */

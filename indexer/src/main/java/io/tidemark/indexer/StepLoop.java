@@ -1,6 +1,6 @@
 package io.tidemark.indexer;
 
-import io.tidemark.api.node.EventLoop;
+import io.tidemark.node.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;

@@ -3,8 +3,7 @@ package io.tidemark.indexer;
 import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.index.partition.PartitionIndex;
@@ -15,6 +14,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.fake.FakeController;
+import io.tidemark.node.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.tidemark.log;
 
 import io.tidemark.api.cluster.ControllerClient;
-import io.tidemark.api.node.NodeContext;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.log.ShardRpcService.HostedShard;
+import io.tidemark.node.NodeContext;
 import io.tidemark.raft.RaftHost;
 import java.io.IOException;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.tidemark.log;
 
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.NodeContext;
-import io.tidemark.api.node.Role;
-import io.tidemark.api.node.Settings;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.NodeContext;
+import io.tidemark.node.Settings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

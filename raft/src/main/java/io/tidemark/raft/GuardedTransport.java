@@ -4,7 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.StatusRuntimeException;
-import io.tidemark.api.node.NodeContext;
+import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import io.tidemark.raft.proto.RaftServiceGrpc.RaftServiceBlockingStub;

@@ -1,8 +1,8 @@
 package io.tidemark.raft;
 
-import io.tidemark.api.node.NodeContext;
-import io.tidemark.api.node.Role;
-import io.tidemark.api.node.TimeSlices;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.node.NodeContext;
+import io.tidemark.platform.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

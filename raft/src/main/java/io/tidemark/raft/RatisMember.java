@@ -3,7 +3,7 @@ package io.tidemark.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.node.NodeContext;
+import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatus;
 import java.io.IOException;
 import java.nio.file.Path;

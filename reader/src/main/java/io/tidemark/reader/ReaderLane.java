@@ -1,6 +1,6 @@
 package io.tidemark.reader;
 
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.index.keyword.KeywordComponent;

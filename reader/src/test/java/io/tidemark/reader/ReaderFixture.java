@@ -3,8 +3,7 @@ package io.tidemark.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.node.NodeContext;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
@@ -15,6 +14,7 @@ import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.indexer.Indexer;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.node.NodeContext;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.tidemark.reader;
 import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.PartitionBacklog;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;

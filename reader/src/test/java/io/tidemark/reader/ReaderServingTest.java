@@ -3,7 +3,7 @@ package io.tidemark.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Failure;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Operation;

@@ -2,7 +2,7 @@ package io.tidemark.storage;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import io.tidemark.api.HugePageOutputStream;
+import io.tidemark.platform.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

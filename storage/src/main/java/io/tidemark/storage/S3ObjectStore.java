@@ -6,7 +6,7 @@ import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.api.HugePageOutputStream;
+import io.tidemark.platform.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

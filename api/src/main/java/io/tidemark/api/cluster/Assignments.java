@@ -1,6 +1,5 @@
 package io.tidemark.api.cluster;
 
-import io.tidemark.api.node.Role;
 import io.tidemark.api.proto.Assignment;
 import java.util.BitSet;
 

@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks.partition;
 
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.benchmarks.workload.Tenant;
 import io.tidemark.broker.json.ReadParser;
 import io.tidemark.broker.search.SearchRequest;

@@ -1,5 +1,5 @@
 /**
- * Requests that go to the controller or the log: collections, writes, changes and pins. A collection is reported
+ * Requests that go to the controller: collections and pins. A collection is reported
  * missing only after a fresh cut confirms it. Every type is thread-safe.
  */
 @NullMarked

@@ -5,7 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.grpc.Channel;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.PartitionProgress;

@@ -2,8 +2,8 @@ package io.tidemark.broker.http;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.security.Access;
-import io.tidemark.api.security.ApiKey;
+import io.tidemark.security.Access;
+import io.tidemark.security.ApiKey;
 
 /** What an operation requires of an API key. */
 record AccessPolicy(Access access, Scope scope) {

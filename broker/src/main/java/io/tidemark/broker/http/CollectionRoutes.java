@@ -6,8 +6,6 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.CollectionService;
-import io.tidemark.broker.catalog.WriteRequest;
-import io.tidemark.broker.catalog.WriteService;
 import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.json.AdminParser;
 import io.tidemark.broker.json.JsonBody;
@@ -16,11 +14,13 @@ import io.tidemark.broker.json.Responses;
 import io.tidemark.broker.json.WriteParser;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.GetRequest;
-import io.tidemark.broker.search.PatchGuard;
 import io.tidemark.broker.search.ScanRequest;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.broker.search.SearchService;
 import io.tidemark.broker.snapshot.SnapshotRequest;
+import io.tidemark.broker.write.PatchGuard;
+import io.tidemark.broker.write.WriteRequest;
+import io.tidemark.broker.write.WriteService;
 import java.util.List;
 
 /** The handlers under {@code /v1/collections}. */

@@ -3,13 +3,13 @@ package io.tidemark.broker.http;
 import io.helidon.http.Method;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.security.Access;
-import io.tidemark.api.security.ApiKey;
 import io.tidemark.broker.catalog.PinService;
 import io.tidemark.broker.json.AdminParser;
 import io.tidemark.broker.json.AdminParser.PinRequest;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
+import io.tidemark.security.Access;
+import io.tidemark.security.ApiKey;
 import java.util.List;
 
 /** The handlers under {@code /v1/pins}. A pin's id ends with the id of the API key that created it. */

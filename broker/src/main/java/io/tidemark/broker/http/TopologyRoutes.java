@@ -4,7 +4,7 @@ import io.helidon.http.Method;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ChangeTopology;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;

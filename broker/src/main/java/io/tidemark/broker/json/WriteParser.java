@@ -7,7 +7,7 @@ import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
-import io.tidemark.broker.catalog.WriteRequest;
+import io.tidemark.broker.write.WriteRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

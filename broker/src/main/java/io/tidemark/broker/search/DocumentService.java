@@ -44,7 +44,7 @@ public final class DocumentService {
     }
 
     /** Passes the live documents among {@code ids}, without text or vector, to {@code visitor} on behalf of a write. */
-    void visitAttributes(
+    public void visitAttributes(
             String name,
             List<ByteString> ids,
             SnapshotRequest snapshot,

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.helidon.http.HeaderNames;
 import io.helidon.http.WritableHeaders;
-import io.tidemark.api.security.Access;
-import io.tidemark.api.security.ClusterCredentials;
+import io.tidemark.security.Access;
+import io.tidemark.security.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.tidemark.cli.cluster;
 
-import io.tidemark.api.node.Settings;
-import io.tidemark.api.security.NodeCredentials;
 import io.tidemark.cli.node.DataDirectory;
 import io.tidemark.client.ClientOptions;
+import io.tidemark.node.Settings;
+import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

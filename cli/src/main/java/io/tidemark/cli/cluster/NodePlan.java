@@ -1,7 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.cli.Main;
 import io.tidemark.cli.node.HeapTrimmer;
 import java.io.IOException;

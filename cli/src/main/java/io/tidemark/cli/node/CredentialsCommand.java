@@ -1,9 +1,9 @@
 package io.tidemark.cli.node;
 
-import io.tidemark.api.security.Access;
-import io.tidemark.api.security.ApiKey;
-import io.tidemark.api.security.ClusterCredentials;
-import io.tidemark.api.security.NodeCredentials;
+import io.tidemark.security.Access;
+import io.tidemark.security.ApiKey;
+import io.tidemark.security.ClusterCredentials;
+import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

@@ -1,6 +1,6 @@
 package io.tidemark.cli.node;
 
-import io.tidemark.api.security.NodeCredentials;
+import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

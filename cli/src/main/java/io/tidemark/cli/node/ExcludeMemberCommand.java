@@ -1,7 +1,7 @@
 package io.tidemark.cli.node;
 
 import io.grpc.ManagedChannel;
-import io.tidemark.api.node.NodeContext;
+import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.io.IOException;

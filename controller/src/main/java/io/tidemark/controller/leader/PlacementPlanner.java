@@ -1,6 +1,6 @@
 package io.tidemark.controller.leader;
 
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.leader.ReplicaLayout.Host;

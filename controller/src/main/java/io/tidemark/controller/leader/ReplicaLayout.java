@@ -1,6 +1,6 @@
 package io.tidemark.controller.leader;
 
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.controller.proto.Placement;

@@ -2,8 +2,7 @@ package io.tidemark.controller.state;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.node.Role;
-import io.tidemark.api.node.Settings;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
@@ -21,6 +20,7 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
+import io.tidemark.node.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

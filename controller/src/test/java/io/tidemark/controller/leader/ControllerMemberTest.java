@@ -2,8 +2,7 @@ package io.tidemark.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.Entry;
@@ -11,6 +10,7 @@ import io.tidemark.controller.proto.Heartbeat;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.node.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

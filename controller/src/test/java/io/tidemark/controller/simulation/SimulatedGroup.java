@@ -1,13 +1,13 @@
 package io.tidemark.controller.simulation;
 
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.leader.ControllerMember;
 import io.tidemark.controller.leader.MemberEnvironment;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.state.StoredFormat;
+import io.tidemark.node.NodeConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.tidemark.controller.simulation;
 
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;

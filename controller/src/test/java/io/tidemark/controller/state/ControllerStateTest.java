@@ -3,7 +3,6 @@ package io.tidemark.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.api.node.Settings;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.ChangeTopology;
 import io.tidemark.api.proto.Collection;
@@ -21,6 +20,7 @@ import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ViewUpdate;
+import io.tidemark.node.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -1,10 +1,10 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.api.HugePageOutputStream;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.platform.HugePageOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

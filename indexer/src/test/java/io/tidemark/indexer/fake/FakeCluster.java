@@ -1,13 +1,13 @@
 package io.tidemark.indexer.fake;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.api.node.NodeConfig;
-import io.tidemark.api.node.Role;
-import io.tidemark.api.node.Settings;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -5,7 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
-import io.tidemark.api.node.Role;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Collection;

@@ -2,7 +2,6 @@ package io.tidemark.reader.replica;
 
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.api.node.CpuBudget;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
@@ -10,6 +9,7 @@ import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.platform.CpuBudget;
 import io.tidemark.storage.ObjectCache;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tidemark.reader.schedule;
 
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.node.BackgroundThreads;
+import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

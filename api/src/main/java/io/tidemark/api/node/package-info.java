@@ -1,7 +1,0 @@
-/**
- * What the roles of one process share: configuration, the RPC server, channels and metrics. Every type is thread-safe.
- */
-@NullMarked
-package io.tidemark.api.node;
-
-import org.jspecify.annotations.NullMarked;

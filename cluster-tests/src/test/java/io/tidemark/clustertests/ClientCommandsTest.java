@@ -1,0 +1,281 @@
+package io.tidemark.clustertests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cli.DemoScript;
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.CollectionInfo;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.DenseVector;
+import io.tidemark.client.Document;
+import io.tidemark.client.Json;
+import io.tidemark.client.Patch;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.VersionedDelete;
+import io.tidemark.client.WriteRequest;
+import io.tidemark.verifier.reference.WriteResolver;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The client commands against one real cluster. */
+class ClientCommandsTest {
+    @TempDir
+    static Path directory;
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void importTickets() throws Exception {
+        cluster =
+                LocalCluster.start(new LocalCluster.Options(directory.resolve("data directory"), 0, 1, 1, 3, Map.of()));
+        Path file = Files.writeString(directory.resolve("tickets.csv"), """
+                id,text,priority
+                a,refund,1
+                b,refund for a late order,2
+                c,password reset,2
+                """);
+        runCommand("import", "--collection=imported", "--attribute=priority:integer", file.toString())
+                .requireSuccess();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void searchPagesWithThePrintedCursor() {
+        String firstPage = runSearch("--limit=1", "refund").requireSuccess();
+        String cursorOption =
+                firstPage.substring(firstPage.indexOf("--cursor=")).strip();
+
+        assertThat(firstPage).doesNotContain("late order");
+        assertThat(runSearch("--limit=1", cursorOption, "refund").requireSuccess())
+                .contains("refund for a late order")
+                .doesNotContain("--cursor");
+    }
+
+    @Test
+    void searchFiltersByAnImportedAttribute() {
+        JsonNode response =
+                Json.MAPPER.readTree(runSearch("--json", "--filter={\"field\": \"priority\", \"gte\": 2}", "refund")
+                        .requireSuccess());
+
+        assertThat(response.get("hits").findValuesAsString("id")).containsExactly("b");
+    }
+
+    @Test
+    void searchReportsBadInputOnStandardError() {
+        CommandResult badFilter = runSearch("--filter={\"field\": \"priority\", \"equals\": 2}", "refund");
+        CommandResult missingCollection = runCommand("search", "--collection=missing", "refund");
+
+        assertThat(badFilter.exitStatus()).isEqualTo(2);
+        assertThat(badFilter.errors()).contains("--filter is not a valid");
+        assertThat(missingCollection.exitStatus()).isEqualTo(1);
+        assertThat(missingCollection.errors()).contains("'missing' does not exist");
+        assertThat(missingCollection.output()).isEmpty();
+    }
+
+    @Test
+    void searchPrintsSnippetsCountsAndFacets() {
+        assertThat(runSearch(
+                                "--prefix",
+                                "--highlight",
+                                "--count",
+                                "--facet=priority",
+                                "--sort=priority",
+                                "--explain",
+                                "refu")
+                        .requireSuccess())
+                .containsSubsequence(
+                        "[refund] for a late order", "priority  1", "match_count 2", "(prefix)", "stages_ms");
+    }
+
+    @Test
+    void importRestoresAnExportExactly() {
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            client.createCollection("original", new CollectionSettings(1, Analyzer.ENGLISH, 2));
+            Map<String, Object> attributes =
+                    Map.of("version", "1.0", "attributes", List.of(), "id", Long.MIN_VALUE, "text", "");
+            client.write(
+                    "original",
+                    WriteRequest.ofUpserts(List.of(
+                                    new Document(
+                                            "a",
+                                            " 😀\n\u0000",
+                                            attributes,
+                                            Long.MAX_VALUE,
+                                            DenseVector.of(-0f, 7.038531e-26f)),
+                                    new Document("grown", "").withVersion(0L)))
+                            .plusVersionedDeletes(List.of(new VersionedDelete("deleted", 3))));
+            for (String prefix : List.of("z", "y", "x")) {
+                client.write(
+                        "original",
+                        WriteRequest.ofPatches(List.of(new Patch(
+                                "grown",
+                                IntStream.range(0, 200)
+                                        .boxed()
+                                        .collect(Collectors.toMap(index -> prefix + index, index -> index))))));
+            }
+            String file = directory.resolve("export.ndjson.gz").toString();
+
+            runCommand("export", "--collection=original", file).requireSuccess();
+            runCommand("import", "--collection=restored", file).requireSuccess();
+
+            assertThat(describeCollection(client, "restored"))
+                    .hasSize(4)
+                    .isEqualTo(describeCollection(client, "original"));
+            assertThat(client.listPins()).isEmpty();
+            assertThat(runCommand("import", "--collection=imported", file).errors())
+                    .contains("exists with analyzer");
+
+            client.write("restored", WriteRequest.ofUpserts(List.of(new Document("grown", "newer").withVersion(1L))));
+            List<String> expected = describeCollection(client, "restored");
+            runCommand("import", "--collection=restored", file).requireSuccess();
+            assertThat(describeCollection(client, "restored"))
+                    .as("a higher version stays unpatched")
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void clusterAndReferenceAgreeOnTheLargestPatchedDocument() {
+        WriteRequest upsert = WriteRequest.ofUpserts(List.of(new Document(
+                "t", "", Map.of("a", "é".repeat(5 << 20), "", true, "n", Long.MIN_VALUE, "l", List.of("", "x")))));
+        WriteResolver reference = new WriteResolver();
+        reference.resolveWrite(1, upsert);
+        int maxLength = (10 << 20) - 74;
+        assertThat(reference.resolveWrite(2, createPatch(maxLength + 1)).upserts())
+                .isEmpty();
+        assertThat(reference.resolveWrite(3, createPatch(maxLength)).upserts()).hasSize(1);
+
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            client.createCollection("large", new CollectionSettings(1, null, null));
+            client.write("large", upsert.withTimeoutMs(30_000));
+
+            assertThatThrownBy(() -> client.write("large", createPatch(maxLength + 1)))
+                    .hasMessageContaining("In 'patches', the patch of id 't' would leave");
+            assertThat(client.write("large", createPatch(maxLength))).isPositive();
+        }
+    }
+
+    private static WriteRequest createPatch(int length) {
+        return WriteRequest.ofPatches(List.of(new Patch("t", Map.of("b", "x".repeat(length)))))
+                .withTimeoutMs(30_000);
+    }
+
+    /** Strings, unlike maps, differ when the order of attributes does. */
+    private static List<String> describeCollection(TidemarkClient client, String collection) {
+        CollectionInfo info = client.getCollection(collection);
+        List<String> entries = new ArrayList<>(List.of(info.toSettings().toString()));
+        for (ScanResponse page : client.scanPages(
+                collection, ScanRequest.DEFAULT.withMinTs(info.snapshotTs()).withTimeoutMs(30_000))) {
+            page.documents()
+                    .forEach(document -> entries.add(document.toDocument().toString()));
+            page.deletes().forEach(delete -> entries.add(delete.toString()));
+        }
+        return entries;
+    }
+
+    @Test
+    void failedExportKeepsTheOldFile(@TempDir Path outputDirectory) throws IOException {
+        Path file = Files.writeString(outputDirectory.resolve("backup"), "old");
+
+        assertThat(runCommand("export", "--collection=imported", "--snapshot-ts=-1", file.toString())
+                        .exitStatus())
+                .isEqualTo(1);
+        assertThat(file).hasContent("old");
+        assertThat(outputDirectory.toFile().list()).containsExactly("backup");
+    }
+
+    @Test
+    void importResumesOnlyWithTheSameRows() throws IOException {
+        Path file = Files.writeString(directory.resolve("resumed.csv"), "id,text\na,1\nb,2\n,3\n");
+        Path checkpoint = directory.resolve("checkpoint");
+        String[] arguments = {"--collection=resumed", "--checkpoint=" + checkpoint, file.toString()};
+        assertThat(runCommand("import", arguments).errors()).contains("resumed.csv:4:");
+
+        Files.writeString(file, "id,text\na,1\nb,changed\nc,3\n");
+        assertThat(runCommand("import", arguments).errors()).contains("the first 2 rows");
+        Files.writeString(file, "id,text\na,1\n");
+        assertThat(runCommand("import", arguments).errors()).contains("the input has 1 rows");
+        Files.writeString(file, "id,text\na,1\nb,2\nc,3\n");
+        assertThat(runCommand("import", arguments).requireSuccess()).startsWith("Imported 1 documents");
+        assertThat(checkpoint).doesNotExist();
+    }
+
+    @Test
+    void importTakesTheDimensionsFromTheFirstVector() throws IOException {
+        Path file = Files.writeString(directory.resolve("vectors.csv"), "id,text,embedding\na,,\n");
+        String[] arguments = {"--collection=vectors", "--vector-column=embedding", file.toString()};
+        assertThat(runCommand("import", arguments).errors()).contains("pass --vector-dimensions");
+
+        Files.writeString(file, "id,text,embedding\na,,3 4\nb,,1 2 3\n");
+        assertThat(runCommand("import", arguments).errors()).contains("vectors.csv:3: the vector has 3 components");
+        Files.writeString(file, "id,text,embedding\nb,,\n");
+        runCommand("import", arguments).requireSuccess();
+        assertThat(runCommand("search", "--collection=vectors", "--mode=vector", "--vector=[1, 0]")
+                        .requireSuccess())
+                .contains("0.6000");
+    }
+
+    @Test
+    void drainReportsPartitionsThatNoOtherReaderCanTake() {
+        CommandResult drain = runCommand("drain", "keyword-reader-0", "--wait", "--timeout-seconds=0");
+
+        assertThat(runCommand("drain", "keyword-reader-0", "--undo").requireSuccess())
+                .contains("can take");
+        assertThat(drain.errors()).contains("still has 1 partitions");
+    }
+
+    @Test
+    void statusListsTheNodes() {
+        assertThat(runCommand("status").requireSuccess()).contains("watermark_ts", "ROLES", "keyword-reader-0");
+        assertThat(Json.MAPPER
+                        .readTree(runCommand("status", "--json").requireSuccess())
+                        .get("partition_count")
+                        .asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void demoShowsWhatItsHeadingsClaim() {
+        StringWriter output = new StringWriter();
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            new DemoScript(client, new PrintWriter(output, true)).runSteps();
+        }
+
+        List<String> steps = List.of(output.toString().split("\\R\\d\\. .*\\R", -1));
+        assertThat(steps.get(1)).contains("t-02", "t-03", "t-04");
+        assertThat(steps.get(5)).contains("merged with the duplicate").doesNotContain("t-03", "t-04");
+        assertThat(steps.get(6).substring(steps.get(6).indexOf("search"))).isSubstringOf(steps.get(1));
+    }
+
+    private static CommandResult runSearch(String... arguments) {
+        List<String> options =
+                new ArrayList<>(List.of("--collection=imported", "--mode=keyword", "--timeout-ms=30000"));
+        options.addAll(List.of(arguments));
+        return runCommand("search", options.toArray(String[]::new));
+    }
+
+    private static CommandResult runCommand(String name, String... arguments) {
+        return CommandResult.runCommand(cluster.getBrokers().getFirst(), name, arguments);
+    }
+}

@@ -1,0 +1,134 @@
+package io.tidemark.clustertests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Opens a data directory of an earlier release, and expects its responses. upgrade/create-fixture.py wrote both. */
+class UpgradeTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Map<String, String> SETTINGS =
+            Map.of("flush_interval", "500ms", "snapshot_retention", "876000h", "log_retention", "876000h");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final HttpClient httpClient = HttpClient.newHttpClient();
+    private URI broker;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void everySnapshotOfAReleaseSurvivesOpeningAndMerging(String release) throws Exception {
+        extractArchive("/upgrade/release-" + release + ".zip");
+        JsonNode exchanges = JsonMapper.shared().readTree(directory.resolve("exchanges.json"));
+        // The directory fixes the RPC ports, so builds on one machine take turns.
+        Path lockFile = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-upgrade-test.lock");
+        try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock _ = channel.lock();
+                LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 2, 1, 3, SETTINGS))) {
+            broker = cluster.getBrokers().getFirst();
+            verifyExchanges(exchanges);
+            for (String reader : List.of("keyword-reader-0", "vector-reader-0")) {
+                assertThat(directory.resolve("logs").resolve(reader + ".log"))
+                        .content()
+                        .doesNotContain("Replaying the whole delta", "downloading it again");
+            }
+
+            long mergeCount = getStatus().get("merge_count").asLong();
+            assertThat(sendRequest("POST", "/v1/admin/indexing", "{\"paused\": false}")
+                            .statusCode())
+                    .isEqualTo(200);
+            Instant deadline = Instant.now().plus(TIMEOUT);
+            while (!isMerged(getStatus(), mergeCount)) {
+                assertThat(Instant.now()).as("the delta is flushed and merged").isBefore(deadline);
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            }
+            verifyExchanges(exchanges);
+        }
+    }
+
+    private static boolean isMerged(JsonNode status, long earlierMergeCount) {
+        return status.get("merge_count").asLong() >= earlierMergeCount + 2
+                && status.get("delta_row_count").asLong() == 0;
+    }
+
+    private void extractArchive(String resource) throws IOException {
+        try (ZipInputStream archive = new ZipInputStream(UpgradeTest.class.getResourceAsStream(resource))) {
+            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                Path path = directory.resolve(entry.getName());
+                if (entry.isDirectory()) {
+                    Files.createDirectories(path);
+                } else {
+                    Files.copy(archive, path);
+                }
+            }
+        }
+    }
+
+    private void verifyExchanges(JsonNode exchanges) throws Exception {
+        for (JsonNode exchange : exchanges) {
+            JsonNode body = exchange.get("body");
+            HttpResponse<String> response = sendRequest(
+                    exchange.get("method").asString(),
+                    exchange.get("path").asString(),
+                    body.isNull() ? "" : body.toString());
+            assertThat(response.statusCode())
+                    .as(response.body())
+                    .isEqualTo(exchange.get("status").asInt());
+            if (response.statusCode() == 200) {
+                // A later release may add fields.
+                ObjectNode expected =
+                        ((ObjectNode) exchange.get("response")).without(List.of("manifest_version", "snapshot_ts"));
+                ObjectNode actual = (ObjectNode) JsonMapper.shared().readTree(response.body());
+                assertThat(actual.retain(expected.propertyNames()).equals(expected))
+                        .as(() -> exchange.get("path") + " " + body + " returned " + actual + ", expected " + expected)
+                        .isTrue();
+            }
+        }
+    }
+
+    private JsonNode getStatus() throws Exception {
+        return JsonMapper.shared().readTree(sendRequest("GET", "/v1/status", "").body());
+    }
+
+    /** Repeats a request that the cluster refuses while it starts. */
+    private HttpResponse<String> sendRequest(String method, String path, String body) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(broker.resolve(path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .timeout(TIMEOUT)
+                .build();
+        Instant deadline = Instant.now().plus(TIMEOUT);
+        while (true) {
+            HttpResponse<String> response = httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+            if (!List.of(429, 503, 504).contains(response.statusCode())
+                    || Instant.now().isAfter(deadline)) {
+                return response;
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+        }
+    }
+}

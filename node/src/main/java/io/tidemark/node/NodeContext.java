@@ -1,0 +1,140 @@
+package io.tidemark.node;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.Empty;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ClientCalls;
+import io.grpc.util.MutableHandlerRegistry;
+import io.tidemark.security.NodeCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The process's RPC server and channels. Callbacks run on Netty event loops, so they must not block. */
+public final class NodeContext implements AutoCloseable {
+    private static final int MAX_MESSAGE_BYTES = Integer.MAX_VALUE;
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+    private static final int KEEPALIVE_SECONDS = 10;
+    private static final Duration CERTIFICATE_CHECK_TIMEOUT = Duration.ofMinutes(2);
+
+    private final NodeConfig config;
+    private final @Nullable NodeCredentials credentials;
+    private final MutableHandlerRegistry services = new MutableHandlerRegistry();
+    private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+    private final Server server;
+
+    /** Starts listening without credentials, which only a loopback address allows. */
+    public NodeContext(NodeConfig config) throws IOException {
+        this(config, null);
+    }
+
+    /** Starts listening. Calls to a service that is not yet added fail with {@code UNIMPLEMENTED}. */
+    public NodeContext(NodeConfig config, @Nullable NodeCredentials credentials) throws IOException {
+        this.config = config;
+        this.credentials = credentials;
+        InetAddress address = ListenAddress.resolveHost(config.host(), credentials != null);
+        this.server = NettyServerBuilder.forAddress(new InetSocketAddress(address, config.rpcPort()))
+                .sslContext(credentials == null ? null : credentials.getRpcServerContext())
+                .fallbackHandlerRegistry(services)
+                .directExecutor()
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                .build()
+                .start();
+        if (credentials != null) {
+            checkOwnCertificate();
+        }
+    }
+
+    public @Nullable NodeCredentials getCredentials() {
+        return credentials;
+    }
+
+    public NodeConfig getConfig() {
+        return config;
+    }
+
+    public void addService(BindableService service) {
+        services.addService(service);
+    }
+
+    /** Returns the shared channel to {@code host:port}. Call it again for each retry: that skips gRPC's backoff. */
+    public ManagedChannel getChannel(String address) {
+        ManagedChannel channel = channels.computeIfAbsent(address, key -> openChannel(key, credentials));
+        if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            channel.resetConnectBackoff();
+        }
+        return channel;
+    }
+
+    /** Opens a plaintext channel. */
+    public static ManagedChannel openChannel(String address) {
+        return openChannel(address, null);
+    }
+
+    /** With credentials, the peer must have a certificate of this cluster for the host in {@code address}. */
+    public static ManagedChannel openChannel(String address, @Nullable NodeCredentials credentials) {
+        NettyChannelBuilder builder = NettyChannelBuilder.forTarget("dns:///" + address);
+        return (credentials == null ? builder.usePlaintext() : builder.sslContext(credentials.getRpcClientContext()))
+                .proxyDetector(target -> null)
+                .disableServiceConfigLookUp()
+                .directExecutor()
+                .disableRetry()
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .build();
+    }
+
+    /** Calls this node as a peer would, so that a wrong host name, authority or expiry fails at start-up. */
+    private void checkOwnCertificate() throws IOException {
+        ManagedChannel channel = openChannel(config.host() + ":" + server.getPort(), credentials);
+        try {
+            MethodDescriptor.Marshaller<Empty> marshaller = ProtoUtils.marshaller(Empty.getDefaultInstance());
+            ClientCalls.blockingUnaryCall(
+                    channel,
+                    MethodDescriptor.newBuilder(marshaller, marshaller)
+                            .setType(MethodDescriptor.MethodType.UNARY)
+                            .setFullMethodName("tidemark.Probe/CheckCertificate")
+                            .build(),
+                    CallOptions.DEFAULT.withDeadlineAfter(CERTIFICATE_CHECK_TIMEOUT),
+                    Empty.getDefaultInstance());
+        } catch (StatusRuntimeException e) {
+            // No service has that method, so this status shows that the handshake succeeded.
+            if (e.getStatus().getCode() != Status.Code.UNIMPLEMENTED) {
+                close();
+                throw new IOException(
+                        "Other nodes would refuse node.pem at host " + config.host() + " ("
+                                + Throwables.getRootCause(e).getMessage()
+                                + "); run `tidemark credentials issue-certificate` for that host",
+                        e);
+            }
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+        channels.values().forEach(ManagedChannel::shutdownNow);
+    }
+}

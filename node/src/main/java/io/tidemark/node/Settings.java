@@ -1,0 +1,81 @@
+package io.tidemark.node;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The values of {@code --set KEY=VALUE}; {@code docs/configuration.md} describes them.
+ *
+ * @param snapshotRetention how long a snapshot stays readable without a pin
+ * @param logRetention the least time that changes stay readable
+ * @param flushInterval the longest time between flushes of a partition
+ * @param replicaTimeout how long a replica may be silent or lagging before the controller places another
+ * @param replicaCount readers for each partition and lane
+ * @param logShardCount Raft groups of the write log
+ * @param maxDeltaRowCount the delta size at which a partition refuses writes
+ */
+public record Settings(
+        Duration snapshotRetention,
+        Duration logRetention,
+        Duration flushInterval,
+        Duration replicaTimeout,
+        int replicaCount,
+        int logShardCount,
+        int maxDeltaRowCount) {
+    private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
+    private static final Map<String, ChronoUnit> UNITS =
+            Map.of("ms", ChronoUnit.MILLIS, "s", ChronoUnit.SECONDS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS);
+    private static final Map<String, String> DEFAULTS = Map.of(
+            "snapshot_retention", "5m",
+            "log_retention", "10m",
+            "flush_interval", "10s",
+            "replica_timeout", "10s",
+            "replica_count", "2",
+            "log_shard_count", "2",
+            "max_delta_row_count", "50000000");
+
+    /** Throws {@link IllegalArgumentException} for an unknown key or a malformed value. */
+    public static Settings parseOverrides(Map<String, String> overrides) {
+        Map<String, String> values = new HashMap<>(DEFAULTS);
+        overrides.forEach((key, value) -> {
+            if (values.replace(key, value) == null) {
+                throw new IllegalArgumentException(
+                        "Unknown setting '" + key + "'; expected one of " + new TreeSet<>(DEFAULTS.keySet()));
+            }
+        });
+        return new Settings(
+                getDuration(values, "snapshot_retention"),
+                getDuration(values, "log_retention"),
+                getDuration(values, "flush_interval"),
+                getDuration(values, "replica_timeout"),
+                getCount(values, "replica_count"),
+                getCount(values, "log_shard_count"),
+                getCount(values, "max_delta_row_count"));
+    }
+
+    public static Duration parseDuration(String name, String text) {
+        Matcher matcher = DURATION.matcher(text);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException(
+                    name + " must be a positive duration such as 500ms, 20s, 5m or 1h, but is '" + text + "'");
+        }
+        return Duration.of(Long.parseLong(matcher.group(1)), UNITS.getOrDefault(matcher.group(2), ChronoUnit.MILLIS));
+    }
+
+    private static Duration getDuration(Map<String, String> values, String key) {
+        return parseDuration(key, values.getOrDefault(key, ""));
+    }
+
+    private static int getCount(Map<String, String> values, String key) {
+        String text = values.getOrDefault(key, "");
+        if (!text.matches("[1-9][0-9]{0,8}")) {
+            throw new IllegalArgumentException(key + " must be an integer from 1 to 999999999, but is '" + text + "'");
+        }
+        return Integer.parseInt(text);
+    }
+}

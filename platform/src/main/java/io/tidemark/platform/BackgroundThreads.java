@@ -1,0 +1,104 @@
+package io.tidemark.platform;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Threads that yield the CPU: searches to log application, and merges and log replay to both. A thread that one of them starts inherits its
+ * priority. See {@code journal/three-failures.md}.
+ */
+public final class BackgroundThreads {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundThreads.class);
+    private static final int PRIO_PROCESS = 0;
+    private static final int CALLING_THREAD = 0;
+    /** A tenth of a normal thread's weight, so background work still advances on a saturated machine. */
+    private static final int NICE_VALUE = 10;
+
+    private static final int SEARCH_NICE_VALUE = 5;
+    /** A ninth of a search thread's weight. */
+    private static final int COMPILER_NICE_VALUE = 15;
+
+    private BackgroundThreads() {}
+
+    public static ThreadFactory createFactory(String namePrefix) {
+        return createFactory(namePrefix, NICE_VALUE);
+    }
+
+    /** For searches, which yield to log application and RPC but not to merges. */
+    public static ThreadFactory createSearchFactory(String namePrefix) {
+        return createFactory(namePrefix, SEARCH_NICE_VALUE);
+    }
+
+    private static ThreadFactory createFactory(String namePrefix, int niceValue) {
+        ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
+        return task -> factory.newThread(() -> {
+            lowerPriority(CALLING_THREAD, niceValue);
+            task.run();
+        });
+    }
+
+    /** A parallel stream that starts in this pool stays in it. */
+    public static ForkJoinPool createForkJoinPool(int parallelism) {
+        return new ForkJoinPool(
+                parallelism,
+                pool -> new ForkJoinWorkerThread(pool) {
+                    @Override
+                    protected void onStart() {
+                        lowerPriority(CALLING_THREAD, NICE_VALUE);
+                    }
+                },
+                null,
+                false);
+    }
+
+    /** For a node that compiles beside other nodes' searches. */
+    public static void lowerCompilerBelowSearches() {
+        lowerCompilerPriority(COMPILER_NICE_VALUE);
+    }
+
+    /** For a reader on cores of its own, where neither the compiler nor uncompiled searches may starve the other. */
+    public static void lowerCompilerToSearches() {
+        lowerCompilerPriority(SEARCH_NICE_VALUE);
+    }
+
+    /** Lowers the JIT's threads, and so those that they start later. It needs Linux's {@code /proc}. */
+    private static void lowerCompilerPriority(int niceValue) {
+        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            for (Path thread : threads) {
+                if (Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
+                    lowerPriority(Integer.parseInt(thread.getFileName().toString()), niceValue);
+                }
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot list the compiler threads: {}", e.toString());
+        }
+    }
+
+    /** The JVM ignores {@link Thread#setPriority} on Linux. On other systems, setpriority affects the whole process. */
+    @SuppressWarnings("restricted") // The launcher enables native access.
+    private static void lowerPriority(int threadId, int niceValue) {
+        if (!System.getProperty("os.name").equals("Linux")) {
+            return;
+        }
+        try {
+            Linker linker = Linker.nativeLinker();
+            ValueLayout.OfInt integer = ValueLayout.JAVA_INT;
+            int _ = (int) linker.downcallHandle(
+                            linker.defaultLookup().findOrThrow("setpriority"),
+                            FunctionDescriptor.of(integer, integer, integer, integer))
+                    .invokeExact(PRIO_PROCESS, threadId, niceValue);
+        } catch (Throwable e) {
+            LOGGER.warn("Cannot lower the priority of a background thread: {}", e.toString());
+        }
+    }
+}

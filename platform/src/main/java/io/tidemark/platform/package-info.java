@@ -1,0 +1,8 @@
+/**
+ * Calls to the operating system: thread scheduling, CPU accounting and file output. Types are thread-safe unless they say
+ * otherwise.
+ */
+@NullMarked
+package io.tidemark.platform;
+
+import org.jspecify.annotations.NullMarked;

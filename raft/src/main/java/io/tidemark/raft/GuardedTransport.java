@@ -60,15 +60,18 @@ final class GuardedTransport implements RaftServerRpc {
     private final String groupName;
     private final List<String> members;
     private final RecoveryGuard guard;
+    private final StorageSync storageSync;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
     private final Thread statusThread = Thread.ofVirtual().unstarted(this::collectStatuses);
 
-    GuardedTransport(NodeContext context, String groupName, List<String> members, RecoveryGuard guard) {
+    GuardedTransport(
+            NodeContext context, String groupName, List<String> members, RecoveryGuard guard, StorageSync storageSync) {
         this.context = context;
         this.groupName = groupName;
         this.members = members;
         this.guard = guard;
+        this.storageSync = storageSync;
         this.appendStreams = new CallStreams<>(
                 RaftServiceGrpc.getStreamAppendsMethod(),
                 RaftServiceGrpc.getAppendEntriesMethod(),
@@ -111,6 +114,9 @@ final class GuardedTransport implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkVote(request);
+        if (!request.getPreVote()) {
+            storageSync.syncTerm(request.getCandidateTerm());
+        }
         return RequestVoteReplyProto.parseFrom(sendMessage(
                 request.getServerRequest(), request, CONTROL_TIMEOUT, RaftServiceBlockingStub::requestVote));
     }

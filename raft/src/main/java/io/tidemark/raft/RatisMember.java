@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -39,6 +41,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +58,7 @@ final class RatisMember implements RaftMember {
     private final String groupName;
     private final RaftGroupId groupId;
     private final RecoveryGuard guard;
+    private final StorageSync storageSync;
     private final GuardedTransport transport;
     private final StateMachineAdapter stateMachine;
     private final ExecutorService inboundExecutor;
@@ -79,9 +83,12 @@ final class RatisMember implements RaftMember {
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
         guard = new RecoveryGuard(
                 members.stream().filter(member -> !member.equals(address)).toList());
-        transport = new GuardedTransport(context, groupName, members, guard);
+        storageSync =
+                new StorageSync(directory.resolve(groupId.getUuid().toString(), RaftStorageDirectory.CURRENT_DIR_NAME));
+        transport = new GuardedTransport(context, groupName, members, guard, storageSync);
         stateMachine = new StateMachineAdapter(
                 delegate,
+                storageSync,
                 failure -> {
                     if (isRunning) {
                         failureHandler.accept(failure);
@@ -106,6 +113,7 @@ final class RatisMember implements RaftMember {
         try {
             server.start();
             checkLogContinuesSnapshot(server.getDivision(groupId), directory);
+            storageSync.syncAfterStart(context.getConfig().dataDirectory());
         } catch (IOException | RuntimeException failure) {
             server.close();
             throw failure;
@@ -155,12 +163,20 @@ final class RatisMember implements RaftMember {
 
     RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException {
         transport.checkVote(request);
-        return server.requestVote(request);
+        RequestVoteReplyProto reply = server.requestVote(request);
+        if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+            storageSync.syncDirectory();
+        }
+        return reply;
     }
 
     CompletableFuture<AppendEntriesReplyProto> handleAppend(AppendEntriesRequestProto request) throws IOException {
         checkLeader(request.getLeaderTerm());
-        return server.appendEntriesAsync(request).thenApply(reply -> {
+        CompletableFuture<AppendEntriesReplyProto> result = server.appendEntriesAsync(request);
+        OptionalLong truncationIndex = storageSync.takeTruncationIndex();
+        storageSync.syncTerm(request.getLeaderTerm());
+        return result.thenApply(reply -> {
+            truncationIndex.ifPresent(this::syncTruncation);
             // Ratis acknowledges a retried entry as soon as it is in memory, even if its first fsync is still running.
             if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
                 throw new IllegalStateException("Entry " + reply.getMatchIndex() + " is not yet on disk");
@@ -178,6 +194,15 @@ final class RatisMember implements RaftMember {
             }
             return reply;
         });
+    }
+
+    private void syncTruncation(long firstRemovedIndex) {
+        try {
+            storageSync.syncTruncation(firstRemovedIndex);
+        } catch (IOException failure) {
+            stateMachine.notifyLogFailed(failure, null);
+            throw new UncheckedIOException(failure);
+        }
     }
 
     InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {

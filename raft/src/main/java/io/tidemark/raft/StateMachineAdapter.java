@@ -1,12 +1,13 @@
 package io.tidemark.raft;
 
+import static io.tidemark.raft.StorageSync.syncPath;
+
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,13 +47,18 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final ReplicatedStateMachine delegate;
     private final Consumer<Throwable> failureHandler;
     private final Runnable leadershipListener;
+    private final StorageSync storageSync;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private volatile boolean isPaused;
     private @Nullable Runnable pendingRestore;
 
     StateMachineAdapter(
-            ReplicatedStateMachine delegate, Consumer<Throwable> failureHandler, Runnable leadershipListener) {
+            ReplicatedStateMachine delegate,
+            StorageSync storageSync,
+            Consumer<Throwable> failureHandler,
+            Runnable leadershipListener) {
+        this.storageSync = storageSync;
         this.leadershipListener = leadershipListener;
         this.delegate = delegate;
         this.failureHandler = failureHandler;
@@ -84,6 +90,11 @@ final class StateMachineAdapter extends BaseStateMachine {
             pendingRestore.run();
             pendingRestore = null;
         }
+    }
+
+    @Override
+    public DataApi data() {
+        return storageSync;
     }
 
     @Override
@@ -122,12 +133,8 @@ final class StateMachineAdapter extends BaseStateMachine {
         syncPath(path.resolveSibling(""));
         // The installation replaces the whole directory.
         syncPath(path.resolveSibling(".."));
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
+        // The snapshot brings a configuration.
+        storageSync.syncDirectory();
     }
 
     /**
@@ -198,7 +205,8 @@ final class StateMachineAdapter extends BaseStateMachine {
                     .array());
             output.write(state.toByteArray());
         }
-        // The rename must be durable before the log that it replaces is deleted.
+        // The snapshot and the stored configuration must be durable before the log that they replace is deleted.
+        storageSync.syncDirectory();
         syncPath(path.resolveSibling(""));
         latestSnapshot = storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(path, null), entry));
         storage.cleanupOldSnapshots(KEEP_LATEST);

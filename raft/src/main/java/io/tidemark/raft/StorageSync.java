@@ -1,0 +1,114 @@
+package io.tidemark.raft;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.statemachine.StateMachine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the fsyncs that Ratis omits. It syncs the content of its files but never their directory, so a power loss could
+ * undo the creation of a log segment, or the rename that stores a term and a vote.
+ */
+final class StorageSync implements StateMachine.DataApi {
+    private static final String OPEN_SEGMENT_GLOB = "log_inprogress_*";
+
+    private final Path logDirectory;
+    private volatile long syncedTerm = -1;
+    /** Confined to the log worker of Ratis. */
+    private @Nullable Path syncedSegment;
+    /** Confined to the member's inbound executor. */
+    private OptionalLong truncationIndex = OptionalLong.empty();
+
+    /** @param logDirectory holds the log segments, the term and the configuration */
+    StorageSync(Path logDirectory) {
+        this.logDirectory = logDirectory;
+    }
+
+    static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    /** Syncs the directories that a first start created, and the entries that a killed process left in the page cache. */
+    void syncAfterStart(Path dataDirectory) throws IOException {
+        syncSegment(OPEN_SEGMENT_GLOB);
+        Path directory = logDirectory;
+        for (; directory != null && directory.startsWith(dataDirectory); directory = directory.getParent()) {
+            syncPath(directory);
+        }
+        if (directory != null && Files.isWritable(directory) && Files.isReadable(directory)) {
+            syncPath(directory);
+        }
+    }
+
+    void syncDirectory() throws IOException {
+        syncPath(logDirectory);
+    }
+
+    /** Makes {@code term}, which Ratis has already stored, durable. Costs one fsync for each term. */
+    void syncTerm(long term) throws IOException {
+        if (term > syncedTerm) {
+            syncDirectory();
+            syncedTerm = term;
+        }
+    }
+
+    /** The log worker calls this before each fsync of the open segment, and counts no entry as flushed until it returns. */
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            if (syncedSegment == null || !Files.exists(syncedSegment)) {
+                syncDirectory();
+                syncedSegment = findSegment(OPEN_SEGMENT_GLOB);
+            }
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    /** Ratis calls this on the appending thread, before it changes any file. */
+    @Override
+    public CompletableFuture<Void> truncate(long logIndex) {
+        truncationIndex = OptionalLong.of(logIndex);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Returns the first index that the latest append removes, if it removes any. */
+    OptionalLong takeTruncationIndex() {
+        OptionalLong index = truncationIndex;
+        truncationIndex = OptionalLong.empty();
+        return index;
+    }
+
+    /** A truncation shortens one segment, and can replace the open one with a file of the same name. */
+    void syncTruncation(long firstRemovedIndex) throws IOException {
+        syncSegment("log_*-" + (firstRemovedIndex - 1));
+        syncDirectory();
+    }
+
+    private void syncSegment(String glob) throws IOException {
+        Path segment = findSegment(glob);
+        try {
+            if (segment != null) {
+                syncPath(segment);
+            }
+        } catch (NoSuchFileException _) {
+            // A concurrent compaction deleted the segment, so its content no longer matters.
+        }
+    }
+
+    private @Nullable Path findSegment(String glob) throws IOException {
+        try (DirectoryStream<Path> segments = Files.newDirectoryStream(logDirectory, glob)) {
+            var iterator = segments.iterator();
+            return iterator.hasNext() ? iterator.next() : null;
+        }
+    }
+}

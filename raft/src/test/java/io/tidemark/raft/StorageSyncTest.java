@@ -1,0 +1,92 @@
+package io.tidemark.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The flight recorder reports each fsync with its path and thread, so these tests need no power loss. */
+class StorageSyncTest {
+    @TempDir
+    Path root;
+
+    final Recording recording = new Recording();
+    RaftGroupFixture group;
+
+    @BeforeEach
+    void startGroup() throws Exception {
+        recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+        recording.start();
+        group = new RaftGroupFixture(root);
+        group.appendValue("first");
+    }
+
+    @AfterEach
+    void stopGroup() throws IOException {
+        recording.close();
+        group.close();
+        assertThat(group.failures).isEmpty();
+    }
+
+    @Test
+    void newSegmentsDirectoriesAndTermsAreSynced() throws Exception {
+        String segmentClosingValue = "x".repeat(9 << 20);
+        group.appendValue(segmentClosingValue);
+        group.appendValue("last");
+        for (int index = 0; index < 3; index++) {
+            group.waitForValues(index, "first", segmentClosingValue, "last");
+            List<String> names = listSyncedNames(index, ".*LogWorker.*");
+            List<String> segments = names.stream()
+                    .filter(name -> name.startsWith("log_"))
+                    .distinct()
+                    .toList();
+            assertThat(segments).hasSizeGreaterThan(1);
+            // The header, the directory, and only then the first entry.
+            segments.forEach(segment -> assertThat(names).containsSequence(segment, "current", segment));
+            assertThat(listSyncedNames(index, ".*")).contains("test", "raft", "node-" + index);
+        }
+        int follower = (group.waitForLeader() + 1) % 3;
+        assertThat(listSyncedNames(follower, "test-inbound")).containsSubsequence("raft-meta.tmp", "current");
+    }
+
+    @Test
+    void truncatedSegmentIsSynced() throws Exception {
+        int leader = group.waitForLeader();
+        RaftGroupFixture.Node deposed = group.nodes[leader];
+        deposed.context().close();
+        assertThat(deposed.member().proposeEntry(ByteString.copyFromUtf8("uncommitted")))
+                .failsWithin(Duration.ofMinutes(1));
+        group.stopNode(leader);
+        group.appendValue("second");
+        group.startNode(leader);
+        group.waitForValues(leader, "first", "second");
+        // The leader sends this entry only after the reply to the append that truncated.
+        group.appendValue("third");
+        group.waitForValues(leader, "first", "second", "third");
+
+        assertThat(listSyncedNames(leader, ".*")).anyMatch(name -> name.matches("log_\\d+-\\d+"));
+    }
+
+    private List<String> listSyncedNames(int nodeIndex, String threadPattern) throws IOException {
+        Path recordingFile = root.resolve("fsyncs.jfr");
+        recording.dump(recordingFile);
+        return RecordingFile.readAllEvents(recordingFile).stream()
+                .filter(event -> event.getThread().getJavaName().matches(threadPattern))
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .map(event -> Path.of(event.getString("path")))
+                .filter(path -> path.startsWith(group.getDirectory(nodeIndex)))
+                .map(path -> path.getFileName().toString())
+                .toList();
+    }
+}

@@ -8,11 +8,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -47,10 +48,10 @@ final class LocalObjectStore implements ObjectStore {
 
     private void writeObject(String key, Path source) throws IOException {
         Path object = resolveKey(key);
-        Path upload = resolveUpload(key);
+        Path upload = directory.resolve(UPLOAD_PREFIX + key + "~" + UUID.randomUUID());
         try {
             writeBackCopy(source);
-            copyFile(source, upload);
+            copyContent(Files.newInputStream(source), upload);
             syncPath(upload);
             Files.move(upload, object, ATOMIC_MOVE);
         } finally {
@@ -59,32 +60,19 @@ final class LocalObjectStore implements ObjectStore {
     }
 
     @Override
-    public byte[] putObjectIfAbsent(String key, byte[] content) throws IOException {
-        Path object = resolveKey(key);
-        if (!Files.exists(object)) {
-            Path upload = resolveUpload(key + "-" + UUID.randomUUID());
-            try {
-                syncPath(Files.write(upload, content));
-                // Unlike a rename, a link never replaces its target.
-                Files.createLink(object, upload);
-            } catch (FileAlreadyExistsException _) {
-                // A concurrent call created the object.
-            } finally {
-                Files.deleteIfExists(upload);
-            }
+    public InputStream openObject(String key) throws IOException {
+        try {
+            return Files.newInputStream(resolveKey(key));
+        } catch (NoSuchFileException absent) {
+            throw Files.isDirectory(directory)
+                    ? absent
+                    : new IOException("The object store " + directory + " is missing");
         }
-        syncPath(directory);
-        return readObject(key);
-    }
-
-    @Override
-    public byte[] readObject(String key) throws IOException {
-        return Files.readAllBytes(resolveKey(key));
     }
 
     @Override
     public void getObject(String key, Path target) throws IOException {
-        copyFile(resolveKey(key), target);
+        copyContent(openObject(key), target);
         writeBackCopy(target);
     }
 
@@ -98,8 +86,8 @@ final class LocalObjectStore implements ObjectStore {
         }
     }
 
-    private static void copyFile(Path source, Path target) throws IOException {
-        try (InputStream content = Files.newInputStream(source);
+    private static void copyContent(InputStream content, Path target) throws IOException {
+        try (content;
                 OutputStream output = new HugePageOutputStream(target)) {
             content.transferTo(output);
         }
@@ -109,11 +97,9 @@ final class LocalObjectStore implements ObjectStore {
     public void deleteObjects(List<String> keys) throws IOException {
         DeletionFailures failures = new DeletionFailures();
         for (String key : keys) {
-            failures.runDeletion(key, () -> {
-                Files.deleteIfExists(resolveKey(key));
-                Files.deleteIfExists(resolveUpload(key));
-            });
+            failures.runDeletion(key, () -> Files.deleteIfExists(resolveKey(key)));
         }
+        deleteUploads(Set.copyOf(keys)::contains, failures);
         syncPath(directory);
         failures.throwIfAny(directory.toString());
     }
@@ -126,13 +112,17 @@ final class LocalObjectStore implements ObjectStore {
     @Override
     public void abortUploads(Predicate<String> isKeyAbandoned) throws IOException {
         DeletionFailures failures = new DeletionFailures();
+        deleteUploads(isKeyAbandoned, failures);
+        failures.throwIfAny(directory.toString());
+    }
+
+    private void deleteUploads(Predicate<String> isKeySelected, DeletionFailures failures) throws IOException {
         for (String name : listFileNames(UPLOAD_PREFIX)) {
-            String key = name.substring(UPLOAD_PREFIX.length());
-            if (isKeyAbandoned.test(key)) {
-                failures.runDeletion(key, () -> Files.deleteIfExists(resolveUpload(key)));
+            String key = name.substring(UPLOAD_PREFIX.length()).replaceFirst("~.*", "");
+            if (isKeySelected.test(key)) {
+                failures.runDeletion(key, () -> Files.deleteIfExists(directory.resolve(name)));
             }
         }
-        failures.throwIfAny(directory.toString());
     }
 
     private List<String> listFileNames(String prefix) throws IOException {
@@ -154,10 +144,6 @@ final class LocalObjectStore implements ObjectStore {
             throw new IllegalArgumentException("An object key must match " + KEY + ", but is '" + key + "'");
         }
         return directory.resolve(key);
-    }
-
-    private Path resolveUpload(String key) {
-        return directory.resolve(UPLOAD_PREFIX + key);
     }
 
     private static void syncPath(Path path) throws IOException {

@@ -1,6 +1,7 @@
 package io.tidemark.storage;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,15 +24,23 @@ public interface ObjectStore extends AutoCloseable {
 
     /**
      * Returns once every object survives a power loss. After a failure each one is unchanged or complete. A remote store
-     * rejects content that differs from what was read from the source file.
+     * rejects content that differs from what was read from the source file. An existing object is replaced
+     * atomically, even by concurrent calls.
      */
     void putObjects(Map<String, Path> sourceByKey) throws IOException;
 
-    /** Atomically and durably creates a small object unless {@code key} exists. Returns the content that is stored. */
-    byte[] putObjectIfAbsent(String key, byte[] content) throws IOException;
+    /**
+     * Streams the object. The caller may read slowly, and may close the stream before its end. Throws {@code
+     * NoSuchFileException} only if the object is known to be absent.
+     */
+    InputStream openObject(String key) throws IOException;
 
-    /** Returns the content of a small object. Throws {@code NoSuchFileException} if the object is absent. */
-    byte[] readObject(String key) throws IOException;
+    /** Returns the content of a small object; fails as {@link #openObject} does. */
+    default byte[] readObject(String key) throws IOException {
+        try (InputStream content = openObject(key)) {
+            return content.readAllBytes();
+        }
+    }
 
     /** Writes the object to {@code target}. Throws {@code NoSuchFileException} if the object is absent. */
     void getObject(String key, Path target) throws IOException;

@@ -3,15 +3,16 @@ package io.tidemark.storage;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
+import com.google.common.io.CountingInputStream;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.platform.HugePageOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -43,9 +45,7 @@ import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Error;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Stores objects under a prefix of an S3 bucket. The SDK retries each request. */
 final class S3ObjectStore implements ObjectStore {
@@ -119,12 +119,10 @@ final class S3ObjectStore implements ObjectStore {
             if (sizeBytes > PART_BYTES) {
                 return uploadParts(key, content);
             }
-            return client.putObject(createPutRequest(key, content).build(), createBody(content));
+            String md5 = computeMd5(content);
+            return client.putObject(
+                    request -> request.bucket(bucket).key(keyPrefix + key).contentMD5(md5), createBody(content));
         });
-    }
-
-    private PutObjectRequest.Builder createPutRequest(String key, ByteSource content) throws IOException {
-        return PutObjectRequest.builder().bucket(bucket).key(keyPrefix + key).contentMD5(computeMd5(content));
     }
 
     private CompleteMultipartUploadResponse uploadParts(String key, ByteSource content) throws IOException {
@@ -177,32 +175,26 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public byte[] putObjectIfAbsent(String key, byte[] content) throws IOException {
-        try {
-            // Older servers ignore If-None-Match, and would replace the object.
-            return readObject(key);
-        } catch (NoSuchFileException _) {
-            PutObjectRequest request = createPutRequest(key, ByteSource.wrap(content))
-                    .ifNoneMatch("*")
-                    .build();
-            runRequests("create " + key, () -> {
-                try {
-                    client.putObject(request, RequestBody.fromBytes(content));
-                    return true;
-                } catch (S3Exception failure) {
-                    if (failure.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
-                        throw failure;
-                    }
-                    return false;
+    public InputStream openObject(String key) throws IOException {
+        ResponseInputStream<GetObjectResponse> response = runRequests("download " + key, () -> {
+            try {
+                return client.getObject(request -> request.bucket(bucket).key(keyPrefix + key));
+            } catch (NoSuchKeyException absent) {
+                throw new NoSuchFileException(getLocation() + key);
+            }
+        });
+        CountingInputStream content = new CountingInputStream(response);
+        return new FilterInputStream(content) {
+            @Override
+            public void close() throws IOException {
+                if (Objects.equals(response.response().contentLength(), content.getCount())) {
+                    response.close();
+                } else {
+                    // Closing would read the rest of the object, to reuse the connection.
+                    response.abort();
                 }
-            });
-            return readObject(key);
-        }
-    }
-
-    @Override
-    public byte[] readObject(String key) throws IOException {
-        return readContent(key, InputStream::readAllBytes);
+            }
+        };
     }
 
     @Override
@@ -216,40 +208,16 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     private void downloadObject(String key, Path target, boolean isPaced) throws IOException {
-        readContent(key, content -> {
-            try (OutputStream output = new HugePageOutputStream(target)) {
-                byte[] chunk = new byte[DOWNLOAD_CHUNK_BYTES];
-                for (int length; (length = content.readNBytes(chunk, 0, chunk.length)) > 0; ) {
-                    output.write(chunk, 0, length);
-                    if (isPaced) {
-                        backgroundRate.acquire(length);
-                    }
+        try (InputStream content = openObject(key);
+                OutputStream output = new HugePageOutputStream(target)) {
+            byte[] chunk = new byte[DOWNLOAD_CHUNK_BYTES];
+            for (int length; (length = content.readNBytes(chunk, 0, chunk.length)) > 0; ) {
+                output.write(chunk, 0, length);
+                if (isPaced) {
+                    backgroundRate.acquire(length);
                 }
             }
-            return target;
-        });
-    }
-
-    private interface ContentReader<T> {
-        T readContent(InputStream content) throws IOException;
-    }
-
-    @CanIgnoreReturnValue
-    private <T> T readContent(String key, ContentReader<T> reader) throws IOException {
-        return runRequests("download " + key, () -> {
-            try (ResponseInputStream<GetObjectResponse> content =
-                    client.getObject(request -> request.bucket(bucket).key(keyPrefix + key))) {
-                try {
-                    return reader.readContent(content);
-                } catch (IOException | RuntimeException failure) {
-                    // Closing alone would read the rest of the object.
-                    content.abort();
-                    throw failure;
-                }
-            } catch (NoSuchKeyException absent) {
-                throw new NoSuchFileException(getLocation() + key);
-            }
-        });
+        }
     }
 
     @Override

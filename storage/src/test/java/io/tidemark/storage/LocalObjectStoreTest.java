@@ -4,11 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,8 +58,29 @@ class LocalObjectStoreTest {
     }
 
     @Test
-    void oneConcurrentCreationWins() throws Exception {
-        ObjectStoreAssertions.assertOneCreationWins(store);
+    void concurrentUploadsReplaceAnObjectAtomically() throws Exception {
+        Callable<String> upload = () -> {
+            store.putObjects(Map.of("key", source));
+            try (InputStream content = store.openObject("key")) {
+                return new String(content.readAllBytes(), StandardCharsets.UTF_8);
+            }
+        };
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<String> result : executor.invokeAll(Collections.nCopies(16, upload))) {
+                assertThat(result.get()).isEqualTo("content");
+            }
+        }
+    }
+
+    @Test
+    void failedKeyDoesNotStopADeletion() throws IOException {
+        Files.createDirectories(directory.resolve("store/a/child"));
+        store.putObjects(Map.of("b", source));
+        assertThatThrownBy(() -> store.deleteObjects(List.of("a", "b")))
+                .isInstanceOfSatisfying(
+                        PartialDeletionException.class,
+                        failure -> assertThat(failure.getFailedKeys()).containsExactly("a"));
+        assertThat(store.listKeys("b")).isEmpty();
     }
 
     @Test
@@ -65,6 +93,7 @@ class LocalObjectStoreTest {
     @Test
     void missingDirectoryIsAnOutageNotADeletion() throws IOException {
         Files.move(directory.resolve("store"), directory.resolve("moved"));
+        assertThatThrownBy(() -> store.openObject("key")).isExactlyInstanceOf(IOException.class);
         assertThatThrownBy(() -> store.deleteObjects(List.of("key"))).isInstanceOf(IOException.class);
         assertThatThrownBy(() -> store.putObjects(Map.of("key", source))).isInstanceOf(IOException.class);
     }

@@ -128,13 +128,6 @@ class S3ObjectStoreTest {
     }
 
     @Test
-    void oneConcurrentCreationWins() throws Exception {
-        try (ObjectStore store = openStore("s3://test/creation")) {
-            ObjectStoreAssertions.assertOneCreationWins(store);
-        }
-    }
-
-    @Test
     void distinguishesAMissingObjectFromAMissingBucket() {
         Path target = directory.resolve("missing");
         try (ObjectStore store = openStore("s3://test");

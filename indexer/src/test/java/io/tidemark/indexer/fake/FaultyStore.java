@@ -2,6 +2,7 @@ package io.tidemark.indexer.fake;
 
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,13 +53,9 @@ public final class FaultyStore implements ObjectStore {
     }
 
     @Override
-    public byte[] putObjectIfAbsent(String key, byte[] content) throws IOException {
-        return delegate.putObjectIfAbsent(key, content);
-    }
-
-    @Override
-    public byte[] readObject(String key) throws IOException {
-        return delegate.readObject(key);
+    public InputStream openObject(String key) throws IOException {
+        injectFailure(isDownloadFailing);
+        return delegate.openObject(key);
     }
 
     @Override

@@ -30,7 +30,7 @@
 
   <properties>
     <!-- The release. VersionTest checks its one copy, in clients/python/pyproject.toml. -->
-    <revision>0.3.0</revision>
+    <revision>0.4.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <grpc.version>1.85.1</grpc.version>

@@ -1,6 +1,7 @@
 package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.cli.cluster.LocalCluster;
@@ -41,7 +42,7 @@ class UpgradeTest {
     private URI broker;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = "0.3.0")
     void everySnapshotOfAReleaseSurvivesOpeningAndMerging(String release) throws Exception {
         extractArchive("/upgrade/release-" + release + ".zip");
         JsonNode exchanges = JsonMapper.shared().readTree(directory.resolve("exchanges.json"));
@@ -62,11 +63,7 @@ class UpgradeTest {
             assertThat(sendRequest("POST", "/v1/admin/indexing", "{\"paused\": false}")
                             .statusCode())
                     .isEqualTo(200);
-            Instant deadline = Instant.now().plus(TIMEOUT);
-            while (!isMerged(getStatus(), mergeCount)) {
-                assertThat(Instant.now()).as("the delta is flushed and merged").isBefore(deadline);
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
-            }
+            await("the delta is flushed and merged").atMost(TIMEOUT).until(() -> isMerged(getStatus(), mergeCount));
             verifyExchanges(exchanges);
         }
     }

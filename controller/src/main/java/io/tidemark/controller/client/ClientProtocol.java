@@ -61,10 +61,7 @@ public final class ClientProtocol {
     /** A member ignores a stream until its first heartbeat. */
     public ClientMessage buildHeartbeat(NodeReport report) {
         return ClientMessage.newBuilder()
-                .setHeartbeat(Heartbeat.newBuilder()
-                        .setReport(report)
-                        .setKnownTs(getKnownTs())
-                        .setAcceptsManifestDifferences(true))
+                .setHeartbeat(Heartbeat.newBuilder().setReport(report).setKnownTs(getKnownTs()))
                 .build();
     }
 

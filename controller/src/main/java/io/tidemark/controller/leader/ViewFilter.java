@@ -16,17 +16,13 @@ import java.util.List;
  */
 final class ViewFilter {
     private final String nodeName;
-    private final boolean acceptsDifferences;
     private final boolean followsAllPartitions;
     private BitSet assignedPartitions = new BitSet();
 
     ViewFilter(Heartbeat heartbeat) {
         List<String> roles = heartbeat.getReport().getNode().getRolesList();
         nodeName = heartbeat.getReport().getNode().getName();
-        acceptsDifferences = heartbeat.getAcceptsManifestDifferences();
-        followsAllPartitions = !acceptsDifferences
-                || roles.contains(Role.BROKER.getWireName())
-                || roles.contains(Role.INDEXER.getWireName());
+        followsAllPartitions = roles.contains(Role.BROKER.getWireName()) || roles.contains(Role.INDEXER.getWireName());
     }
 
     ViewUpdate filterFullView(ViewUpdate view) {
@@ -44,7 +40,7 @@ final class ViewFilter {
         if (changes.getManifestsCount() == 0 && !changes.hasPlacement()) {
             return changes;
         }
-        if (acceptsDifferences && followsAllPartitions) {
+        if (followsAllPartitions) {
             return changes;
         }
         BitSet previousPartitions = assignedPartitions;
@@ -54,9 +50,7 @@ final class ViewFilter {
         ViewUpdate.Builder filtered = changes.toBuilder().clearManifests();
         for (PartitionManifest difference : changes.getManifestsList()) {
             int partition = difference.getPartition();
-            if (!acceptsDifferences) {
-                filtered.addManifests(committed.getManifest(partition));
-            } else if (previousPartitions.get(partition) && assignedPartitions.get(partition)) {
+            if (previousPartitions.get(partition) && assignedPartitions.get(partition)) {
                 filtered.addManifests(difference);
             }
         }

@@ -47,11 +47,6 @@ public final class PackedColumn {
                 Columns.getInt(data, 5));
     }
 
-    /** Wraps a plain array of unsigned values at the start of {@code data}, which has 8 bytes from each of them. */
-    public static PackedColumn wrapArray(MemorySegment data, int size, int widthBytes) {
-        return new PackedColumn(data, 0, 0, size, widthBytes);
-    }
-
     /** @param isAscending true to fit a line through the first and the last value; the result is exact either way */
     public static void writeColumn(int size, IntToLongFunction values, boolean isAscending, IndexOutput output)
             throws IOException {

@@ -20,7 +20,6 @@ final class KeySlots {
     private final Layout layout;
 
     private record Layout(int indexBits, int fingerprintBits) {
-        static final Layout VERSION_2 = new Layout(Integer.SIZE, Integer.SIZE);
 
         /** The fingerprint fills the slot's last byte. */
         static Layout forKeyCount(int keyCount) {
@@ -34,11 +33,9 @@ final class KeySlots {
         }
     }
 
-    KeySlots(SegmentFiles.Body file, int keyCount) {
-        slots = RowsSection.KEY_SLOTS.openColumn(file, Long.BYTES);
-        layout = file.formatVersion() == RowsSection.MIN_FORMAT_VERSION
-                ? Layout.VERSION_2
-                : Layout.forKeyCount(keyCount);
+    KeySlots(MemorySegment body, int keyCount) {
+        slots = RowsSection.KEY_SLOTS.openColumn(body);
+        layout = Layout.forKeyCount(keyCount);
         if (slots.size() != countSlots(keyCount)) {
             throw new IllegalArgumentException("There are " + slots.size() + " slots for " + keyCount + " keys");
         }

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 /** The sorted keys of a segment, with the rows, operations and client versions of each. */
 final class KeyTable {
     private static final int OPERATION_SAMPLE_COUNT = 256;
-    private static final PackedColumn EMPTY_COLUMN = PackedColumn.wrapArray(MemorySegment.NULL, 0, 0);
 
     private final MemorySegment collectionIds;
     private final MemorySegment collectionFirstKeys;
@@ -28,24 +27,18 @@ final class KeyTable {
     private final PackedColumn versions;
     private final KeySlots slots;
 
-    KeyTable(SegmentFiles.Body file) {
-        collectionIds = RowsSection.COLLECTION_IDS.sliceBody(file.content());
-        collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(file.content());
-        idBytes = RowsSection.ID_BYTES.sliceBody(file.content());
-        idOffsets = RowsSection.KEY_ID_OFFSETS.openColumn(file, Long.BYTES);
-        firstRows = RowsSection.KEY_FIRST_ROWS.openColumn(file, Integer.BYTES);
-        firstOperations = RowsSection.KEY_FIRST_OPERATIONS.openColumn(file, Integer.BYTES);
-        operationTimestamps = RowsSection.OPERATION_TIMESTAMPS.openColumn(file, Long.BYTES);
-        firstVersions = openVersionColumn(file, RowsSection.KEY_FIRST_VERSIONS);
-        versionTimestamps = openVersionColumn(file, RowsSection.VERSION_TIMESTAMPS);
-        versions = openVersionColumn(file, RowsSection.VERSIONS);
-        slots = new KeySlots(file, getKeyCount());
-    }
-
-    private static PackedColumn openVersionColumn(SegmentFiles.Body file, RowsSection section) {
-        return file.formatVersion() == RowsSection.MIN_FORMAT_VERSION
-                ? EMPTY_COLUMN
-                : PackedColumn.openColumn(section.sliceBody(file.content()));
+    KeyTable(MemorySegment body) {
+        collectionIds = RowsSection.COLLECTION_IDS.sliceBody(body);
+        collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(body);
+        idBytes = RowsSection.ID_BYTES.sliceBody(body);
+        idOffsets = RowsSection.KEY_ID_OFFSETS.openColumn(body);
+        firstRows = RowsSection.KEY_FIRST_ROWS.openColumn(body);
+        firstOperations = RowsSection.KEY_FIRST_OPERATIONS.openColumn(body);
+        operationTimestamps = RowsSection.OPERATION_TIMESTAMPS.openColumn(body);
+        firstVersions = RowsSection.KEY_FIRST_VERSIONS.openColumn(body);
+        versionTimestamps = RowsSection.VERSION_TIMESTAMPS.openColumn(body);
+        versions = RowsSection.VERSIONS.openColumn(body);
+        slots = new KeySlots(body, getKeyCount());
     }
 
     int getKeyCount() {

@@ -9,7 +9,7 @@ import java.lang.foreign.MemorySegment;
  * or first indexes has one more element than it has items. docs/storage-format.md describes the contents.
  */
 enum RowsSection {
-    /** These three are empty if no key has a client version, and absent from format version 2. */
+    /** These three are empty if no key has a client version. */
     KEY_FIRST_VERSIONS,
     VERSION_TIMESTAMPS,
     VERSIONS,
@@ -30,7 +30,6 @@ enum RowsSection {
     ATTRIBUTE_INDEX;
 
     static final int FORMAT_VERSION = 3;
-    static final int MIN_FORMAT_VERSION = 2;
     static final int COUNT = values().length;
 
     @SuppressWarnings("EnumOrdinal")
@@ -44,16 +43,8 @@ enum RowsSection {
         return body.asSlice(start, Columns.getLong(bounds, 1) - start);
     }
 
-    /** @param plainWidthBytes the element size in format version 2, which has plain arrays */
-    PackedColumn openColumn(SegmentFiles.Body file, int plainWidthBytes) {
-        MemorySegment body = file.content();
-        MemorySegment section = sliceBody(body);
-        return file.formatVersion() == MIN_FORMAT_VERSION
-                ? PackedColumn.wrapArray(
-                        body.asSlice(Columns.getLong(sliceBounds(body), 0)),
-                        Math.toIntExact(section.byteSize() / plainWidthBytes),
-                        plainWidthBytes)
-                : PackedColumn.openColumn(section);
+    PackedColumn openColumn(MemorySegment body) {
+        return PackedColumn.openColumn(sliceBody(body));
     }
 
     private MemorySegment sliceBounds(MemorySegment body) {

@@ -4,6 +4,7 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -56,7 +57,7 @@ public final class Segment extends RowSource implements AutoCloseable {
         Arena arena = Arena.ofShared();
         String extension = SegmentFiles.ROWS_EXTENSION;
         try {
-            SegmentFiles.Body rowsBody = SegmentFiles.mapRowsBody(directory, info, arena);
+            MemorySegment rowsBody = SegmentFiles.mapRowsBody(directory, info, arena);
             Segment segment =
                     new Segment(info, arena, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
             if (segment.rows.getRowCount() != info.getRowCount()) {
@@ -68,15 +69,10 @@ public final class Segment extends RowSource implements AutoCloseable {
             if (info.getRowCount() > 0) {
                 for (IndexComponent<?> component : components) {
                     extension = component.getFileExtension();
-                    SegmentFiles.Body body = SegmentFiles.mapBody(
-                            directory,
-                            info,
-                            component.getFileExtension(),
-                            component.getMinFormatVersion(),
-                            component.getFormatVersion(),
-                            arena);
-                    segment.indexes.put(
-                            component, component.openSegment(segment.rows, body.content(), body.formatVersion()));
+                    MemorySegment body = SegmentFiles.mapBody(
+                            directory, info, component.getFileExtension(), component.getFormatVersion(), arena);
+
+                    segment.indexes.put(component, component.openSegment(segment.rows, body));
                 }
             }
             return segment;

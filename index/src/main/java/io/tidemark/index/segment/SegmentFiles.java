@@ -136,16 +136,9 @@ public final class SegmentFiles {
                 .build();
     }
 
-    record Body(MemorySegment content, int formatVersion) {}
-
-    /** Maps the body of a file that {@link #verifyFiles} has accepted, and refuses a version outside the bounds. */
-    static Body mapBody(
-            Path directory,
-            SegmentInfo segment,
-            String extension,
-            int minFormatVersion,
-            int maxFormatVersion,
-            Arena arena)
+    /** Maps the body of a file that {@link #verifyFiles} has accepted, and refuses another format version. */
+    static MemorySegment mapBody(
+            Path directory, SegmentInfo segment, String extension, int expectedVersion, Arena arena)
             throws IOException {
         SegmentFile file = segment.getFilesList().stream()
                 .filter(candidate -> candidate.getExtension().equals(extension))
@@ -160,13 +153,11 @@ public final class SegmentFiles {
             throw new CorruptSegmentException(path, "it does not start with the header of " + getCodecName(extension));
         }
         int formatVersion = ByteBuffer.wrap(header).getInt(prefix.length);
-        if (formatVersion < minFormatVersion || formatVersion > maxFormatVersion) {
-            throw new IOException(path + " has format version " + formatVersion + ", but this release reads versions "
-                    + minFormatVersion + " to " + maxFormatVersion);
+        if (formatVersion != expectedVersion) {
+            throw new IOException(path + " has format version " + formatVersion + ", but this release reads version "
+                    + expectedVersion);
         }
-        return new Body(
-                content.asSlice(HEADER_BYTES, content.byteSize() - HEADER_BYTES - CodecUtil.footerLength()),
-                formatVersion);
+        return content.asSlice(HEADER_BYTES, content.byteSize() - HEADER_BYTES - CodecUtil.footerLength());
     }
 
     /** Returns the header without the format version. Parsing a damaged one could allocate a name of any length. */
@@ -176,9 +167,8 @@ public final class SegmentFiles {
         return Arrays.copyOf(header, header.length - Integer.BYTES);
     }
 
-    static Body mapRowsBody(Path directory, SegmentInfo segment, Arena arena) throws IOException {
-        return mapBody(
-                directory, segment, ROWS_EXTENSION, RowsSection.MIN_FORMAT_VERSION, RowsSection.FORMAT_VERSION, arena);
+    static MemorySegment mapRowsBody(Path directory, SegmentInfo segment, Arena arena) throws IOException {
+        return mapBody(directory, segment, ROWS_EXTENSION, RowsSection.FORMAT_VERSION, arena);
     }
 
     private static String getCodecName(String extension) {

@@ -32,14 +32,13 @@ final class SegmentRows implements RowTable {
     private final long maxCommitTs;
 
     /** Rows that committed at or below {@code hiddenThroughTs} end at their own commit timestamp: no snapshot has them. */
-    SegmentRows(SegmentFiles.Body file, long hiddenThroughTs, Arena arena) {
-        MemorySegment body = file.content();
-        keys = new KeyTable(file);
+    SegmentRows(MemorySegment body, long hiddenThroughTs, Arena arena) {
+        keys = new KeyTable(body);
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
         headers = new RowHeaders(body);
-        sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.openColumn(file, Long.BYTES);
+        sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.openColumn(body);
         attributeBytes = RowsSection.ATTRIBUTE_BYTES.sliceBody(body);
-        attributeOffsets = RowsSection.ATTRIBUTE_OFFSETS.openColumn(file, Long.BYTES);
+        attributeOffsets = RowsSection.ATTRIBUTE_OFFSETS.openColumn(body);
         rowCount = headers.getRowCount();
         collectionCount = keys.getCollectionCount();
         attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);

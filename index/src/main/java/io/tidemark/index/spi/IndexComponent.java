@@ -15,13 +15,8 @@ import org.apache.lucene.store.IndexOutput;
 public interface IndexComponent<I> {
     String getFileExtension();
 
-    /** The caller stores this in the file's header and refuses later versions. */
+    /** The caller stores this in the file's header and refuses any other version. */
     int getFormatVersion();
-
-    /** Returns the oldest version that {@link #openSegment(Rows, MemorySegment, int)} reads. */
-    default int getMinFormatVersion() {
-        return getFormatVersion();
-    }
 
     Head<I> createHead(Rows rows);
 
@@ -37,11 +32,6 @@ public interface IndexComponent<I> {
      * can already be ended.
      */
     I openSegment(Rows rows, MemorySegment body);
-
-    /** A component overrides this if the layout of an older {@code formatVersion} differs. */
-    default I openSegment(Rows rows, MemorySegment body, int formatVersion) {
-        return openSegment(rows, body);
-    }
 
     interface Head<I> {
         /** Adds the next row. The volatile write of the row count that follows publishes it. */

@@ -13,12 +13,9 @@ final class SegmentText implements StoredText {
     private final MemorySegment body;
     private final PackedColumn offsets;
 
-    SegmentText(MemorySegment body, int rowCount, int formatVersion) {
+    SegmentText(MemorySegment body) {
         this.body = body;
-        this.offsets = formatVersion == 1
-                ? PackedColumn.wrapArray(
-                        body.asSlice(body.byteSize() - (long) Long.BYTES * rowCount), rowCount, Long.BYTES)
-                : PackedColumn.openColumn(body.asSlice(body.get(Columns.LONG, body.byteSize() - Long.BYTES)));
+        this.offsets = PackedColumn.openColumn(body.asSlice(body.get(Columns.LONG, body.byteSize() - Long.BYTES)));
     }
 
     @Override

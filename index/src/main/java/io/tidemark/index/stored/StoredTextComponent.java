@@ -29,11 +29,6 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
     }
 
     @Override
-    public int getMinFormatVersion() {
-        return 1;
-    }
-
-    @Override
     public Head<StoredText> createHead(Rows rows) {
         return new HeadText();
     }
@@ -70,11 +65,6 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
 
     @Override
     public StoredText openSegment(Rows rows, MemorySegment body) {
-        return openSegment(rows, body, getFormatVersion());
-    }
-
-    @Override
-    public StoredText openSegment(Rows rows, MemorySegment body, int formatVersion) {
-        return new SegmentText(body, rows.getRowCount(), formatVersion);
+        return new SegmentText(body);
     }
 }

@@ -7,14 +7,11 @@ import static io.tidemark.text.Embedding.DIMENSION_COUNT;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.tidemark.index.io.Columns;
-import io.tidemark.index.io.SparseMemory;
 import io.tidemark.index.spi.Rows.RowRange;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A second copy of the codes of one large collection in one segment, ordered by list and then by row. It is stored as
@@ -37,23 +34,14 @@ final class InvertedLists {
 
     private final int zoneRowCount;
 
-    /** @param recodedStorage has the current codes if {@code data} is of a version before 4; null otherwise */
-    InvertedLists(MemorySegment data, RowRange range, @Nullable VectorStorage recodedStorage) {
+    InvertedLists(MemorySegment data, RowRange range) {
         int rowCount = range.getRowCount();
         long codeBytes = VectorStorage.computeCodeBytes(rowCount);
         slotRows = data.asSlice(codeBytes, (long) Integer.BYTES * rowCount);
         firstSlots = data.asSlice(codeBytes + slotRows.byteSize(), Integer.BYTES * (LIST_COUNT + 1L))
                 .toArray(Columns.INT);
-        if (recodedStorage == null) {
-            codes = data.asSlice(0, codeBytes);
-            rowSlots = data.asSlice(codeBytes + Integer.BYTES * (rowCount + LIST_COUNT + 1L), slotRows.byteSize());
-        } else {
-            codes = recodedStorage.copyCodes(rowCount, slot -> Columns.getInt(slotRows, slot));
-            rowSlots = SparseMemory.allocateArray(rowCount, Integer.BYTES, Arena.ofAuto());
-            for (int slot = 0; slot < rowCount; slot++) {
-                rowSlots.setAtIndex(Columns.INT, Columns.getInt(slotRows, slot) - range.startRow(), slot);
-            }
-        }
+        codes = data.asSlice(0, codeBytes);
+        rowSlots = data.asSlice(codeBytes + Integer.BYTES * (rowCount + LIST_COUNT + 1L), slotRows.byteSize());
         zoneRowCount = Math.ceilDiv(rowCount, Long.SIZE);
         firstLists = new char[Math.ceilDiv(rowCount, BLOCK_ROW_COUNT)];
         char list = 0;
@@ -106,8 +94,8 @@ final class InvertedLists {
         output.alignFilePointer(CACHE_LINE_BYTES);
     }
 
-    static long computeSizeBytes(int rowCount, boolean hasRowSlots) {
-        long intBytes = Integer.BYTES * ((hasRowSlots ? 2L : 1L) * rowCount + LIST_COUNT + 1L);
+    static long computeSizeBytes(int rowCount) {
+        long intBytes = Integer.BYTES * (2L * rowCount + LIST_COUNT + 1L);
         return VectorStorage.computeCodeBytes(rowCount) + IndexOutput.alignOffset(intBytes, CACHE_LINE_BYTES);
     }
 

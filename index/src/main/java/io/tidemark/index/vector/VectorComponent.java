@@ -37,12 +37,6 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
         return 4;
     }
 
-    /** Version 2 ends before the {@link FloatSection}. Versions 2 and 3 have codes of an earlier codebook. */
-    @Override
-    public int getMinFormatVersion() {
-        return 2;
-    }
-
     @Override
     public Head<VectorIndex> createHead(Rows rows) {
         return new VectorHead();
@@ -73,22 +67,13 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
 
     @Override
     public VectorIndex openSegment(Rows rows, MemorySegment body) {
-        return openSegment(rows, body, getFormatVersion());
-    }
-
-    @Override
-    public VectorIndex openSegment(Rows rows, MemorySegment body, int formatVersion) {
-        Map<Long, FloatTable> floatTables = formatVersion == 2 ? Map.of() : FloatSection.openTables(rows, body);
-        boolean isCurrentVersion = formatVersion >= 4;
+        Map<Long, FloatTable> floatTables = FloatSection.openTables(rows, body);
         VectorStorage storage = VectorStorage.wrapBody(body, rows.getRowCount());
-        if (!isCurrentVersion) {
-            storage = storage.withRecomputedCodes();
-        }
         Map<RowRange, InvertedLists> listsByRange = new HashMap<>();
         long offset = VectorStorage.computeBodyBytes(rows.getRowCount());
         for (RowRange range : listLargeRanges(rows, floatTables.keySet())) {
-            listsByRange.put(range, new InvertedLists(body.asSlice(offset), range, isCurrentVersion ? null : storage));
-            offset += InvertedLists.computeSizeBytes(range.getRowCount(), /* hasRowSlots= */ isCurrentVersion);
+            listsByRange.put(range, new InvertedLists(body.asSlice(offset), range));
+            offset += InvertedLists.computeSizeBytes(range.getRowCount());
         }
         return new VectorIndex(storage, /* sortedByCollection= */ true, listsByRange, floatTables);
     }

@@ -4,10 +4,8 @@ import static io.tidemark.index.vector.ProductQuantizer.SUBSPACE_COUNT;
 import static io.tidemark.text.Embedding.DIMENSION_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import io.tidemark.index.io.SparseMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Off-heap codes and vectors in row order.
@@ -51,42 +49,8 @@ record VectorStorage(MemorySegment codes, MemorySegment vectors) {
         return copy;
     }
 
-    /** Returns the same vectors with codes in native memory, for a file of an earlier codebook. */
-    VectorStorage withRecomputedCodes() {
-        VectorStorage recoded = new VectorStorage(allocateCodes(getRowCapacity()), vectors);
-        byte[] vector = new byte[DIMENSION_COUNT];
-        for (int row = 0; row < getRowCapacity(); row++) {
-            readVector(row, vector, 0);
-            recoded.writeCodes(row, vector);
-        }
-        return recoded;
-    }
-
-    /** Returns the code blocks of {@code slotCount} slots in native memory; {@code slotRows} returns the row of each. */
-    MemorySegment copyCodes(int slotCount, IntUnaryOperator slotRows) {
-        MemorySegment slotCodes = allocateCodes(slotCount);
-        for (int slot = 0; slot < slotCount; slot++) {
-            int row = slotRows.applyAsInt(slot);
-            for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
-                slotCodes.set(JAVA_BYTE, computeCodeOffset(slot, subspace), getCode(row, subspace));
-            }
-        }
-        return slotCodes;
-    }
-
-    /** Unlike {@link Arena#allocate}, this is not limited to the size of the heap. */
-    private static MemorySegment allocateCodes(int rowCount) {
-        MemorySegment blocks =
-                SparseMemory.allocateArray(Math.ceilDiv(rowCount, BLOCK_ROW_COUNT) + 1, BLOCK_BYTES, Arena.ofAuto());
-        return blocks.asSlice(Math.floorMod(-blocks.address(), CACHE_LINE_BYTES), computeCodeBytes(rowCount));
-    }
-
     void writeRow(int row, byte[] vector) {
         MemorySegment.copy(vector, 0, vectors, JAVA_BYTE, (long) row * DIMENSION_COUNT, DIMENSION_COUNT);
-        writeCodes(row, vector);
-    }
-
-    private void writeCodes(int row, byte[] vector) {
         byte[] rowCodes = ProductQuantizer.encodeVector(vector);
         for (int subspace = 0; subspace < SUBSPACE_COUNT; subspace++) {
             codes.set(JAVA_BYTE, computeCodeOffset(row, subspace), rowCodes[subspace]);

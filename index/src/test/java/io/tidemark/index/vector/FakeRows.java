@@ -59,7 +59,7 @@ final class FakeRows implements Rows {
     }
 
     static VectorIndex writeSegment(Rows rows, List<Input<VectorIndex>> inputs) {
-        return openBody(rows, writeBody(rows, inputs), COMPONENT.getFormatVersion());
+        return openBody(rows, writeBody(rows, inputs));
     }
 
     static byte[] writeBody(Rows rows, List<Input<VectorIndex>> inputs) {
@@ -72,9 +72,9 @@ final class FakeRows implements Rows {
         return bytes.toByteArray();
     }
 
-    static VectorIndex openBody(Rows rows, byte[] bytes, int formatVersion) {
+    static VectorIndex openBody(Rows rows, byte[] bytes) {
         MemorySegment body = Arena.ofAuto().allocate(bytes.length, 64).copyFrom(MemorySegment.ofArray(bytes));
-        return COMPONENT.openSegment(rows, body, formatVersion);
+        return COMPONENT.openSegment(rows, body);
     }
 
     static Filter createRangeFilter(int minimum, int maximum) {

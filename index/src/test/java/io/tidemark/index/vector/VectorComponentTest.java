@@ -8,7 +8,6 @@ import io.tidemark.index.spi.IndexComponent.Head;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Embedding;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -45,23 +44,6 @@ class VectorComponentTest {
         }
         assertThat(merged.getStorage().codes().mismatch(expected.codes())).isEqualTo(-1);
         assertThat(merged.getStorage().vectors().mismatch(expected.vectors())).isEqualTo(-1);
-    }
-
-    /** A version 2 body is the codes of an earlier codebook, and then the vectors. */
-    @Test
-    void opensAndMergesVersion2() {
-        VectorStorage storage = writeSegment(
-                        100,
-                        List.of(new Input<>(
-                                createHead(0, 100), IntStream.range(0, 100).toArray())))
-                .getStorage();
-        MemorySegment body = Arena.ofAuto().allocate(2 * 1024 + 100 * 64, 64);
-        body.asSlice(2 * 1024).copyFrom(storage.vectors());
-        VectorIndex released = VectorComponent.INSTANCE.openSegment(createRows(100), body, 2);
-        VectorIndex merged = writeSegment(
-                100, List.of(new Input<>(released, IntStream.range(0, 100).toArray())));
-        assertThat(merged.getStorage().codes().mismatch(storage.codes())).isEqualTo(-1);
-        assertThat(merged.getStorage().vectors().mismatch(storage.vectors())).isEqualTo(-1);
     }
 
     @Test

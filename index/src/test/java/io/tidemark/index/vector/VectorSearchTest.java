@@ -16,11 +16,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.VectorRequest;
-import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.vector.Searches.Hit;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -147,49 +145,6 @@ class VectorSearchTest {
         assertThat(searchWithLists(queries, segments, 5))
                 .allMatch(hits -> hits.getIdsCount() == 50)
                 .isEqualTo(searchWithLists(queries, buildLayout(rows, 0.0001, 1), 5));
-    }
-
-    /** Version 3 has other codes, and its lists lack the rows' slots. */
-    @Test
-    void version3WithListsReturnsTheSameHits() {
-        Random random = new Random(15);
-        int collectionRowCount = 2048;
-        int rowCount = 2 * collectionRowCount;
-        Source<VectorIndex> current = FakeRows.createSource(
-                IntStream.range(0, rowCount)
-                        .mapToObj(number -> new TestDocument(
-                                1 + number % 2,
-                                number,
-                                createRowVector(random),
-                                random.nextInt(1000),
-                                1,
-                                Long.MAX_VALUE))
-                        .toList(),
-                /* head= */ false);
-        byte[] body = FakeRows.writeBody(
-                current.rows(),
-                List.of(new Input<>(
-                        current.index(), IntStream.range(0, rowCount).toArray())));
-        ByteArrayOutputStream releasedBody = new ByteArrayOutputStream();
-        releasedBody.writeBytes(new byte[16 * rowCount]);
-        releasedBody.write(body, 16 * rowCount, 64 * rowCount);
-        int offset = 80 * rowCount;
-        for (int collection = 0; collection < 2; collection++) {
-            releasedBody.writeBytes(new byte[16 * collectionRowCount]);
-            releasedBody.write(body, offset + 16 * collectionRowCount, 4 * (collectionRowCount + 4097));
-            releasedBody.writeBytes(new byte[60]);
-            offset += 24 * collectionRowCount + 4 * 4097 + 60;
-        }
-        releasedBody.write(body, offset, body.length - offset);
-        Source<VectorIndex> released =
-                new Source<>(current.rows(), FakeRows.openBody(current.rows(), releasedBody.toByteArray(), 3));
-
-        List<VectorQuery> queries = Stream.generate(() -> createQuery(random, 1 + random.nextInt(2), 20))
-                .map(query -> withRequest(query, query.request().toBuilder().setCollectionPartitionCount(100)))
-                .limit(400)
-                .toList();
-        assertThat(searchWithLists(queries, List.of(new PartitionSources<>(List.of(released))), 64))
-                .isEqualTo(searchWithLists(queries, List.of(new PartitionSources<>(List.of(current))), 64));
     }
 
     @Test

@@ -34,6 +34,20 @@ class SearchOptionsTest extends BrokerFixture {
     }
 
     @Test
+    void aLaneWithoutAWeightKeepsItsDefault() {
+        long commitTs = writeDocuments(List.of(Map.of("id", "a", "text", "w0")));
+        Map<Map<String, Object>, Double> expectedScores = Map.of(
+                Map.of("min_ts", commitTs), 1.0 / 61 + 0.02 / 61,
+                Map.of("min_ts", commitTs, "weights", Map.of("keyword", 3)), 3.0 / 61 + 0.02 / 61,
+                Map.of("min_ts", commitTs, "weights", Map.of("keyword", 0)), 0.02 / 61,
+                Map.of("min_ts", commitTs, "weights", Map.of("vector", 5)), 1.0 / 61 + 5.0 / 61);
+
+        expectedScores.forEach((request, score) -> assertThat(
+                        sendSearch(request).requireSuccess().at("/hits/0/score").floatValue())
+                .isEqualTo(score.floatValue()));
+    }
+
+    @Test
     void removesVectorHitsThatViolateAnExclusionAfterRanking() {
         long commitTs = writeDocuments(List.of(
                 Map.of("id", "a", "text", "the longest spam offer"), Map.of("id", "b", "text", "offer of spam")));

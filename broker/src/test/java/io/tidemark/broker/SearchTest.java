@@ -27,7 +27,7 @@ class SearchTest extends BrokerFixture {
                 Map.of("id", "b", "text", "w0 and more"),
                 Map.of("id", "c", "text", "none at")));
 
-        Response response = sendSearch(Map.of("min_ts", commitTs));
+        Response response = sendSearch(Map.of("min_ts", commitTs, "weights", Map.of("vector", 1)));
 
         JsonNode hits = response.requireSuccess().get("hits");
         assertThat(hits.findValuesAsString("id")).containsExactly("b", "a", "c");

@@ -45,10 +45,13 @@ final class SearchFeatureOptions {
     private boolean isAscending;
 
     @Option(names = "--keyword-weight", paramLabel = "WEIGHT", description = "In hybrid mode. Default: 1.")
-    private double keywordWeight = 1;
+    private @Nullable Double keywordWeight;
 
-    @Option(names = "--vector-weight", paramLabel = "WEIGHT", description = "In hybrid mode. Default: 1.")
-    private double vectorWeight = 1;
+    @Option(
+            names = "--vector-weight",
+            paramLabel = "WEIGHT",
+            description = "In hybrid mode. Default: 1 with --vector, otherwise 0.02.")
+    private @Nullable Double vectorWeight;
 
     @Option(names = "--vector", paramLabel = "JSON", description = "The query vector, such as '[0.5, -1]'.")
     private @Nullable String vector;
@@ -84,7 +87,9 @@ final class SearchFeatureOptions {
                 .withSort(
                         sortField == null ? null : isAscending ? Sort.ascending(sortField) : Sort.descending(sortField))
                 .withWeights(
-                        keywordWeight == 1 && vectorWeight == 1 ? null : new LaneWeights(keywordWeight, vectorWeight))
+                        keywordWeight == null && vectorWeight == null
+                                ? null
+                                : new LaneWeights(keywordWeight, vectorWeight))
                 .withVector(parseVector())
                 .withFields(fields)
                 .withHighlight(hasHighlight ? HighlightOptions.DEFAULT : null)

@@ -89,6 +89,10 @@ class UpgradeTest {
     private void verifyExchanges(JsonNode exchanges) throws Exception {
         for (JsonNode exchange : exchanges) {
             JsonNode body = exchange.get("body");
+            if (body.path("mode").asString("").equals("hybrid") && !body.has("weights")) {
+                // The changelog's upgrade step for clients that need unchanged hybrid scores.
+                body.withObjectProperty("weights").put("keyword", 1).put("vector", 1);
+            }
             HttpResponse<String> response = sendRequest(
                     exchange.get("method").asString(),
                     exchange.get("path").asString(),

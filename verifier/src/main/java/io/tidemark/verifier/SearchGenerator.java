@@ -45,11 +45,10 @@ record SearchGenerator(RandomValues values) {
                 .withExact(values.drawChance(0.7))
                 .withFilter(values.drawChance(0.3) ? values.pickElement(FILTERS) : null);
         if (!usesFeatures) {
-            return request;
+            return addWeights(request);
         }
         SearchRequest ranked = request.mode() == SearchMode.VECTOR ? request : addKeywordFeatures(request);
-        return ranked.withWeights(
-                        ranked.mode() == SearchMode.HYBRID && values.drawChance(0.3) ? generateWeights() : null)
+        return addWeights(ranked)
                 .withFields(generateFields())
                 .withExplain(values.drawChance(0.25))
                 .withHighlight(
@@ -89,9 +88,17 @@ record SearchGenerator(RandomValues values) {
                                 : null);
     }
 
+    /** Most searches have equal weights, because the default leaves few hits of the vector lane on a page. */
+    private SearchRequest addWeights(SearchRequest request) {
+        if (request.mode() != SearchMode.HYBRID || values.drawChance(0.2)) {
+            return request;
+        }
+        return request.withWeights(values.drawChance(0.75) ? LaneWeights.EQUAL : generateWeights());
+    }
+
     private LaneWeights generateWeights() {
-        double weight = values.pickElement(WEIGHTS);
-        double otherWeight = values.drawChance(0.2) ? 0 : values.pickElement(WEIGHTS);
+        Double weight = values.pickElement(WEIGHTS);
+        Double otherWeight = values.drawChance(0.3) ? null : values.pickElement(List.of(0.0, 0.3, 1.0, 2.0, 1000.0));
         return values.drawChance(0.5) ? new LaneWeights(weight, otherWeight) : new LaneWeights(otherWeight, weight);
     }
 

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.benchmarks.goodput.LatencyDistribution;
 import io.tidemark.benchmarks.goodput.LatencySummary;
 import io.tidemark.benchmarks.replay.Replayer;
+import io.tidemark.benchmarks.workload.EqualWeights;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
@@ -66,7 +67,9 @@ final class VisibilityProbe implements AutoCloseable {
         }
         client.search(
                 collection,
-                SearchRequest.of("refund").withMinTs(latest.getKey()).withTimeoutMs(TIMEOUT_MS));
+                EqualWeights.addWeights(SearchRequest.of("refund"))
+                        .withMinTs(latest.getKey())
+                        .withTimeoutMs(TIMEOUT_MS));
         sentNanosByCommitTs.headMap(latest.getKey(), true).forEach((commitTs, sentNanos) -> {
             delays.recordNanos(System.nanoTime() - sentNanos);
             sentNanosByCommitTs.remove(commitTs);

@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks.operations;
 
 import io.tidemark.benchmarks.replay.BoundedExecutor;
+import io.tidemark.benchmarks.workload.EqualWeights;
 import io.tidemark.benchmarks.workload.NdjsonReader;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.Filter;
@@ -159,10 +160,11 @@ public final class OperationSuite {
     private void timeDeepPage(String name, SearchMode mode, int pageNumber) {
         timer.timeSlowOperation(name, index -> {
             // The most frequent word makes the keyword ranking long enough.
-            SearchRequest request = SearchRequest.of(target.getQuery(index).query() + " the")
-                    .withMode(mode)
-                    .withLimit(100)
-                    .withRankWindow(1000);
+            SearchRequest request = EqualWeights.addWeights(
+                    SearchRequest.of(target.getQuery(index).query() + " the")
+                            .withMode(mode)
+                            .withLimit(100)
+                            .withRankWindow(1000));
             for (int page = 1; page < pageNumber; page++) {
                 String cursor = client.search(collection, request).nextCursor();
                 if (cursor == null) {

@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.operations;
 
+import io.tidemark.benchmarks.workload.EqualWeights;
 import io.tidemark.benchmarks.workload.NdjsonReader;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.SearchRequest;
@@ -41,7 +42,8 @@ public record TimedWorkload(
     }
 
     Runnable prepareSearch(SearchRequest request) {
-        return () -> client.search(collection, request);
+        SearchRequest weighted = EqualWeights.addWeights(request);
+        return () -> client.search(collection, weighted);
     }
 
     /** Times the workload's query texts, without their filters, as {@code refiner} changes them. */

@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.replay;
 
+import io.tidemark.benchmarks.workload.EqualWeights;
 import io.tidemark.benchmarks.workload.RequestSource;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.ApiError;
@@ -175,7 +176,7 @@ public final class Replayer implements AutoCloseable {
         String query = Arrays.stream(text.split("\\s+", -1))
                 .limit(READ_YOUR_WRITE_WORD_COUNT)
                 .collect(Collectors.joining(" "));
-        SearchRequest request = SearchRequest.of(query).withMinTs(commitTs);
+        SearchRequest request = EqualWeights.addWeights(SearchRequest.of(query).withMinTs(commitTs));
         QueryLabels labels = labelQuery(write.collection(), request).withQueryClass(QueryLabels.READ_YOUR_WRITE);
         SearchResponse page = fetchPage(write.collection(), labels, request, System.nanoTime(), listeners);
         if (page != null) {

@@ -72,7 +72,7 @@ final class RecallCommand implements Callable<Integer> {
     }
 
     private static Recall measureRecall(TidemarkClient client, Workload.QueryLine query) {
-        SearchRequest request = query.toRequest().withMode(SearchMode.VECTOR).withTimeoutMs(TIMEOUT_MS);
+        SearchRequest request = query.toRequest(SearchMode.VECTOR).withTimeoutMs(TIMEOUT_MS);
         SearchResponse exact =
                 client.search(query.collection(), request.withLimit(100).withExact(true));
         SearchRequest approximate = request.withSnapshotTs(exact.snapshotTs());

@@ -55,7 +55,14 @@ public record Workload(Path directory) {
         }
 
         public SearchRequest toRequest() {
-            return SearchRequest.of(query).withMode(mode).withFilter(filter).withLimit(limit);
+            return toRequest(mode);
+        }
+
+        public SearchRequest toRequest(SearchMode requestMode) {
+            return EqualWeights.addWeights(SearchRequest.of(query)
+                    .withMode(requestMode)
+                    .withFilter(filter)
+                    .withLimit(limit));
         }
     }
 

@@ -57,21 +57,21 @@ final class SearchOptionParser {
         return Sort.newBuilder().setField(field).setIsAscending(isAscending).build();
     }
 
-    static LaneWeights readWeights(JsonInput input) {
+    static LaneWeights.Overrides readWeights(JsonInput input) {
         input.requireObject();
-        double keyword = LaneWeights.DEFAULT.keyword();
-        double vector = LaneWeights.DEFAULT.vector();
+        Double keyword = null;
+        Double vector = null;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
-                case "keyword" -> keyword = input.isNull() ? keyword : input.readNonNegativeNumber(MAX_WEIGHT);
-                case "vector" -> vector = input.isNull() ? vector : input.readNonNegativeNumber(MAX_WEIGHT);
+                case "keyword" -> keyword = input.isNull() ? null : input.readNonNegativeNumber(MAX_WEIGHT);
+                case "vector" -> vector = input.isNull() ? null : input.readNonNegativeNumber(MAX_WEIGHT);
                 default -> throw input.refuseField("keyword or vector");
             }
         }
-        if (keyword == 0 && vector == 0) {
+        if (keyword != null && vector != null && keyword + vector == 0) {
             throw input.refuseValue("must have a lane above 0");
         }
-        return new LaneWeights(keyword, vector);
+        return new LaneWeights.Overrides(keyword, vector);
     }
 
     static FieldSelection readFields(JsonInput input) {

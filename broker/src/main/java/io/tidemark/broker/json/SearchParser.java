@@ -42,7 +42,7 @@ final class SearchParser {
     private boolean hasExclusions;
     private boolean hasPrefix;
     private @Nullable Sort sort;
-    private @Nullable LaneWeights weights;
+    private LaneWeights.@Nullable Overrides weights;
     private int limit = DEFAULT_LIMIT;
     private int rankWindow;
     private boolean isExact;
@@ -77,7 +77,7 @@ final class SearchParser {
                 mode,
                 filter,
                 sort,
-                weights == null ? LaneWeights.DEFAULT : weights,
+                (weights == null ? LaneWeights.Overrides.NONE : weights).applyDefaults(!vector.isEmpty()),
                 limit,
                 rankWindow == 0 ? Math.max(DEFAULT_RANK_WINDOW, limit) : rankWindow,
                 isExact,

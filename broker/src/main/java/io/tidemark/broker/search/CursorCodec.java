@@ -76,7 +76,7 @@ final class CursorCodec {
                     .putInt(request.sort().getSerializedSize())
                     .putBytes(request.sort().toByteArray());
         }
-        if (!request.weights().equals(LaneWeights.DEFAULT)) {
+        if (!request.weights().equals(LaneWeights.EQUAL)) {
             hasher.putChar('w')
                     .putDouble(request.weights().keyword())
                     .putDouble(request.weights().vector());

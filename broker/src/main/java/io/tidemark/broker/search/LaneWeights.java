@@ -1,6 +1,23 @@
 package io.tidemark.broker.search;
 
-/** The numerators of reciprocal rank fusion. */
+import org.jspecify.annotations.Nullable;
+
+/** The numerators of reciprocal rank fusion. A weight scales a lane's ranks and never changes how the lane runs. */
 public record LaneWeights(double keyword, double vector) {
-    public static final LaneWeights DEFAULT = new LaneWeights(1, 1);
+    static final LaneWeights EQUAL = new LaneWeights(1, 1);
+
+    /** The built-in embedding is a stand-in for a model, so it only reorders near ties. See journal/default-weights.md. */
+    private static final LaneWeights BUILT_IN_EMBEDDING = new LaneWeights(1, 0.02);
+
+    /** The weights that a request names. A null lane keeps its default. */
+    public record Overrides(
+            @Nullable Double keyword, @Nullable Double vector) {
+        public static final Overrides NONE = new Overrides(null, null);
+
+        public LaneWeights applyDefaults(boolean hasClientVector) {
+            LaneWeights defaults = hasClientVector ? EQUAL : BUILT_IN_EMBEDDING;
+            return new LaneWeights(
+                    keyword == null ? defaults.keyword() : keyword, vector == null ? defaults.vector() : vector);
+        }
+    }
 }

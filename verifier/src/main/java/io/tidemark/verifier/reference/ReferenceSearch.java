@@ -28,6 +28,7 @@ public final class ReferenceSearch {
     private static final int DEFAULT_RANK_WINDOW = 100;
     private static final int DEFAULT_FACET_LIMIT = 10;
     private static final int FUSION_CONSTANT = 60;
+    private static final double EMBEDDING_WEIGHT = 0.02;
 
     private final SearchRequest request;
     private final ReferenceQuery query;
@@ -173,8 +174,11 @@ public final class ReferenceSearch {
         if (request.mode() != SearchMode.HYBRID) {
             return keyword != null ? keyword.score() : vector != null ? vector.score() : Float.NaN;
         }
-        LaneWeights weights = Objects.requireNonNullElse(request.weights(), new LaneWeights(1, 1));
-        return (float) ((keyword == null ? 0 : weights.keyword() / (FUSION_CONSTANT + keyword.rank()))
-                + (vector == null ? 0 : weights.vector() / (FUSION_CONSTANT + vector.rank())));
+        LaneWeights weights = Objects.requireNonNullElse(request.weights(), new LaneWeights(null, null));
+        double keywordWeight = Objects.requireNonNullElse(weights.keyword(), 1.0);
+        double vectorWeight =
+                Objects.requireNonNullElse(weights.vector(), request.vector() == null ? EMBEDDING_WEIGHT : 1.0);
+        return (float) ((keyword == null ? 0 : keywordWeight / (FUSION_CONSTANT + keyword.rank()))
+                + (vector == null ? 0 : vectorWeight / (FUSION_CONSTANT + vector.rank())));
     }
 }

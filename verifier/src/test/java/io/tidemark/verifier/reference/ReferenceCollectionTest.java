@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.Hit;
+import io.tidemark.client.LaneWeights;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.WriteRequest;
 import java.util.List;
@@ -24,7 +25,9 @@ class ReferenceCollectionTest {
                         new Document("a", "refund for my card"),
                         new Document("b", "card card lost"),
                         new Document("c", "reset password"))));
-        assertThat(collection.search(SearchRequest.of("card refund"), 10).listHits(10))
+        assertThat(collection
+                        .search(SearchRequest.of("card refund").withWeights(LaneWeights.EQUAL), 10)
+                        .listHits(10))
                 .containsExactly(
                         new Hit(
                                 "a",

@@ -61,7 +61,7 @@ record EffortCalibrator(PeerEngine engine, int maxEffort, PrintWriter output) {
         });
         return queriesByClass.values().stream().flatMap(List::stream).toList().parallelStream()
                 .map(query -> {
-                    SearchRequest request = query.toRequest().withMode(SearchMode.VECTOR);
+                    SearchRequest request = query.toRequest(SearchMode.VECTOR);
                     List<Hit> exactHits = mirror.getCollection(query.collection())
                             .search(request, PeerSystem.LOAD_TS)
                             .listHits(100);

@@ -107,7 +107,8 @@ final class PeerEngine implements SearchEngine {
 
     /** Returns the top of the vector lane, without texts. */
     List<Hit> searchVectorLane(String collection, SearchRequest request, int effort) {
-        SearchRequest vectorRequest = request.withMode(SearchMode.VECTOR).withLimit(RANK_WINDOW);
+        SearchRequest vectorRequest =
+                request.withMode(SearchMode.VECTOR).withWeights(null).withLimit(RANK_WINDOW);
         return createPage(vectorRequest, searchLanes(collection, vectorRequest, effort), 0, false)
                 .hits();
     }

@@ -13,7 +13,7 @@ public interface ObjectStore extends AutoCloseable {
     /** Opens the store at {@code location}, {@code s3://BUCKET/PREFIX} or a local directory that is created if it is missing. */
     static ObjectStore open(String location) throws IOException {
         if (location.startsWith("s3://")) {
-            return new S3ObjectStore(URI.create(location), System.getenv());
+            return new S3ObjectStore(URI.create(location), System.getenv(), S3ObjectStore.IDLE_TIMEOUT);
         }
         if (location.contains("://")) {
             throw new IllegalArgumentException(

@@ -25,19 +25,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -49,11 +40,13 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 
 /** Stores objects under a prefix of an S3 bucket. The SDK retries each request. */
 final class S3ObjectStore implements ObjectStore {
+    static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
     static final long PART_BYTES = 64 << 20;
     private static final int DOWNLOAD_CHUNK_BYTES = 128 << 10;
     private static final double BACKGROUND_BYTES_PER_CORE_SECOND = 16 << 20;
     private static final int MAX_KEYS_PER_DELETE = 1000;
 
+    private final S3Connection connection;
     private final S3Client client;
     /** The short warm-up period keeps an idle limiter from saving up a burst. */
     private final RateLimiter backgroundRate = RateLimiter.create(
@@ -66,43 +59,15 @@ final class S3ObjectStore implements ObjectStore {
     private final String keyPrefix;
 
     /** @param location {@code s3://BUCKET} or {@code s3://BUCKET/PREFIX} */
-    S3ObjectStore(URI location, Map<String, String> environment) {
+    S3ObjectStore(URI location, Map<String, String> environment, Duration idleTimeout) {
         if (location.getAuthority() == null) {
             throw new IllegalArgumentException("The object store '" + location + "' names no bucket");
         }
         bucket = location.getAuthority();
         String path = location.getPath().replaceAll("^/+|/+$", "");
         keyPrefix = path.isEmpty() ? "" : path + "/";
-        client = createClient(environment);
-    }
-
-    /** Everything is explicit, so that the SDK never asks an instance metadata service. */
-    static S3Client createClient(Map<String, String> environment) {
-        S3ClientBuilder builder = S3Client.builder()
-                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
-                        requireVariable(environment, "AWS_ACCESS_KEY_ID"),
-                        requireVariable(environment, "AWS_SECRET_ACCESS_KEY"))))
-                .region(Region.of(environment.getOrDefault("AWS_REGION", "us-east-1")))
-                .defaultsMode(DefaultsMode.STANDARD)
-                .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(Duration.ofSeconds(20)))
-                // MinIO before 2025 refuses a DeleteObjects request without Content-MD5.
-                .addPlugin(LegacyMd5Plugin.create())
-                // Some S3 servers refuse the SDK's default trailing checksums.
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
-        String endpoint = environment.get("AWS_ENDPOINT_URL");
-        if (endpoint != null) {
-            builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
-        }
-        return builder.build();
-    }
-
-    private static String requireVariable(Map<String, String> environment, String name) {
-        String value = environment.get(name);
-        if (value == null) {
-            throw new IllegalArgumentException("An s3:// object store needs the environment variable " + name);
-        }
-        return value;
+        connection = new S3Connection(environment, idleTimeout);
+        client = connection.getClient();
     }
 
     @Override
@@ -308,7 +273,7 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void close() {
-        client.close();
+        connection.close();
     }
 
     private interface Requests<T> {

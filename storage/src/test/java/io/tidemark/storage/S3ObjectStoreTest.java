@@ -30,6 +30,7 @@ class S3ObjectStoreTest {
 
     static Process server;
     static Map<String, String> environment;
+    static S3Connection connection;
     static S3Client client;
 
     @BeforeAll
@@ -64,7 +65,8 @@ class S3ObjectStoreTest {
                 "test-secret",
                 "AWS_ENDPOINT_URL",
                 "http://" + address);
-        client = S3ObjectStore.createClient(environment);
+        connection = new S3Connection(environment, S3ObjectStore.IDLE_TIMEOUT);
+        client = connection.getClient();
         for (int attempt = 0; ; attempt++) {
             try {
                 client.createBucket(request -> request.bucket("test"));
@@ -81,13 +83,13 @@ class S3ObjectStoreTest {
     @AfterAll
     static void stopServer() throws InterruptedException {
         if (server != null) {
-            client.close();
+            connection.close();
             server.destroyForcibly().waitFor();
         }
     }
 
     private static ObjectStore openStore(String location) {
-        return new S3ObjectStore(URI.create(location), environment);
+        return new S3ObjectStore(URI.create(location), environment, S3ObjectStore.IDLE_TIMEOUT);
     }
 
     @Test

@@ -1,0 +1,140 @@
+package io.tidemark.storage;
+
+import static io.tidemark.storage.MockAwsServer.STATIC_KEYS;
+import static io.tidemark.storage.MockAwsServer.sendResponse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class S3FaultTest {
+    private static final String ACCESS_DENIED =
+            "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>";
+
+    @AutoClose
+    private final MockAwsServer server = new MockAwsServer();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void uploadTimesOutIfTheServerStopsReading() throws IOException {
+        server.addHandler("/", _ -> server.blockUntilClosed());
+        // Larger than the socket buffers, so that the client blocks in a write.
+        Path source = Files.write(directory.resolve("source"), new byte[32 << 20]);
+        assertTimeout(store -> store.putObjects(Map.of("key", source)));
+    }
+
+    @Test
+    void deletionTimesOutWithoutAResponse() {
+        server.addHandler("/", _ -> server.blockUntilClosed());
+        assertTimeout(store -> store.deleteObjects(List.of("key")));
+    }
+
+    @Test
+    void downloadAndListingTimeOutWithinTheBody() {
+        server.addHandler("/", exchange -> {
+            exchange.sendResponseHeaders(200, 1000);
+            exchange.getResponseBody().write("<ListBucketResult>".getBytes(StandardCharsets.UTF_8));
+            exchange.getResponseBody().flush();
+            server.blockUntilClosed();
+        });
+        assertTimeout(store -> store.getObject("key", directory.resolve("target")));
+        assertTimeout(store -> store.listKeys(""));
+    }
+
+    @Test
+    void uploadAndDeletionCarryTheMd5OfTheirContent() throws Exception {
+        List<String> checksums = new CopyOnWriteArrayList<>();
+        List<byte[]> bodies = new CopyOnWriteArrayList<>();
+        server.addHandler("/", exchange -> {
+            checksums.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
+            bodies.add(exchange.getRequestBody().readAllBytes());
+            sendResponse(exchange, 200, "");
+        });
+        byte[] content = {1, 2, 3};
+        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
+            store.putObjects(Map.of("key", Files.write(directory.resolve("source"), content)));
+            store.deleteObjects(List.of("key"));
+        }
+        MessageDigest md5 = MessageDigest.getInstance("MD5");
+        assertThat(checksums)
+                .containsExactly(
+                        Base64.getEncoder().encodeToString(md5.digest(content)),
+                        Base64.getEncoder().encodeToString(md5.digest(bodies.getLast())));
+    }
+
+    @Test
+    void deletionReportsTheKeysThatFailInASuccessfulResponse() {
+        server.addHandler(
+                "/",
+                exchange -> sendResponse(
+                        exchange,
+                        200,
+                        "<DeleteResult><Error><Key>prefix/b</Key><Code>AccessDenied</Code></Error></DeleteResult>"));
+        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
+            assertThatThrownBy(() -> store.deleteObjects(List.of("a", "b", "c")))
+                    .hasMessageContaining("b: AccessDenied")
+                    .isInstanceOfSatisfying(
+                            PartialDeletionException.class,
+                            failure -> assertThat(failure.getFailedKeys()).containsExactly("b"));
+        }
+    }
+
+    @Test
+    void onlyAbortUploadsNeedsThePermissionToListUploads() throws IOException {
+        List<String> abortedUploads = new CopyOnWriteArrayList<>();
+        server.addHandler("/", exchange -> {
+            String request =
+                    exchange.getRequestMethod() + " " + exchange.getRequestURI().getQuery();
+            if (request.startsWith("POST uploads")) {
+                sendResponse(
+                        exchange,
+                        200,
+                        "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
+            } else if (request.startsWith("POST delete")) {
+                sendResponse(exchange, 200, "<DeleteResult/>");
+            } else if (request.startsWith("GET list-type")) {
+                sendResponse(
+                        exchange, 200, "<ListBucketResult><Contents><Key>prefix/a</Key></Contents></ListBucketResult>");
+            } else if (request.startsWith("DELETE")) {
+                abortedUploads.add(exchange.getRequestURI().toString());
+                sendResponse(exchange, 204, "");
+            } else {
+                sendResponse(exchange, 403, ACCESS_DENIED);
+            }
+        });
+        Path source = Files.write(directory.resolve("source"), new byte[(int) S3ObjectStore.PART_BYTES + 1]);
+        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
+            assertThatThrownBy(() -> store.putObjects(Map.of("large", source))).hasMessageContaining("Access Denied");
+            store.deleteObjects(List.of("large"));
+            assertThat(abortedUploads).containsExactly("/bucket/prefix/large?uploadId=7");
+            assertThat(store.listKeys("")).containsExactly("a");
+            assertThatThrownBy(() -> store.abortUploads(_ -> true))
+                    .hasMessageContaining("s3:ListBucketMultipartUploads");
+        }
+    }
+
+    private void assertTimeout(ThrowingConsumer<ObjectStore> operation) {
+        try (ObjectStore store = server.openStore(STATIC_KEYS, Duration.ofMillis(200))) {
+            assertThatThrownBy(() -> operation.acceptThrows(store))
+                    .isInstanceOf(IOException.class)
+                    .hasStackTraceContaining("timed out");
+        }
+    }
+}

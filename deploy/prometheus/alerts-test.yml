@@ -20,6 +20,7 @@ tests:
       - { series: "tidemark_under_replicated_partitions", values: 0+0x90 }
       - { series: 'tidemark_partition_delta_rows{partition="3"}', values: 50000x90 }
       - { series: "tidemark_indexing_paused", values: 0+0x90 }
+      - { series: "tidemark_gc_failing_steps", values: 0+0x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 300x90 }
       - { series: "tidemark_certificate_expiry_timestamp_seconds", values: 60000000x90 }
     promql_expr_test:
@@ -42,9 +43,10 @@ tests:
       - { series: "tidemark_under_replicated_partitions", values: 2x90 }
       - { series: 'tidemark_partition_delta_rows{partition="3"}', values: 20000000x90 }
       - { series: "tidemark_indexing_paused", values: 1x90 }
+      - { series: "tidemark_gc_failing_steps", values: 1x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 30000x90 }
       - { series: "tidemark_certificate_expiry_timestamp_seconds", values: 86400x90 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{ labels: "{}", value: 12 }]
+        exp_samples: [{ labels: "{}", value: 13 }]

@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "Indexing has been paused for an hour."
 
+      - alert: TidemarkGarbageCollectionFailing
+        expr: max by (job) (tidemark_gc_failing_steps) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Garbage collection fails; garbage_collection_failures in the status has the error."
+
       # Raise the threshold if snapshot_retention is longer.
       - alert: TidemarkGarbageCollectionDelayed
         expr: max by (job) (tidemark_gc_horizon_age_seconds) > 6 * 3600

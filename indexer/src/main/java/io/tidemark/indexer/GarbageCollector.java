@@ -2,6 +2,8 @@ package io.tidemark.indexer;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
@@ -10,15 +12,16 @@ import io.tidemark.api.proto.ConfirmDeletion;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.PartialDeletionException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import org.apache.lucene.util.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,8 @@ final class GarbageCollector {
     private final ObjectStore store;
     private final StepLoop loop;
     private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
+    private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
+    private final List<CompletableFuture<Void>> requestedScans = new ArrayList<>();
     private long nextOrphanScanNanos = System.nanoTime();
 
     GarbageCollector(NodeConfig config, ControllerClient controller, ObjectStore store) {
@@ -49,6 +54,7 @@ final class GarbageCollector {
     }
 
     void start() {
+        controller.addReportContributor(steps::fillReport);
         loop.start();
     }
 
@@ -57,51 +63,74 @@ final class GarbageCollector {
         discardedKeys.addAll(keys);
     }
 
-    void requestOrphanScan() {
-        loop.execute(() -> nextOrphanScanNanos = System.nanoTime());
+    /** The result completes once a later pass has deleted all discarded objects and orphans, on any indexer. */
+    @CanIgnoreReturnValue
+    CompletableFuture<Void> requestOrphanScan() {
+        CompletableFuture<Void> scan = new CompletableFuture<>();
+        loop.execute(() -> requestedScans.add(scan));
+        return scan;
     }
 
     private void collectGarbage() {
-        try {
-            for (List<String> keys : Lists.partition(List.copyOf(discardedKeys), DELETION_BATCH_SIZE)) {
-                store.deleteObjects(keys);
-                keys.forEach(discardedKeys::remove);
-            }
-            if (Assignments.getPartitions(controller.getView(), nodeName, Role.INDEXER)
-                    .get(0)) {
-                deleteReleasedObjects();
-                if (System.nanoTime() - nextOrphanScanNanos >= 0) {
-                    deleteOrphans();
-                    nextOrphanScanNanos = System.nanoTime() + ORPHAN_SCAN_INTERVAL_NANOS;
-                }
-            }
-        } catch (IOException | ExecutionException | TimeoutException e) {
-            LOG.warn("Cannot collect garbage; retrying: {}", e.toString());
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+        boolean isResponsible = Assignments.getPartitions(controller.getView(), nodeName, Role.INDEXER)
+                .get(0);
+        boolean isScanDue =
+                !requestedScans.isEmpty() || (isResponsible && System.nanoTime() - nextOrphanScanNanos >= 0);
+        if (isScanDue) {
+            nextOrphanScanNanos = System.nanoTime() + ORPHAN_SCAN_INTERVAL_NANOS;
+        }
+        boolean areDiscardedDeleted = steps.runStep("discarded_objects", true, this::deleteDiscardedObjects);
+        steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
+        boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue, this::deleteOrphans);
+        steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
+        if (areDiscardedDeleted && areOrphansDeleted) {
+            requestedScans.forEach(scan -> scan.complete(null));
+            requestedScans.clear();
         }
     }
 
-    private void deleteReleasedObjects()
-            throws IOException, ExecutionException, TimeoutException, InterruptedException {
-        Garbage garbage = awaitResult(controller.getGarbage(false));
-        for (List<String> keys : Lists.partition(garbage.getObjectKeysList(), DELETION_BATCH_SIZE)) {
-            store.deleteObjects(keys);
-            awaitResult(controller.submitCommand(Command.newBuilder()
-                    .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))
-                    .build()));
-        }
+    private void deleteDiscardedObjects() throws IOException {
+        deleteObjects(List.copyOf(discardedKeys), keys -> keys.forEach(discardedKeys::remove));
     }
 
-    private void deleteOrphans() throws IOException, ExecutionException, TimeoutException, InterruptedException {
+    private void deleteReleasedObjects() throws IOException {
+        deleteObjects(
+                awaitResult(controller.getGarbage(false)).getObjectKeysList(),
+                keys -> awaitResult(controller.submitCommand(Command.newBuilder()
+                        .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))
+                        .build())));
+    }
+
+    private void deleteOrphans() throws IOException {
         List<String> storedKeys = store.listKeys(ObjectKeys.PREFIX);
+        deleteObjects(
+                selectOrphans(storedKeys, awaitResult(controller.getGarbage(true))),
+                keys -> LOG.info("Deleted {} orphan objects", keys.size()));
+    }
+
+    private void abortOrphanUploads() throws IOException {
         Garbage references = awaitResult(controller.getGarbage(true));
-        List<String> orphanKeys = selectOrphans(storedKeys, references);
-        for (List<String> keys : Lists.partition(orphanKeys, DELETION_BATCH_SIZE)) {
-            store.deleteObjects(keys);
-            LOG.info("Deleted {} orphan objects", keys.size());
-        }
         store.abortUploads(key -> !selectOrphans(List.of(key), references).isEmpty());
+    }
+
+    /** A key that cannot be deleted fails the call, but only after all others are deleted and passed on. */
+    private void deleteObjects(List<String> keys, IOConsumer<List<String>> deletedKeyConsumer) throws IOException {
+        PartialDeletionException failure = null;
+        for (List<String> batch : Lists.partition(keys, DELETION_BATCH_SIZE)) {
+            List<String> deletedKeys = new ArrayList<>(batch);
+            try {
+                store.deleteObjects(batch);
+            } catch (PartialDeletionException e) {
+                deletedKeys.removeAll(e.getFailedKeys());
+                failure = e;
+            }
+            if (!deletedKeys.isEmpty()) {
+                deletedKeyConsumer.accept(deletedKeys);
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     /** Safe on any committed state, however old: an attempt that was aborted in it can never add a reference. */
@@ -118,9 +147,8 @@ final class GarbageCollector {
                 .toList();
     }
 
-    private static <T> T awaitResult(CompletableFuture<T> future)
-            throws ExecutionException, TimeoutException, InterruptedException {
-        return future.get(CONTROLLER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    private static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
+        return Futures.getChecked(future, IOException.class, CONTROLLER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     void close() {

@@ -12,6 +12,7 @@ import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.json.StatusResponse;
+import io.tidemark.broker.json.StorageStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,10 +52,15 @@ final class ClusterMetrics {
         gauges.forEach((name, gauge) -> gauge.register(samples.rowsByName().getOrDefault(name, List.of()), true));
     }
 
+    private static void addStorage(Samples samples, StorageStatus storage) {
+        samples.addValue("tidemark.gc.failing.steps", storage.countGarbageCollectionFailures());
+    }
+
     private void addStatus(Samples samples, ClusterStatus status) {
         ClusterView view = controller.getView();
         StatusResponse summary = new StatusResponse(status, view, readers);
         samples.addValue("tidemark.segments", status.getSegmentCount());
+        addStorage(samples, new StorageStatus(status));
         samples.addValue("tidemark.pins", status.getPinsCount());
         samples.addValue("tidemark.indexing.paused", view.isIndexingPaused() ? 1 : 0);
         samples.addValue("tidemark.under.replicated.partitions", summary.countUnderReplicatedPartitions());

@@ -86,6 +86,7 @@ public final class StatusResponse implements JsonBody {
                     writeLag(json, partition);
                 });
         Responses.writeObjects(json, "partitions", partitions, partition -> writePartition(json, partition));
+        new StorageStatus(status).writeFields(json);
         Map<String, Integer> assignedCounts = view.getAssignments().stream()
                 .collect(Collectors.toMap(
                         assignment -> assignment.getNode().getName(), Assignment::getPartitionsCount, Integer::sum));

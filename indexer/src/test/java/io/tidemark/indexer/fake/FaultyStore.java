@@ -1,11 +1,14 @@
 package io.tidemark.indexer.fake;
 
+import com.google.common.collect.Sets;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.PartialDeletionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
@@ -13,6 +16,8 @@ import java.util.function.Predicate;
 public final class FaultyStore implements ObjectStore {
     public final AtomicInteger downloadCount = new AtomicInteger();
     public final AtomicInteger failureCount = new AtomicInteger();
+    public volatile Set<String> undeletableKeys = Set.of();
+    public volatile boolean isAbortFailing;
     public volatile boolean isUploadFailing;
     public volatile boolean isDownloadFailing;
 
@@ -44,7 +49,12 @@ public final class FaultyStore implements ObjectStore {
 
     @Override
     public void deleteObjects(List<String> keys) throws IOException {
-        delegate.deleteObjects(keys);
+        Set<String> failedKeys = Sets.intersection(Set.copyOf(keys), undeletableKeys);
+        delegate.deleteObjects(
+                keys.stream().filter(key -> !failedKeys.contains(key)).toList());
+        if (!failedKeys.isEmpty()) {
+            throw new PartialDeletionException("Access denied for " + failedKeys, failedKeys);
+        }
     }
 
     @Override
@@ -60,6 +70,7 @@ public final class FaultyStore implements ObjectStore {
 
     @Override
     public void abortUploads(Predicate<String> isKeyAbandoned) throws IOException {
+        injectFailure(isAbortFailing);
         delegate.abortUploads(isKeyAbandoned);
     }
 

@@ -1,0 +1,69 @@
+package io.tidemark.indexer;
+
+import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.cluster.Role;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.fake.FakeController;
+import io.tidemark.node.NodeConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GarbageCollectorTest {
+    private static final String LOCKED_ORPHAN = "a0-p0-1.rows";
+
+    @TempDir
+    Path directory;
+
+    private FakeCluster cluster;
+
+    @Test
+    void reportsEachFailureAndDeletesEverythingElse() throws Exception {
+        cluster = new FakeCluster(directory, 1);
+        Files.createFile(directory.resolve("store").resolve(LOCKED_ORPHAN));
+        Path orphan = Files.createFile(directory.resolve("store/a0-p0-2.rows"));
+        Path upload = Files.createFile(directory.resolve("store/.upload-a0-p0-3.rows"));
+        cluster.store.undeletableKeys = Set.of(LOCKED_ORPHAN);
+        cluster.store.isAbortFailing = true;
+        cluster.controller.assignPartitions(Role.INDEXER, "indexer", cluster.listPartitions());
+        cluster.writeRecords(10);
+        NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);
+        try (Indexer _ = new Indexer(config, cluster.controller, cluster.log, cluster.store, 1 << 24).startThreads()) {
+            cluster.waitUntilFlushed();
+            List<String> replacedKeys = FakeController.listKeys(cluster.controller.listSegments());
+            String lockedKey = replacedKeys.getFirst();
+            cluster.store.undeletableKeys = Set.of(LOCKED_ORPHAN, lockedKey);
+            cluster.writeRecords(100);
+
+            waitUntil(() ->
+                    getFailures().keySet().equals(Set.of("released_objects", "orphan_objects", "unfinished_uploads")));
+            assertThat(getFailures().get("released_objects")).contains(lockedKey);
+            assertThat(orphan).doesNotExist();
+            assertThat(listConfirmedKeys())
+                    .containsAll(replacedKeys.subList(1, replacedKeys.size()))
+                    .doesNotContain(lockedKey);
+
+            cluster.store.undeletableKeys = Set.of();
+            cluster.store.isAbortFailing = false;
+            waitUntil(() -> getFailures().isEmpty());
+            assertThat(cluster.store.listKeys("")).doesNotContain(LOCKED_ORPHAN, lockedKey);
+            assertThat(upload).doesNotExist();
+        }
+    }
+
+    private Map<String, String> getFailures() {
+        return cluster.controller.buildReport().getGarbageCollectionFailuresMap();
+    }
+
+    private List<String> listConfirmedKeys() {
+        return cluster.controller.commands.stream()
+                .flatMap(command -> command.getConfirmDeletion().getObjectKeysList().stream())
+                .toList();
+    }
+}

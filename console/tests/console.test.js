@@ -47,10 +47,40 @@ test("the three lists equal the API's answers at one snapshot", async (context) 
 
   await page.getByLabel("All words").check();
   await waitForResults(page);
+  assert.deepEqual(await listHitIds(page, "hybrid"), ["a"]);
   assert.deepEqual(await listHitIds(page, "keyword"), ["a"]);
   await page.getByLabel("Filter").fill("{");
   await waitForResults(page);
   assert.match(await page.locator("#hybrid-lane").innerText(), /filter is not valid JSON/);
+});
+
+test("a misspelled or mistyped filter field is reported", async (context) => {
+  const page = await openConsole(context, "notes", {});
+  await fixture.writeDocuments("notes", { upserts: [{ id: "a", text: "salary", attributes: { private: "true" } }] });
+  await submitSearch(page, "notes", "salary");
+  const notice = page.locator("#unknown-fields");
+  assert.equal(await notice.isVisible(), false);
+
+  await page.getByLabel("Filter").fill('{"not": {"field": "<b>privat", "eq": "true"}}');
+  await waitForResults(page);
+  assert.equal(await notice.isVisible(), true);
+  assert.equal(await notice.innerText(), 'No document at this snapshot has the attribute "<b>privat".');
+
+  await page.getByLabel("Filter").fill('{"not": {"field": "private", "eq": true}}');
+  await waitForResults(page);
+  assert.equal(await notice.isVisible(), false);
+  for (const mode of MODES) {
+    assert.match(await page.locator(`#${mode}-lane`).innerText(), /invalid_request.*'private' with type boolean/);
+  }
+});
+
+test("a pasted query can have 8,192 distinct words", async (context) => {
+  const words = Array.from({ length: 8192 }, (_, index) =>
+    `${index}`.replace(/\d/g, (digit) => "abcdefghij".charAt(Number(digit))),
+  );
+  const page = await openConsole(context, "pasted", { a: words.slice(-3).join(" "), b: "other" });
+  await submitSearch(page, "pasted", words.join(" "));
+  assert.deepEqual(await listHitIds(page, "keyword"), ["a"]);
 });
 
 test("the slider and a pin move the snapshot back", async (context) => {

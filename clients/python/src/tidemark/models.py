@@ -171,6 +171,7 @@ class SearchResponse(Page):
     manifest_version: int
     hits: list[Hit]
     window_exhausted: NotRequired[bool]
+    unknown_fields: NotRequired[list[str]]
     match_count: NotRequired[int]
     facets: NotRequired[dict[str, list[FacetCount]]]
     explain: NotRequired[Explanation]

@@ -11,7 +11,8 @@ public final class Limits {
     /** A short string takes over ten times more heap than JSON, so the body limit alone does not bound arrays. */
     public static final int MAX_ARRAY_ELEMENT_COUNT = 100_000;
 
-    public static final int MAX_QUERY_TOKEN_COUNT = 1_024;
+    public static final int MAX_QUERY_BYTES = 256 << 10;
+    public static final int MAX_QUERY_TOKEN_COUNT = 8_192;
     public static final int MAX_FILTER_DEPTH = 32;
     public static final int MAX_FILTER_VALUE_COUNT = 10_000;
     public static final int MAX_HIT_COUNT = 1_000;

@@ -3,6 +3,7 @@ package io.tidemark.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.AttributeTypes;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
@@ -11,10 +12,13 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Value;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -51,6 +55,13 @@ class SearchOptionsTest extends BrokerFixture {
     void removesVectorHitsThatViolateAnExclusionAfterRanking() {
         long commitTs = writeDocuments(List.of(
                 Map.of("id", "a", "text", "the longest spam offer"), Map.of("id", "b", "text", "offer of spam")));
+        ByteString matchingId = ByteString.copyFromUtf8("b");
+        keywordReaders.forEach(reader -> reader.interceptor = (request, response) ->
+                request.getKeyword().getCandidateIdsList().contains(matchingId)
+                        ? ReaderResponse.newBuilder()
+                                .setHits(Hits.newBuilder().addIds(matchingId))
+                                .build()
+                        : response);
 
         JsonNode hits = sendSearch(
                         Map.of("min_ts", commitTs, "query", "w0 -\"spam offer\"", "phrases", true, "exclusions", true))
@@ -59,6 +70,31 @@ class SearchOptionsTest extends BrokerFixture {
 
         assertThat(hits.findValuesAsString("id")).containsExactly("b");
         assertThat(hits.get(0).at("/vector/rank").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    void mergesFieldTypesOverReadersWithinTheSearchRound() throws IOException {
+        long commitTs = loadDocuments(20, 1);
+        replaceReaders(ALL_PARTITIONS.stream().map(List::of).toList());
+        Map<Integer, Integer> typesByPartition = Map.of(1, AttributeTypes.STRING, 4, AttributeTypes.INTEGER);
+        List<FakeReader> readers =
+                Stream.concat(keywordReaders.stream(), vectorReaders.stream()).toList();
+        readers.forEach(reader -> reader.interceptor = (request, response) -> response.toBuilder()
+                .addAllFieldTypes(Collections.nCopies(
+                        request.getFieldProbesCount(),
+                        typesByPartition.getOrDefault(request.getPartitions(0), AttributeTypes.NONE)))
+                .build());
+
+        for (String mode : List.of("hybrid", "keyword", "vector")) {
+            Function<Object, Response> search = operand ->
+                    sendSearch(Map.of("min_ts", commitTs, "mode", mode, "filter", Map.of("field", "f", "eq", operand)));
+            assertThat(search.apply("1").requireSuccess().has("unknown_fields")).isFalse();
+            assertThat(search.apply(1).requireSuccess().has("unknown_fields")).isFalse();
+            assertThat(search.apply(true).requireError(400, "invalid_request"))
+                    .contains("field 'f' with type boolean", "string or integer");
+        }
+        assertThat(readers.stream().flatMap(reader -> reader.requests.stream()))
+                .allMatch(request -> request.hasKeyword() || request.hasVector() || request.getFieldProbesCount() == 0);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.Limits;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.Filter;
 import io.tidemark.client.Json;
@@ -7,7 +8,13 @@ import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,6 +36,12 @@ public final class SearchCommand implements Callable<Integer> {
 
     @Option(names = "--collection", paramLabel = "NAME", required = true, description = "The collection to search.")
     private String collection = "";
+
+    @Option(
+            names = "--query-file",
+            paramLabel = "FILE",
+            description = "Reads the query from a UTF-8 file, or from standard input for -.")
+    private @Nullable Path queryFile;
 
     @Option(names = "--mode", paramLabel = "MODE", description = "hybrid (default), keyword or vector.")
     private @Nullable SearchMode mode;
@@ -85,13 +98,16 @@ public final class SearchCommand implements Callable<Integer> {
     }
 
     private SearchRequest createRequest() {
-        if (words.isEmpty() && !features.allowsEmptyQuery()) {
+        if (queryFile != null && !words.isEmpty()) {
+            throw new ParameterException(spec.commandLine(), "Pass either QUERY or --query-file");
+        }
+        if (queryFile == null && words.isEmpty() && !features.allowsEmptyQuery()) {
             throw new ParameterException(
                     spec.commandLine(), "QUERY is required, except with --vector or --match filter");
         }
         try {
             SearchRequest request = features.applyTo(new SearchRequest(
-                    String.join(" ", words),
+                    queryFile == null ? String.join(" ", words) : readQuery(queryFile),
                     SearchMode.HYBRID,
                     parseFilter(),
                     limit,
@@ -105,6 +121,24 @@ public final class SearchCommand implements Callable<Integer> {
             return mode == null ? request : request.withMode(mode);
         } catch (IllegalArgumentException exception) {
             throw new ParameterException(spec.commandLine(), exception.getMessage());
+        }
+    }
+
+    private String readQuery(Path file) {
+        try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+            byte[] bytes = input.readNBytes(Limits.MAX_QUERY_BYTES + 1);
+            if (bytes.length > Limits.MAX_QUERY_BYTES) {
+                throw new ParameterException(
+                        spec.commandLine(),
+                        "--query-file " + file + " has more than the limit of " + Limits.MAX_QUERY_BYTES + " bytes");
+            }
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString();
+        } catch (IOException exception) {
+            throw new ParameterException(
+                    spec.commandLine(), "Cannot read --query-file " + file + " as UTF-8 text: " + exception, exception);
         }
     }
 
@@ -122,6 +156,7 @@ public final class SearchCommand implements Callable<Integer> {
 
     private void printResponse(SearchResponse response) {
         PrintWriter output = spec.commandLine().getOut();
+        TerminalOutput.printUnknownFields(spec.commandLine().getErr(), response.unknownFields());
         if (isJson) {
             TerminalOutput.printJson(output, response);
             return;

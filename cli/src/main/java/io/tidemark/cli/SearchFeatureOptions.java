@@ -38,7 +38,7 @@ final class SearchFeatureOptions {
     @Option(
             names = "--sort",
             paramLabel = "FIELD",
-            description = "Orders keyword matches by an integer attribute, highest first.")
+            description = "Orders keyword matches by an attribute, highest first.")
     private @Nullable String sortField;
 
     @Option(names = "--ascending", description = "With --sort: lowest first.")

@@ -48,6 +48,11 @@ final class TerminalOutput {
         printTable(output, rows);
     }
 
+    static void printUnknownFields(PrintWriter errors, List<String> fields) {
+        fields.forEach(field -> errors.println("warning: no document has the attribute '"
+                + CharMatcher.javaIsoControl().replaceFrom(field, ' ') + "'"));
+    }
+
     static void printAggregates(PrintWriter output, SearchResponse response) {
         if (response.facets() != null && !response.facets().isEmpty()) {
             List<List<String>> rows = new ArrayList<>(List.of(List.of("FACET", "VALUE", "COUNT")));

@@ -8,6 +8,7 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
+import io.tidemark.index.filter.FieldTypeFinder;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.KeywordSearch;
 import io.tidemark.index.partition.PartitionIndex;
@@ -31,7 +32,7 @@ public final class CallExecutor {
     private final IntFunction<@Nullable PartitionIndex> indexFinder;
     private final LongPredicate isCollectionDropped;
 
-    private record VectorCall(Call call, VectorQuery query) {}
+    private record VectorCall(Call call, VectorQuery query, List<Integer> fieldTypes) {}
 
     public CallExecutor(
             ReaderLane lane, IntFunction<@Nullable PartitionIndex> indexFinder, LongPredicate isCollectionDropped) {
@@ -46,10 +47,11 @@ public final class CallExecutor {
             for (Call call : calls) {
                 try {
                     checkCall(call, scope);
+                    List<Integer> fieldTypes = findFieldTypes(call, scope);
                     if (call.getRequest().hasVector()) {
-                        vectorCalls.add(new VectorCall(call, createVectorQuery(call.getRequest(), scope)));
+                        vectorCalls.add(new VectorCall(call, createVectorQuery(call.getRequest(), scope), fieldTypes));
                     } else {
-                        call.complete(answerKeywordLane(call, scope));
+                        call.complete(answerKeywordLane(call, scope).addAllFieldTypes(fieldTypes));
                     }
                 } catch (RuntimeException e) {
                     failCall(call, e);
@@ -78,6 +80,25 @@ public final class CallExecutor {
                     ErrorCode.DEADLINE_EXCEEDED,
                     "The call waited longer than timeout_ms=" + request.getTimeoutMs() + " on the reader");
         }
+    }
+
+    private List<Integer> findFieldTypes(Call call, SnapshotScope scope) {
+        ReaderRequest request = call.getRequest();
+        if (request.getFieldProbesCount() == 0) {
+            return List.of();
+        }
+        FieldTypeFinder finder = new FieldTypeFinder(
+                scope.iterateRows(request, lane.components().getFirst()),
+                request.getCollectionId(),
+                request.getSnapshotTs(),
+                () -> {
+                    if (call.isCancelled() || call.isExpired(System.nanoTime())) {
+                        throw new TidemarkException(
+                                ErrorCode.DEADLINE_EXCEEDED,
+                                "The search exceeded timeout_ms while it looked for documents with its fields; retry");
+                    }
+                });
+        return request.getFieldProbesList().stream().map(finder::findType).toList();
     }
 
     private static ReaderResponse.Builder answerKeywordLane(Call call, SnapshotScope scope) {
@@ -154,6 +175,7 @@ public final class CallExecutor {
             VectorCall call = calls.get(i);
             call.call()
                     .complete(ReaderResponse.newBuilder()
+                            .addAllFieldTypes(call.fieldTypes())
                             .setHits(results.get(i).toBuilder().setRowCount(countRows(call.query()))));
         }
     }

@@ -1,5 +1,7 @@
 package io.tidemark.reader;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Lists;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderRequest;
@@ -8,6 +10,7 @@ import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionSnapshot;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.spi.Rows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +52,14 @@ final class SnapshotScope implements AutoCloseable {
             sources.add(getSnapshot(request.getPartitions(i), request).getSources(component));
         }
         return sources;
+    }
+
+    /** Returns the heads and segments of the request's partitions. A partition is listed only once it is reached. */
+    Iterable<Rows> iterateRows(ReaderRequest request, IndexComponent<?> component) {
+        return FluentIterable.from(request.getPartitionsList())
+                .transformAndConcat(partition -> Lists.transform(
+                        getSnapshot(partition, request).getSources(component).sources(),
+                        PartitionSources.Source::rows));
     }
 
     /** Answers a scan call. */

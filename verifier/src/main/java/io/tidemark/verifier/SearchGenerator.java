@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,10 @@ record SearchGenerator(RandomValues values) {
                     new Filter.Range("priority", null, 2L, 4L, null),
                     new Filter.Not(new Filter.Equal("status", "closed")))),
             new Filter.Or(List.of(new Filter.Equal("priority", 0L), new Filter.Equal("missing", true))),
-            new Filter.In("mixed", List.of(1L, "1", false)));
+            new Filter.In("mixed", List.of(1L, "1", false)),
+            new Filter.Not(new Filter.Equal("sparse", "1")),
+            new Filter.Not(new Filter.Or(
+                    List.of(new Filter.Equal("sparse", true), new Filter.Range("sparse", 0L, null, null, null)))));
 
     int generatePageCount() {
         return values.drawChance(0.03) ? values.drawInteger(2, 8) : 1;
@@ -35,10 +39,7 @@ record SearchGenerator(RandomValues values) {
 
     SearchRequest generateSearch() {
         boolean usesFeatures = values.drawChance(0.5);
-        SearchRequest request = SearchRequest.of(truncateQuery(
-                        usesFeatures
-                                ? generateQueryWithOperators()
-                                : pickWords(values.drawChance(0.1) ? 40 : values.drawInteger(1, 6))))
+        SearchRequest request = SearchRequest.of(generateQuery(usesFeatures))
                 .withMode(values.drawChance(0.4) ? SearchMode.HYBRID : values.pickElement(List.of(SearchMode.values())))
                 .withVector(values.pickVector())
                 .withLimit(values.pickElement(List.of(3, 10, 10, 30)))
@@ -83,7 +84,8 @@ record SearchGenerator(RandomValues values) {
                 .withSort(
                         values.drawChance(0.2)
                                 ? new Sort(
-                                        values.pickElement(List.of("priority", "updated", "mixed", "missing")),
+                                        values.pickElement(List.of(
+                                                "priority", "updated", "status", "tags", "mixed", "sparse", "missing")),
                                         values.pickElement(List.of(Sort.Order.values())))
                                 : null);
     }
@@ -100,6 +102,20 @@ record SearchGenerator(RandomValues values) {
         Double weight = values.pickElement(WEIGHTS);
         Double otherWeight = values.drawChance(0.3) ? null : values.pickElement(List.of(0.0, 0.3, 1.0, 2.0, 1000.0));
         return values.drawChance(0.5) ? new LaneWeights(weight, otherWeight) : new LaneWeights(otherWeight, weight);
+    }
+
+    private String generateQuery(boolean hasOperators) {
+        String query = truncateQuery(
+                hasOperators
+                        ? generateQueryWithOperators()
+                        : pickWords(values.drawChance(0.1) ? 40 : values.drawInteger(1, 6)));
+        if (!values.drawChance(0.003)) {
+            return query;
+        }
+        // Readers have a separate path for a query with thousands of terms.
+        return IntStream.range(0, values.drawInteger(1_000, 7_700))
+                .mapToObj(rank -> "w" + rank + " ")
+                .collect(Collectors.joining("", "", query));
     }
 
     /** The end is cut off at random, which gives prefixes, unclosed quotes and empty queries. */

@@ -18,6 +18,9 @@ record WriteGenerator(RandomValues values) {
     static final int DOCUMENT_ID_COUNT = 3000;
     static final List<String> ATTRIBUTE_NAMES = List.of("status", "priority", "tags", "updated", "mixed");
 
+    /** Only these often replaced documents can have the attribute "sparse", so its types differ between snapshots. */
+    private static final List<String> SPARSE_IDS = List.of(formatId(0), formatId(1), formatId(2));
+
     private static final int MARKERS_PER_VERSION = 200;
     private static final AtomicLong NEXT_MARKER = new AtomicLong();
     private static final List<Object> MIXED_VALUES = List.of(
@@ -32,7 +35,13 @@ record WriteGenerator(RandomValues values) {
             "ｚ",
             "😀",
             List.of(),
-            List.of("1", "1", "a"));
+            List.of("1", "1", "a"),
+            "b",
+            "ab",
+            // The attribute index holds these as digests.
+            "a".repeat(70) + "z",
+            "a".repeat(71),
+            List.of("zz", "a".repeat(64)));
 
     static String formatId(int index) {
         return "t-" + index;
@@ -50,6 +59,9 @@ record WriteGenerator(RandomValues values) {
             if (values.drawChance(0.9)) {
                 attributes.put(name, generateAttribute(name));
             }
+        }
+        if (SPARSE_IDS.contains(id) && values.drawChance(0.4)) {
+            attributes.put("sparse", values.pickElement(MIXED_VALUES));
         }
         return new Document(
                 id,

@@ -52,7 +52,7 @@ final class SearchOptionParser {
             }
         }
         if (field == null) {
-            throw input.refuseValue("lacks 'field'; name an integer attribute");
+            throw input.refuseValue("lacks 'field'; name an attribute");
         }
         return Sort.newBuilder().setField(field).setIsAscending(isAscending).build();
     }

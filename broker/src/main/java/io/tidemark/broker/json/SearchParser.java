@@ -31,6 +31,9 @@ final class SearchParser {
     private static final int MAX_FACET_FIELD_COUNT = 16;
     private static final long MAX_CURSOR_TTL_MS = TimeUnit.DAYS.toMillis(365);
 
+    /** A cursor has a document frequency for each query term. */
+    private static final int MAX_CURSOR_BYTES = 256 << 10;
+
     private final JsonInput input;
     private final SnapshotFields snapshot;
     private @Nullable ByteString query;
@@ -92,7 +95,7 @@ final class SearchParser {
     private void readField(String name) {
         boolean isNull = input.isNull();
         switch (name) {
-            case "query" -> query = isNull ? null : input.readUtf8(Limits.MAX_TEXT_BYTES);
+            case "query" -> query = isNull ? null : input.readUtf8(Limits.MAX_QUERY_BYTES);
             case "vector" -> vector = input.readOptionalVector();
             case "mode" -> requestedMode = isNull ? null : SearchOptionParser.readMode(input);
             case "filter" -> filter = isNull ? null : FilterParser.parseFilter(input);
@@ -114,7 +117,7 @@ final class SearchParser {
             case "fields" -> fields = isNull ? fields : SearchOptionParser.readFields(input);
             case "highlight" -> highlight = SearchOptionParser.readHighlight(input);
             case "explain" -> explains = input.readFlag();
-            case "cursor" -> cursor = isNull ? null : input.readShortString();
+            case "cursor" -> cursor = isNull ? null : input.readString(MAX_CURSOR_BYTES);
             case "cursor_ttl_ms" -> cursorTtlMs = input.readOptionalLong(1, MAX_CURSOR_TTL_MS);
             default -> snapshot.readField(name, FIELD_NAMES);
         }

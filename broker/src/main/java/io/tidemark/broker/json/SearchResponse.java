@@ -25,6 +25,11 @@ record SearchResponse(SearchPage page) implements JsonBody {
         if (page.isWindowExhausted()) {
             json.writeBooleanProperty("window_exhausted", true);
         }
+        if (!page.unknownFields().isEmpty()) {
+            json.writeArrayPropertyStart("unknown_fields");
+            page.unknownFields().forEach(json::writeString);
+            json.writeEndArray();
+        }
         writeCounts(json, page.counts());
         if (page.explanation() != null) {
             writeExplanation(json, page.explanation());

@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.SearchAfter;
@@ -20,6 +21,9 @@ final class CursorCodec {
     private static final byte PLAIN_FORMAT = 1;
     /** The plain format with the last hit's sort value before its id. */
     private static final byte SORT_VALUE_FORMAT = 2;
+
+    /** The plain format with the last hit as a serialized message in place of its id; for the other types of sort key. */
+    private static final byte MESSAGE_FORMAT = 3;
 
     private static final int FIXED_BYTES = 1 + 7 * Long.BYTES + Integer.BYTES + Float.BYTES;
     private static final int SIGNATURE_BYTES = 16;
@@ -84,15 +88,22 @@ final class CursorCodec {
     }
 
     String encodeCursor(Cursor cursor) {
-        ByteString lastId = cursor.lastHit().getId();
+        byte format = switch (cursor.lastHit().getSortKeyCase()) {
+            case SORTKEY_NOT_SET -> PLAIN_FORMAT;
+            case SORT_VALUE -> SORT_VALUE_FORMAT;
+            case SORT_STRING, SORT_BOOLEAN -> MESSAGE_FORMAT;
+        };
+        ByteString tail = format == MESSAGE_FORMAT
+                ? cursor.lastHit().toByteString()
+                : cursor.lastHit().getId();
         byte[] statistics = cursor.statistics().toByteArray();
         boolean hasSortValue = cursor.lastHit().hasSortValue();
         ByteBuffer buffer = ByteBuffer.allocate(FIXED_BYTES
                         + statistics.length
                         + (hasSortValue ? Long.BYTES : 0)
-                        + lastId.size()
+                        + tail.size()
                         + SIGNATURE_BYTES)
-                .put(hasSortValue ? SORT_VALUE_FORMAT : PLAIN_FORMAT)
+                .put(format)
                 .putLong(cursor.collectionId())
                 .putLong(cursor.snapshotTs())
                 .putLong(cursor.manifestVersion())
@@ -106,7 +117,7 @@ final class CursorCodec {
         if (hasSortValue) {
             buffer.putLong(cursor.lastHit().getSortValue());
         }
-        lastId.copyTo(buffer);
+        tail.copyTo(buffer);
         buffer.put(computeSignature(buffer.array(), buffer.position()));
         return ENCODER.encodeToString(buffer.array());
     }
@@ -123,7 +134,8 @@ final class CursorCodec {
         if (payloadBytes < FIXED_BYTES
                 || !MessageDigest.isEqual(
                         computeSignature(bytes, payloadBytes), Arrays.copyOfRange(bytes, payloadBytes, bytes.length))
-                || (bytes[0] != PLAIN_FORMAT && bytes[0] != SORT_VALUE_FORMAT)
+                || bytes[0] < PLAIN_FORMAT
+                || bytes[0] > MESSAGE_FORMAT
                 || !ENCODER.encodeToString(bytes).equals(token)) {
             throw createInvalidCursorFailure();
         }
@@ -136,22 +148,24 @@ final class CursorCodec {
                 buffer.getLong(),
                 buffer.getLong(),
                 buffer.getLong(),
-                readStatistics(buffer),
-                readLastHit(buffer, bytes[0] == SORT_VALUE_FORMAT));
+                parseMessage(Statistics.parser(), ByteString.copyFrom(buffer, buffer.getInt())),
+                readLastHit(buffer, bytes[0]));
     }
 
-    private static SearchAfter readLastHit(ByteBuffer buffer, boolean hasSortValue) {
+    private static SearchAfter readLastHit(ByteBuffer buffer, byte format) {
         SearchAfter.Builder lastHit = SearchAfter.newBuilder().setScore(buffer.getFloat());
-        if (hasSortValue) {
+        if (format == MESSAGE_FORMAT) {
+            return parseMessage(SearchAfter.parser(), ByteString.copyFrom(buffer));
+        }
+        if (format == SORT_VALUE_FORMAT) {
             lastHit.setSortValue(buffer.getLong());
         }
         return lastHit.setId(ByteString.copyFrom(buffer)).build();
     }
 
-    private static Statistics readStatistics(ByteBuffer buffer) {
-        int length = buffer.getInt();
+    private static <M> M parseMessage(Parser<M> parser, ByteString bytes) {
         try {
-            return Statistics.parseFrom(ByteString.copyFrom(buffer, length));
+            return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
             throw createInvalidCursorFailure();
         }

@@ -8,7 +8,6 @@ public record FieldSelection(boolean hasText, boolean hasAllAttributes, Set<Stri
     public static final FieldSelection ALL = new FieldSelection(true, true, Set.of(), true);
     public static final FieldSelection SEARCH_DEFAULT = new FieldSelection(true, true, Set.of(), false);
     static final FieldSelection ATTRIBUTES = new FieldSelection(false, true, Set.of(), false);
-    static final FieldSelection TEXT = new FieldSelection(true, false, Set.of(), false);
 
     public boolean hasAttributes() {
         return hasAllAttributes || !attributeNames.isEmpty();

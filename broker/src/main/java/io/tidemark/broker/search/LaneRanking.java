@@ -2,12 +2,14 @@ package io.tidemark.broker.search;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.FieldProbe;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.fanout.FanOut;
@@ -35,10 +37,15 @@ public final class LaneRanking {
     private final int hitCount;
     private final @Nullable SearchAfter after;
     private final Aggregation aggregation;
+    private final List<FieldProbe> fieldProbes;
     private final Comparator<LaneHit> order;
     private final ByteString vector;
     private Statistics statistics;
     private @Nullable Round round;
+
+    /** Carries the field probes of a query that cannot match, and therefore has no other round. */
+    private @Nullable Round probeRound;
+
     private List<Round.Result> firstResults = List.of();
 
     /**
@@ -46,6 +53,7 @@ public final class LaneRanking {
      *
      * @param knownStatistics from an earlier page, or empty
      * @param aggregation what the keyword lane counts beside ranking
+     * @param fieldProbes sent with the first search round
      */
     LaneRanking(
             SnapshotRead read,
@@ -54,7 +62,8 @@ public final class LaneRanking {
             int hitCount,
             @Nullable SearchAfter after,
             Statistics knownStatistics,
-            Aggregation aggregation) {
+            Aggregation aggregation,
+            List<FieldProbe> fieldProbes) {
         this.statistics = knownStatistics;
         this.read = read;
         this.fanOut = read.getFanOut();
@@ -63,6 +72,7 @@ public final class LaneRanking {
         this.hitCount = hitCount;
         this.after = after;
         this.aggregation = aggregation;
+        this.fieldProbes = fieldProbes;
         this.order = LaneHit.getOrder(request.sort());
         this.vector = lane == Lane.VECTOR ? computeQueryVector(request) : ByteString.EMPTY;
         if (lane == Lane.KEYWORD && request.parsedQuery().canMatchKeywords()) {
@@ -71,6 +81,13 @@ public final class LaneRanking {
                     : fanOut.startSingleReaderRound(lane, read.getPartitions(), this::createShallowRequest);
         } else if (!vector.isEmpty()) {
             round = fanOut.startRound(lane, read.getPartitions(), this::createShallowRequest);
+        } else if (!fieldProbes.isEmpty()) {
+            probeRound = fanOut.startRound(
+                    Lane.KEYWORD,
+                    read.getPartitions(),
+                    _ -> ReaderRequest.newBuilder()
+                            .setStatistics(StatisticsRequest.getDefaultInstance())
+                            .addAllFieldProbes(fieldProbes));
         }
     }
 
@@ -138,6 +155,19 @@ public final class LaneRanking {
                 Lists.transform(firstResults, result -> result.response().getHits()));
     }
 
+    /** Returns the answer to the field probes, after {@link #awaitHits}. */
+    FieldTypes awaitFieldTypes() {
+        List<Round.Result> results = firstResults;
+        if (probeRound != null) {
+            fanOut.awaitRound(probeRound);
+            results = probeRound.getResults();
+        }
+        return results.stream()
+                .map(result -> FieldTypes.fromResponse(result.response()))
+                .reduce(FieldTypes::mergeTypes)
+                .orElse(FieldTypes.EMPTY);
+    }
+
     /** Returns the client's vector or the embedding of the query, or no bytes if that vector is zero. */
     private static ByteString computeQueryVector(SearchRequest request) {
         if (!request.vector().isEmpty()) {
@@ -184,7 +214,7 @@ public final class LaneRanking {
     }
 
     private ReaderRequest.Builder createShallowRequest(BitSet partitions) {
-        return createRequest(getDepth(partitions), aggregation);
+        return createRequest(getDepth(partitions), aggregation).addAllFieldProbes(fieldProbes);
     }
 
     private ReaderRequest.Builder createRequest(int depth, Aggregation counted) {

@@ -2,6 +2,7 @@ package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.SortKey;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.SearchAfter;
@@ -22,6 +23,7 @@ record PageRanking(
         List<RankedHit> hits,
         Statistics statistics,
         Aggregation.Counts counts,
+        List<String> unknownFields,
         @Nullable Cursor next,
         boolean isWindowExhausted) {
 
@@ -34,6 +36,7 @@ record PageRanking(
     private static PageRanking rankLanePage(SnapshotRead read, SearchRequest request, Cursor position) {
         Lane lane = request.mode().getRankingLanes().getFirst();
         SearchAfter after = position.offset() == 0 ? null : position.lastHit();
+        FieldCheck fieldCheck = FieldCheck.fromRequest(request);
         LaneRanking ranking = new LaneRanking(
                 read,
                 request,
@@ -41,8 +44,11 @@ record PageRanking(
                 request.limit() + 1,
                 after,
                 position.statistics(),
-                request.response().aggregation());
+                request.response().aggregation(),
+                fieldCheck.probes());
         List<LaneHit> laneHits = ranking.awaitHits();
+        List<String> unknownFields = fieldCheck.checkFields(ranking.awaitFieldTypes(), read.getSnapshotTs());
+        checkSortKeys(laneHits);
         List<RankedHit> hits = new ArrayList<>();
         for (LaneHit hit : laneHits.subList(0, Math.min(request.limit(), laneHits.size()))) {
             hits.add(RankedHit.fromLane(lane, hit, position.offset() + hits.size() + 1, hit.score()));
@@ -54,13 +60,14 @@ record PageRanking(
                         0,
                         ranking.getStatistics(),
                         laneHits.get(hits.size() - 1).toSearchAfter());
-        return new PageRanking(hits, ranking.getStatistics(), ranking.getCounts(), next, false);
+        return new PageRanking(hits, ranking.getStatistics(), ranking.getCounts(), unknownFields, next, false);
     }
 
     private static PageRanking rankHybridPage(SnapshotRead read, SearchRequest request, Cursor position) {
         int window = request.rankWindow();
-        LaneRanking vectorRanking =
-                new LaneRanking(read, request, Lane.VECTOR, window, null, position.statistics(), Aggregation.NONE);
+        FieldCheck fieldCheck = FieldCheck.fromRequest(request);
+        LaneRanking vectorRanking = new LaneRanking(
+                read, request, Lane.VECTOR, window, null, position.statistics(), Aggregation.NONE, List.of());
         LaneRanking keywordRanking = new LaneRanking(
                 read,
                 request,
@@ -68,11 +75,15 @@ record PageRanking(
                 window,
                 null,
                 position.statistics(),
-                request.response().aggregation());
+                request.response().aggregation(),
+                fieldCheck.probes());
         List<LaneHit> keywordHits = keywordRanking.awaitHits();
+        List<String> unknownFields = fieldCheck.checkFields(keywordRanking.awaitFieldTypes(), read.getSnapshotTs());
         List<LaneHit> vectorHits = vectorRanking.awaitHits();
         List<RankedHit> ranked = RankFusion.fuseRankings(keywordHits, vectorHits, request.weights());
-        List<RankedHit> fused = PhraseFilter.removeViolations(read, request, ranked, keywordHits.size());
+        Statistics statistics = keywordRanking.getStatistics();
+        ConditionFilter conditionFilter = new ConditionFilter(read, request, statistics);
+        List<RankedHit> fused = conditionFilter.removeViolations(ranked, keywordHits.size());
         long digest = RankFusion.computeDigest(fused);
         if (position.offset() > 0 && digest != position.fusedDigest()) {
             throw new TidemarkException(
@@ -83,17 +94,32 @@ record PageRanking(
         int start = Math.toIntExact(position.offset());
         int end = Math.min(fused.size(), start + request.limit());
         List<RankedHit> hits = fused.subList(start, end);
-        Statistics statistics = keywordRanking.getStatistics();
+
         if (end < fused.size()) {
             Cursor next = position.advancePosition(hits.size(), digest, statistics, SearchAfter.getDefaultInstance());
-            return new PageRanking(hits, statistics, keywordRanking.getCounts(), next, false);
+            return new PageRanking(hits, statistics, keywordRanking.getCounts(), unknownFields, next, false);
         }
         boolean isWindowExhausted =
                 (keywordHits.size() == window && hasUnrankedMatch(read, request, Lane.KEYWORD, ranked))
                         || (vectorHits.size() == window
-                                && !PhraseFilter.isKeywordRankingExhaustive(request, keywordHits.size())
+                                && !conditionFilter.requiresKeywordMatch()
                                 && hasUnrankedMatch(read, request, Lane.VECTOR, ranked));
-        return new PageRanking(hits, statistics, keywordRanking.getCounts(), null, isWindowExhausted);
+        return new PageRanking(hits, statistics, keywordRanking.getCounts(), unknownFields, null, isWindowExhausted);
+    }
+
+    /** Equal keys are adjacent, and {@code hits} extends past the page, so this finds each hit whose position is unknown. */
+    private static void checkSortKeys(List<LaneHit> hits) {
+        for (int index = 1; index < hits.size(); index++) {
+            LaneHit previous = hits.get(index - 1);
+            LaneHit hit = hits.get(index);
+            if (hit.sortKey().isTruncated() && hit.sortKey().equals(previous.sortKey())) {
+                throw new TidemarkException(
+                        ErrorCode.INVALID_REQUEST,
+                        "'sort' cannot order documents '" + previous.id().toStringUtf8() + "' and '"
+                                + hit.id().toStringUtf8() + "', whose values share more than the limit of "
+                                + SortKey.MAX_COMMON_PREFIX_BYTES + " leading bytes; sort by a shorter attribute");
+            }
+        }
     }
 
     /** A match below one lane's window may be in the fused list through the other lane, so this looks past them all. */
@@ -101,7 +127,14 @@ record PageRanking(
             SnapshotRead read, SearchRequest request, Lane lane, List<RankedHit> fused) {
         Set<ByteString> fusedIds = fused.stream().map(RankedHit::id).collect(Collectors.toSet());
         return new LaneRanking(
-                        read, request, lane, fused.size() + 1, null, Statistics.getDefaultInstance(), Aggregation.NONE)
+                        read,
+                        request,
+                        lane,
+                        fused.size() + 1,
+                        null,
+                        Statistics.getDefaultInstance(),
+                        Aggregation.NONE,
+                        List.of())
                 .awaitHits().stream().anyMatch(hit -> !fusedIds.contains(hit.id()));
     }
 }

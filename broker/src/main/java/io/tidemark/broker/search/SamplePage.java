@@ -1,11 +1,11 @@
 package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.SortKey;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Fuses synthetic rankings into a page with a signed cursor, to warm up that code without a reader. */
@@ -15,7 +15,7 @@ public final class SamplePage {
     public static SearchPage createPage(SearchRequest request, StoredDocument document) {
         List<LaneHit> laneHits = IntStream.range(0, request.rankWindow())
                 .mapToObj(index -> new LaneHit(
-                        ByteString.copyFromUtf8(Integer.toString(index)), 1f / (index + 1), 1, OptionalLong.empty()))
+                        ByteString.copyFromUtf8(Integer.toString(index)), 1f / (index + 1), 1, SortKey.MISSING))
                 .toList();
         List<RankedHit> fused = RankFusion.fuseRankings(laneHits, laneHits.reversed(), request.weights());
         long queryDigest = CursorCodec.computeQueryDigest("sample", request);
@@ -38,6 +38,7 @@ public final class SamplePage {
                 request.response().fields(),
                 List.of(),
                 Aggregation.Counts.NONE,
+                List.of(),
                 null,
                 new CursorCodec(request.query()).encodeCursor(cursor),
                 false);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param documents parallel to {@code hits}
  * @param annotations parallel to {@code hits}, or empty without highlight and explain
+ * @param unknownFields the fields of the filter, the sort and the facets that no live document has
  */
 public record SearchPage(
         long snapshotTs,
@@ -20,6 +21,7 @@ public record SearchPage(
         FieldSelection fields,
         List<HitAnnotation> annotations,
         Aggregation.Counts counts,
+        List<String> unknownFields,
         @Nullable Explanation explanation,
         @Nullable String nextCursor,
         boolean isWindowExhausted) {

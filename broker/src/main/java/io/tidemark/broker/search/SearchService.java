@@ -85,6 +85,7 @@ public final class SearchService {
                 options.fields(),
                 annotations,
                 ranking.counts(),
+                ranking.unknownFields(),
                 options.explains() ? new SearchPage.Explanation(statistics, timer.getStageNanos()) : null,
                 ranking.next() == null ? null : codec.encodeCursor(ranking.next()),
                 ranking.isWindowExhausted());

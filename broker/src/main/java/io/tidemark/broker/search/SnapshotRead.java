@@ -2,6 +2,7 @@ package io.tidemark.broker.search;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
@@ -35,6 +36,10 @@ final class SnapshotRead implements AutoCloseable {
 
     BitSet getPartitions() {
         return partitions;
+    }
+
+    int getPartition(ByteString id) {
+        return Partitioning.getPartition(collection, id, clusterPartitionCount);
     }
 
     FanOut getFanOut() {

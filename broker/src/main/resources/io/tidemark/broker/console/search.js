@@ -113,7 +113,18 @@ async function runSearch(signal) {
     outcomes.push({ mode, outcome, elapsedMs: performance.now() - startMs });
   }
   outcomes.forEach(({ mode, outcome, elapsedMs }) => showOutcome(mode, outcome, elapsedMs));
+  showUnknownFields(
+    outcomes.flatMap(({ outcome }) => (outcome instanceof ApiError ? [] : (outcome.unknown_fields ?? []))),
+  );
   showAnsweredTs(snapshotTs);
+}
+
+/** @param {string[]} fields */
+function showUnknownFields(fields) {
+  const notice = getElement("#unknown-fields", HTMLElement);
+  const names = [...new Set(fields)].map((field) => JSON.stringify(field));
+  notice.hidden = names.length === 0;
+  notice.textContent = `No document at this snapshot has the attribute ${names.join(" or ")}.`;
 }
 
 /**
@@ -150,6 +161,7 @@ function readJsonInput(id) {
 /** @param {ApiError | string} outcome */
 function showEverywhere(outcome) {
   MODES.forEach((mode) => showOutcome(mode, outcome));
+  showUnknownFields([]);
   showAnsweredTs(undefined);
 }
 

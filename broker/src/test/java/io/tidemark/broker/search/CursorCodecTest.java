@@ -44,8 +44,11 @@ class CursorCodecTest {
         long[] values = random.longs(7).toArray();
         SearchAfter.Builder lastHit =
                 SearchAfter.newBuilder().setScore(random.nextFloat(-1, 50)).setId(ByteString.copyFrom(id));
-        if (random.nextBoolean()) {
-            lastHit.setSortValue(random.nextLong());
+        switch (random.nextInt(4)) {
+            case 0 -> lastHit.setSortValue(random.nextLong());
+            case 1 -> lastHit.setSortString(ByteString.copyFromUtf8("é".repeat(random.nextInt(3))));
+            case 2 -> lastHit.setSortBoolean(random.nextBoolean());
+            default -> {}
         }
         return new Cursor(
                 values[0],

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** A condition on attributes. A missing field, or a value of another type, does not match. */
+/** A condition on attributes. A missing field, or a value of another type, does not match. A search is refused if documents have a field, but none with the type of any of its operands. */
 public sealed interface Filter {
     /** The field equals {@code eq}, or is an array that contains it. */
     record Equal(String field, Object eq) implements Filter {
@@ -97,6 +97,13 @@ public sealed interface Filter {
     }
 
     private static @Nullable Long parseBound(JsonNode node, String name) {
-        return node.has(name) ? Long.valueOf(node.get(name).longValue()) : null;
+        JsonNode bound = node.get(name);
+        if (bound == null) {
+            return null;
+        }
+        if (!bound.isIntegralNumber() || !bound.canConvertToLong()) {
+            throw new IllegalArgumentException("filter bound " + name + " must be an integer of 64 bits: " + bound);
+        }
+        return bound.longValue();
     }
 }

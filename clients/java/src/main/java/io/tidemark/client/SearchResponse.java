@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextCursor null on the last page
  * @param windowExhausted whether this is the last page although more documents match than the ranking covers
+ * @param unknownFields the fields of the filter, the sort and the facets that no document has at the snapshot
  */
 public record SearchResponse(
         long snapshotTs,
@@ -18,14 +21,20 @@ public record SearchResponse(
         boolean windowExhausted,
         @Nullable Long matchCount,
         @Nullable Map<String, List<FacetCount>> facets,
-        @Nullable Explanation explain) {
+        @Nullable Explanation explain,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unknownFields) {
+
+    public SearchResponse {
+        unknownFields = Objects.requireNonNullElse(unknownFields, List.of());
+    }
+
     public SearchResponse(
             long snapshotTs,
             long manifestVersion,
             @Nullable String nextCursor,
             List<Hit> hits,
             boolean windowExhausted) {
-        this(snapshotTs, manifestVersion, nextCursor, hits, windowExhausted, null, null, null);
+        this(snapshotTs, manifestVersion, nextCursor, hits, windowExhausted, null, null, null, List.of());
     }
 
     /** The number of matches that have {@code value}: a String, a Long or a Boolean. */

@@ -2,7 +2,7 @@ package io.tidemark.client;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 
-/** Orders keyword matches by an integer attribute. Documents without one come last, and ties are ordered by id. */
+/** Orders keyword matches by an attribute: integers, then strings by UTF-8 bytes, then booleans, then missing values. Ties go by id. */
 public record Sort(String field, Order order) {
     public enum Order {
         @JsonProperty("desc")

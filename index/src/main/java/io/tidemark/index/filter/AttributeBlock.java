@@ -8,6 +8,7 @@ import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -135,6 +136,34 @@ final class AttributeBlock {
                 }
             }
         }
+    }
+
+    /** Returns true if {@code predicate} holds for a row in [startRow, endRow) with a term of one field and type. */
+    boolean hasMatchingRow(byte[] typePrefix, int startRow, int endRow, IntPredicate predicate) {
+        int firstTerm = findRangeStart(typePrefix);
+        byte[] prefixEnd = AttributeTerms.encodePrefixEnd(typePrefix);
+        if (firstTerm == termCount || compareTerm(firstTerm, prefixEnd) > 0) {
+            return false;
+        }
+        int column = findColumn(firstTerm);
+        if (column >= 0) {
+            // A small collection thereby skips the postings of its neighbours.
+            long ordinals = columns + (long) Short.BYTES * column * rowCount;
+            for (int row = startRow; row < endRow; row++) {
+                if (data.get(SHORT, ordinals + (long) Short.BYTES * row) >= 0 && predicate.test(row)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+        int endPosting = getInt(POSTING_STARTS, findRangeEnd(firstTerm, prefixEnd));
+        for (int index = getInt(POSTING_STARTS, firstTerm); index < endPosting; index++) {
+            int row = getPosting(index);
+            if (row >= startRow && row < endRow && predicate.test(row)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Counts the rows whose bit {@code row + bitOffset} is set, for each term in [minimum, maximum]. */

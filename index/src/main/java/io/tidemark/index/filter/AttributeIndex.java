@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,21 @@ public final class AttributeIndex {
         for (int block = startRow / MAX_ROW_COUNT; block * MAX_ROW_COUNT < startRow + bits.length(); block++) {
             blocks[block].countRows(minimum, maximum, bits, block * MAX_ROW_COUNT - startRow, visitor);
         }
+    }
+
+    /** Returns true if {@code predicate} holds for a row in {@code range} with a term of one field and type. */
+    boolean hasMatchingRow(byte[] typePrefix, RowRange range, IntPredicate predicate) {
+        for (int row = range.startRow(); row < range.endRow(); ) {
+            int block = row / MAX_ROW_COUNT;
+            int baseRow = block * MAX_ROW_COUNT;
+            int endRow = Math.min(range.endRow(), baseRow + blocks[block].getRowCount());
+            if (blocks[block].hasMatchingRow(
+                    typePrefix, row - baseRow, endRow - baseRow, blockRow -> predicate.test(baseRow + blockRow))) {
+                return true;
+            }
+            row = endRow;
+        }
+        return false;
     }
 
     private Matches findMatches(RowRange range, Filter filter) {

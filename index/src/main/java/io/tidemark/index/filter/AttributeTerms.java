@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.tidemark.api.AttributeTypes;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.StringList;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttributeTerms {
     /** A string of this many bytes or more is replaced by its SHA-256 digest. */
-    private static final int DIGEST_THRESHOLD = 64;
+    static final int DIGEST_THRESHOLD = 64;
 
     private static final int DIGEST_BYTES = 32;
     private static final int MAX_TERM_BYTES = 2 * DIGEST_THRESHOLD + 1;
@@ -98,6 +99,26 @@ public final class AttributeTerms {
     static byte[] encodeField(String field) {
         byte[] term = encodeInteger(field, 0);
         return Arrays.copyOf(term, term.length - 1 - Long.BYTES);
+    }
+
+    /** Returns the bytes that start the terms of one field and one of the {@link AttributeTypes}. */
+    static byte[] appendType(byte[] fieldPrefix, int type) {
+        return appendByte(
+                fieldPrefix,
+                type == AttributeTypes.STRING ? STRING : type == AttributeTypes.INTEGER ? INTEGER : BOOLEAN);
+    }
+
+    static byte[] appendByte(byte[] prefix, int value) {
+        byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1);
+        bytes[prefix.length] = (byte) value;
+        return bytes;
+    }
+
+    /** Returns bytes between the terms with {@code prefix}, which ends in a type or a string length, and all later terms. */
+    static byte[] encodePrefixEnd(byte[] prefix) {
+        byte[] end = prefix.clone();
+        end[end.length - 1]++;
+        return end;
     }
 
     /** Returns null for a string that the term holds only as a digest. */

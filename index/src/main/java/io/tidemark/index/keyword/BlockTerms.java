@@ -113,7 +113,12 @@ final class BlockTerms {
     }
 
     private void buildSlots() {
-        slots = new int[Integer.highestOneBit(16 * getTermCount() + 64)];
+        int presentCount = 0;
+        for (int term = 0; term < getTermCount(); term++) {
+            presentCount += getOrdinal(term) >= 0 ? 1 : 0;
+        }
+        // A long query has a table for each of many blocks, so its tables are denser.
+        slots = new int[Integer.highestOneBit(Math.min(16 * presentCount + 64, 4 * presentCount + 4096))];
         for (int term = 0; term < getTermCount(); term++) {
             if (getOrdinal(term) >= 0) {
                 slots[findSlot(getOrdinal(term))] = term + 1;

@@ -45,7 +45,7 @@ final class ConditionalSearch {
             hits.mergeFrom(
                     request.hasSort()
                             ? new SortedHits(request).collectHits(blocks, scorer)
-                            : rankMatches(blocks, scorer, request));
+                            : rankMatches(blocks, scorer, request, isAbandoned));
         }
         return hits.build();
     }
@@ -57,13 +57,14 @@ final class ConditionalSearch {
     private static List<BlockMatches> matchBlocks(
             List<SourceTerms> sources, long collectionId, KeywordRequest request, ConditionMatcher matcher) {
         List<BlockMatches> blocks = new ArrayList<>();
+        CandidateIds candidates = new CandidateIds(request.getCandidateIdsList());
         for (SourceTerms source : sources) {
             SourceFilter filter = source.createFilter(collectionId, request);
             for (BlockTerms terms : source.blocks()) {
                 if (terms.rowCount > 0 && !filter.isEmpty()) {
                     BlockMatches block = matcher.matchRows(
                             terms,
-                            terms.block.liveCounts.findVisibleRows(terms),
+                            candidates.findVisibleRows(terms),
                             filter,
                             source.source().textReader());
                     if (!block.rows.scanIsEmpty()) {
@@ -88,14 +89,15 @@ final class ConditionalSearch {
     }
 
     /** Only the matches that have a query term are scanned. The others tie at the prefix score or at 0. */
-    private static Hits rankMatches(List<BlockMatches> blocks, Bm25 scorer, KeywordRequest request) {
+    private static Hits rankMatches(
+            List<BlockMatches> blocks, Bm25 scorer, KeywordRequest request, BooleanSupplier isAbandoned) {
         List<QueryBlock> scannedBlocks = new ArrayList<>();
         for (BlockMatches block : blocks) {
             if (block.rows.intersects(block.termRows)) {
                 scannedBlocks.add(new MatchSelection(block).toQueryBlock());
             }
         }
-        TopHits topHits = QueryScan.findTopHits(scannedBlocks, scorer, request);
+        TopHits topHits = QueryScan.findTopHits(scannedBlocks, scorer, request, isAbandoned);
         for (boolean hasPrefix : new boolean[] {true, false}) {
             for (BlockMatches block : blocks) {
                 offerRowsWithoutTerms(block, hasPrefix, request, topHits);

@@ -3,7 +3,6 @@ package io.tidemark.index.keyword;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.Limits;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.Statistics;
@@ -35,8 +34,7 @@ public final class KeywordSearch {
     }
 
     /**
-     * Throws {@code deadline_exceeded} if {@code isAbandoned} becomes true while phrases are verified. That can read the text
-     * of every document, and takes far longer than anything else.
+     * Throws {@code deadline_exceeded} if {@code isAbandoned} becomes true while phrases are verified or a long query is scanned. Both can visit every document, and take far longer than anything else.
      */
     public static Hits searchHits(
             List<PartitionSources<KeywordIndex>> partitions,
@@ -45,11 +43,7 @@ public final class KeywordSearch {
             KeywordRequest request,
             BooleanSupplier isAbandoned) {
         int termCount = request.getTermsCount();
-        checkArgument(
-                termCount <= Limits.MAX_QUERY_TOKEN_COUNT,
-                "The request has %s terms; the limit is %s",
-                termCount,
-                Limits.MAX_QUERY_TOKEN_COUNT);
+
         List<SourceTerms> sources = SourceTerms.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
         Statistics statistics =
                 request.hasStatistics() ? request.getStatistics() : countVisibleRows(sources, termCount);
@@ -64,7 +58,8 @@ public final class KeywordSearch {
         } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
             return Hits.getDefaultInstance();
         } else {
-            hits = QueryScan.findTopHits(listQueryBlocks(sources, collectionId, request), new Bm25(statistics), request)
+            hits = QueryScan.findTopHits(
+                            listQueryBlocks(sources, collectionId, request), new Bm25(statistics), request, isAbandoned)
                     .toHits();
         }
         return request.getReturnsStatistics()

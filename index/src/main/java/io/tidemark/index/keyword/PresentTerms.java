@@ -57,6 +57,25 @@ final class PresentTerms {
         return ((SegmentBlock) block.terms().block).data;
     }
 
+    /** Returns the factor that makes a score from the block's impacts an upper bound of the exact score. */
+    static double computeBoundFactor(BlockTerms terms, Bm25 bm25) {
+        // An average length above the reference raises the frequency factor by at most their ratio.
+        return ROUNDING_MARGIN * Math.max(1, computeLengthRatio(terms, bm25));
+    }
+
+    /** Returns the factor that makes a score from the block's impacts an estimate of the exact score. */
+    static double computeEstimateFactor(BlockTerms terms, Bm25 bm25) {
+        return Math.min(1, Math.sqrt(computeLengthRatio(terms, bm25)));
+    }
+
+    private static double computeLengthRatio(BlockTerms terms, Bm25 bm25) {
+        return bm25.getAverageLength() / terms.block.getReferenceLength(bm25.getAverageLength());
+    }
+
+    static int computeMinimumSum(float threshold, double boundPerSum) {
+        return Math.clamp((long) (threshold / boundPerSum), 1, MAX_SUM);
+    }
+
     /** Moves to the block of {@code terms}. Returns false if none of its rows can reach {@code threshold}. */
     boolean selectBlock(BlockTerms terms, double prefixScore, float threshold) {
         listTerms(terms);
@@ -65,11 +84,8 @@ final class PresentTerms {
         }
         double sumPerScore = weighTerms(terms, prefixScore);
         prefixSum = (int) Math.ceil(prefixScore * sumPerScore);
-        double averageLength = bm25.getAverageLength();
-        // An average length above the reference raises the frequency factor by at most their ratio.
-        double lengthRatio = averageLength / terms.block.getReferenceLength(averageLength);
-        boundPerSum = ROUNDING_MARGIN * Math.max(1, lengthRatio) / sumPerScore;
-        scorePerSum = Math.min(1, Math.sqrt(lengthRatio)) / sumPerScore;
+        boundPerSum = computeBoundFactor(terms, bm25) / sumPerScore;
+        scorePerSum = computeEstimateFactor(terms, bm25) / sumPerScore;
         setThreshold(threshold);
         return remainingSums[0] + prefixSum >= minimumSum;
     }
@@ -84,7 +100,7 @@ final class PresentTerms {
     }
 
     void setThreshold(float threshold) {
-        minimumSum = Math.clamp((long) (threshold / boundPerSum), 1, MAX_SUM);
+        minimumSum = computeMinimumSum(threshold, boundPerSum);
     }
 
     /** Returns the sum that a row needs before the terms from {@code index} on are added. */

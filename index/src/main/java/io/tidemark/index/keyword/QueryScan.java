@@ -1,9 +1,12 @@
 package io.tidemark.index.keyword;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.TopHits;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** One pass of a query over its blocks, in which they share a threshold. Not thread-safe. */
 final class QueryScan {
@@ -26,22 +29,46 @@ final class QueryScan {
     }
 
     /** Sorts {@code blocks}, large ones first, and returns the best of their rows that have a query term. */
-    static TopHits findTopHits(List<QueryBlock> blocks, Bm25 bm25, KeywordRequest request) {
+    static TopHits findTopHits(
+            List<QueryBlock> blocks, Bm25 bm25, KeywordRequest request, BooleanSupplier isAbandoned) {
         // The sort is stable, so a segment's blocks usually stay in id order, which resolves ties early.
         blocks.sort((left, right) -> Integer.numberOfLeadingZeros(left.terms().rowCount)
                 - Integer.numberOfLeadingZeros(right.terms().rowCount));
         HitCollector firstPass = new HitCollector(blocks, bm25, request);
-        new QueryScan(blocks, bm25, firstPass).scanBlocks();
+        new QueryScan(blocks, bm25, firstPass).scanBlocks(isAbandoned);
         if (firstPass.isExact()) {
             return firstPass.getTopHits();
         }
         HitCollector secondPass = new HitCollector(blocks, bm25, request);
         secondPass.disablePrediction(firstPass);
-        new QueryScan(blocks, bm25, secondPass).scanBlocks();
+        new QueryScan(blocks, bm25, secondPass).scanBlocks(isAbandoned);
         return secondPass.getTopHits();
     }
 
-    private void scanBlocks() {
+    private void scanBlocks(BooleanSupplier isAbandoned) {
+        if (termsByIdf.length < LongQueryScanner.MIN_TERM_COUNT) {
+            scanWithPruning();
+        } else {
+            scanAllPostings(isAbandoned);
+        }
+        collector.scoreCandidates();
+    }
+
+    private void scanAllPostings(BooleanSupplier isAbandoned) {
+        LongQueryScanner scanner = new LongQueryScanner(bm25, collector);
+        for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
+            if (isAbandoned.getAsBoolean()) {
+                throw new TidemarkException(
+                        ErrorCode.DEADLINE_EXCEEDED,
+                        "The search of " + termsByIdf.length
+                                + " terms exceeded timeout_ms; raise it, or shorten 'query'");
+            }
+            scanner.scanBlock(blockIndex, blocks.get(blockIndex));
+            collector.finishBlock(blockIndex);
+        }
+    }
+
+    private void scanWithPruning() {
         BlockScanner scanner = new BlockScanner(bm25, termsByIdf, collector);
         for (int blockIndex = 0, prefetchedEnd = 0; blockIndex < blocks.size(); blockIndex++) {
             if (blockIndex == prefetchedEnd) {
@@ -50,7 +77,6 @@ final class QueryScan {
             scanner.scanBlock(blockIndex, blocks.get(blockIndex));
             collector.finishBlock(blockIndex);
         }
-        collector.scoreCandidates();
     }
 
     /** Loads the sparse postings of several blocks together, and returns the next block's index. */

@@ -1,26 +1,36 @@
 package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.SortKey;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
-import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.index.filter.IntegerField;
+import io.tidemark.index.filter.NonIntegerField;
+import io.tidemark.index.filter.RowSet;
 import io.tidemark.index.spi.Rows;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the first matches by an integer attribute, then those without one. Ties go by id. Not thread-safe. */
+/** Collects the first matches by {@link SortKey}, then by id. Not thread-safe. */
 final class SortedHits {
+    private final String fieldName;
     private final IntegerField field;
     private final boolean isAscending;
+    private final Comparator<SortKey> keyOrder;
     private final int hitCount;
-    private final @Nullable SearchAfter after;
+
+    /** The key of the previous page's last hit; null on page one. */
+    private final @Nullable SortKey afterKey;
+
+    private final ByteString afterId;
     /** The last hit is at the head. */
     private final PriorityQueue<Hit> hits = new PriorityQueue<>((left, right) -> compareHits(right, left));
 
-    private record Hit(BlockMatches block, int row, boolean hasValue, long value) {
+    private record Hit(BlockMatches block, int row, SortKey key) {
         Rows getRows() {
             return block.terms.block.rows;
         }
@@ -36,18 +46,22 @@ final class SortedHits {
 
     SortedHits(KeywordRequest request) {
         isAscending = request.getSort().getIsAscending();
-        field = new IntegerField(request.getSort().getField(), isAscending);
+        keyOrder = SortKey.getOrder(isAscending);
+        fieldName = request.getSort().getField();
+        field = new IntegerField(fieldName, isAscending);
         hitCount = request.getHitCount();
-        after = request.hasAfter() ? request.getAfter() : null;
+        afterKey = request.hasAfter() ? SortKey.fromSearchAfter(request.getAfter()) : null;
+        afterId = request.getAfter().getId();
     }
 
     Hits collectHits(List<BlockMatches> blocks, Bm25 scorer) {
-        if (after == null || after.hasSortValue()) {
-            // Ids often grow with the sort value, as with a creation time. The best blocks then come first.
-            (isAscending ? blocks : blocks.reversed()).forEach(this::collectRowsWithValue);
+        // Ids often grow with the sort value, as with a creation time. The best blocks then come first.
+        List<BlockMatches> bestFirst = isAscending ? blocks : blocks.reversed();
+        if (afterKey == null || afterKey.type() == SortKey.Type.INTEGER) {
+            bestFirst.forEach(this::collectIntegerRows);
         }
         if (hits.size() < hitCount) {
-            blocks.forEach(this::collectRowsWithoutValue);
+            collectOtherRows(bestFirst);
         }
         Hits.Builder result = Hits.newBuilder();
         for (Hit hit : hits.stream().sorted(this::compareHits).toList()) {
@@ -55,58 +69,88 @@ final class SortedHits {
                     .addScores(scorer.scoreRow(
                             hit.block().terms, hit.row(), hit.block().getPrefixScore(hit.row())))
                     .addCommitTimestamps(hit.getRows().getCommitTs(hit.getSourceRow()));
-            if (hit.hasValue()) {
-                result.addSortValues(hit.value());
-            }
+            hit.key().appendTo(result);
         }
         return result.build();
     }
 
-    private void collectRowsWithValue(BlockMatches block) {
+    private void collectIntegerRows(BlockMatches block) {
         long start = isAscending ? Long.MIN_VALUE : Long.MAX_VALUE;
-        long first = after == null ? start : after.getSortValue();
-        long last = hits.size() < hitCount ? ~start : hits.element().value();
-        field.visitValues(block.toRowSet(), Math.min(first, last), Math.max(first, last), (row, value) -> {
-            Hit hit = new Hit(block, row, true, value);
-            boolean isOnEarlierPage =
-                    after != null && value == first && hit.getRows().compareId(hit.getSourceRow(), after.getId()) <= 0;
-            return isOnEarlierPage || offerHit(hit);
-        });
+        long first = afterKey == null ? start : afterKey.number();
+        long last = hits.size() < hitCount ? ~start : hits.element().key().number();
+        field.visitValues(
+                block.toRowSet(),
+                Math.min(first, last),
+                Math.max(first, last),
+                (row, value) -> offerHit(new Hit(block, row, SortKey.ofInteger(value))));
     }
 
-    private void collectRowsWithoutValue(BlockMatches block) {
-        FixedBitSet rows = block.rows.clone();
-        field.visitValues(block.toRowSet(), Long.MIN_VALUE, Long.MAX_VALUE, (row, _) -> {
+    private void collectOtherRows(List<BlockMatches> blocks) {
+        NonIntegerField otherValues = new NonIntegerField(fieldName, isAscending);
+        List<FixedBitSet> remainingRows = new ArrayList<>(blocks.size());
+        for (BlockMatches block : blocks) {
+            RowSet rows = findRowsWithoutInteger(block);
+            otherValues.drainRows(rows, new NonIntegerField.KeyCollector() {
+                @Override
+                public int compareWithPage(int row, SortKey key) {
+                    return compareHitWithPage(new Hit(block, row, key));
+                }
+
+                @Override
+                public void collectRow(int row, SortKey key) {
+                    offerHit(new Hit(block, row, key));
+                }
+            });
+            remainingRows.add(rows.bits());
+        }
+        if (hits.size() == hitCount) {
+            return;
+        }
+        for (int index = 0; index < blocks.size(); index++) {
+            BlockMatches block = blocks.get(index);
+            block.visitById(
+                    remainingRows.get(index),
+                    SortKey.MISSING.equals(afterKey) ? afterId : null,
+                    row -> offerHit(new Hit(block, row, SortKey.MISSING)));
+        }
+    }
+
+    private RowSet findRowsWithoutInteger(BlockMatches block) {
+        RowSet matches = block.toRowSet();
+        FixedBitSet rows = matches.bits().clone();
+        field.visitValues(matches, Long.MIN_VALUE, Long.MAX_VALUE, (row, _) -> {
             rows.clear(row);
             return true;
         });
-        block.visitById(
-                rows,
-                after == null || after.hasSortValue() ? null : after.getId(),
-                row -> offerHit(new Hit(block, row, false, 0)));
+        return new RowSet(matches.rows(), rows, matches.toSourceRow());
     }
 
     /** Returns false if the page is full of earlier hits. */
     private boolean offerHit(Hit hit) {
-        if (hits.size() == hitCount && compareHits(hit, hits.element()) > 0) {
-            return false;
-        }
-        if (hit.block().verifyRow(hit.row())) {
+        int position = compareHitWithPage(hit);
+        if (position == 0 && hit.block().verifyRow(hit.row())) {
             hits.add(hit);
             if (hits.size() > hitCount) {
                 hits.remove();
             }
         }
-        return true;
+        return position <= 0;
+    }
+
+    /** Returns -1 for a hit of an earlier page, 1 if the page is full of earlier hits, and otherwise 0. */
+    private int compareHitWithPage(Hit hit) {
+        if (hits.size() == hitCount && compareHits(hit, hits.element()) > 0) {
+            return 1;
+        }
+        if (afterKey == null) {
+            return 0;
+        }
+        int order = keyOrder.compare(hit.key(), afterKey);
+        return order < 0 || (order == 0 && hit.getRows().compareId(hit.getSourceRow(), afterId) <= 0) ? -1 : 0;
     }
 
     private int compareHits(Hit left, Hit right) {
-        if (left.hasValue() != right.hasValue()) {
-            return left.hasValue() ? -1 : 1;
-        }
-        if (left.value() != right.value()) {
-            return (left.value() < right.value()) == isAscending ? -1 : 1;
-        }
-        return left.getRows().compareId(left.getSourceRow(), right.getId());
+        int order = keyOrder.compare(left.key(), right.key());
+        return order != 0 ? order : left.getRows().compareId(left.getSourceRow(), right.getId());
     }
 }

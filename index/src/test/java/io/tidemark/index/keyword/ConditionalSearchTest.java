@@ -66,6 +66,26 @@ class ConditionalSearchTest {
         }
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void sortsEveryTypeAndScoresLongQueries(int seed) throws IOException {
+        Random random = new Random(seed);
+        try (PartitionIndex index = openPartition(256)) {
+            applyRandomOperations(index, random, AnalyzerKind.STANDARD, 100, 900);
+            for (int query = 0; query < 20; query++) {
+                KeywordRequest.Builder request = generateRequest(random, AnalyzerKind.STANDARD, 100);
+                if (query % 4 == 0) {
+                    IntStream.range(0, LongQueryScanner.MIN_TERM_COUNT)
+                            .forEach(term -> request.addTerms(ByteString.copyFromUtf8("absent" + term)));
+                    request.clearSort().getConditionsBuilder().setMatch(TextConditions.Match.ANY);
+                } else {
+                    request.getSortBuilder().setField("mixed").setIsAscending(random.nextBoolean());
+                }
+                assertPagesAreExact(index, 900 - query, request);
+            }
+        }
+    }
+
     @Test
     void coversSeveralBlocksAndLimitsFacetValues() throws IOException {
         Random random = new Random(1);
@@ -232,6 +252,10 @@ class ConditionalSearchTest {
         if (random.nextInt(4) == 0) {
             request.addAllFacetFields(FIELDS);
         }
+        if (ConditionalSearch.isRequired(request.build()) && random.nextInt(5) == 0) {
+            random.ints(300, 0, 1 << random.nextInt(6, 13))
+                    .forEach(id -> request.addCandidateIds(ByteString.copyFromUtf8("t-" + id)));
+        }
         return request;
     }
 
@@ -268,7 +292,8 @@ class ConditionalSearchTest {
     }
 
     private static Value generateValue(Random random) {
-        Supplier<String> strings = () -> "x".repeat(32 * random.nextInt(4)) + (random.nextBoolean() ? "" : "é");
+        Supplier<String> strings = () ->
+                "y".repeat(random.nextInt(2)) + "x".repeat(32 * random.nextInt(4)) + (random.nextBoolean() ? "" : "é");
         return switch (random.nextInt(6)) {
             case 0 -> Value.newBuilder().setBooleanValue(random.nextBoolean()).build();
             case 1 -> Value.newBuilder().setStringValue(strings.get()).build();

@@ -4,6 +4,7 @@ import static io.tidemark.index.keyword.NaiveScorer.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Limits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeywordSearchTest {
     private static final int MAX_TS = 1000;
@@ -187,12 +189,15 @@ class KeywordSearchTest {
                 List.of(List.of("a"), List.of("b")));
     }
 
-    @Test
-    void supportsMaximumQueryLengthAndEmptyTexts() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {LongQueryScanner.MIN_TERM_COUNT - 1, Limits.MAX_QUERY_TOKEN_COUNT})
+    void supportsLongQueriesAndEmptyTexts(int termCount) throws IOException {
         List<String> terms =
-                IntStream.range(0, 1024).mapToObj(term -> "t" + term).toList();
+                IntStream.range(0, termCount).mapToObj(term -> "t" + term).toList();
         assertExactInHeadAndSegment(
-                300, row -> String.join(" ", terms.subList(0, Math.min(1024, 4 * row))), List.of(terms));
+                300,
+                row -> String.join(" ", row % 100 == 1 ? terms : terms.subList(row % 7 * row / 3, 3 * row)),
+                List.of(terms));
         assertExactInHeadAndSegment(300, row -> "", List.of(terms, List.of()));
     }
 

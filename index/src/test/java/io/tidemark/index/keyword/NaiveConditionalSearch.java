@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.SortKey;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Facet;
@@ -40,7 +41,7 @@ final class NaiveConditionalSearch {
         }
     }
 
-    private record Hit(Document document, float score, Optional<Long> sortValue) {}
+    private record Hit(Document document, float score, SortKey sortKey) {}
 
     private final KeywordRequest request;
     private final TextConditions conditions;
@@ -65,18 +66,19 @@ final class NaiveConditionalSearch {
                         .count())
                 .mapToDouble(frequency -> Bm25Formula.computeIdf(live.size(), frequency))
                 .toArray();
-        Comparator<Long> valueOrder =
-                request.getSort().getIsAscending() ? Comparator.naturalOrder() : Comparator.reverseOrder();
+        boolean isAscending = request.getSort().getIsAscending();
         Comparator<Hit> order = request.hasSort()
-                ? Comparator.comparing((Hit hit) -> hit.sortValue().isEmpty())
-                        .thenComparing(hit -> hit.sortValue().orElse(0L), valueOrder)
+                ? Comparator.comparing(Hit::sortKey, SortKey.getOrder(isAscending))
                 : Comparator.comparing((Hit hit) -> hit.score(), Comparator.reverseOrder());
         ranking = live.values().stream()
                 .filter(this::isMatch)
                 .map(document -> new Hit(
                         document,
                         scoreDocument(document, idfs, averageLength),
-                        document.findInteger(request.getSort().getField())))
+                        document.listValues(request.getSort().getField())
+                                .map(value -> SortKey.fromValue(value, isAscending))
+                                .findFirst()
+                                .orElse(SortKey.MISSING)))
                 .sorted(order.thenComparing(hit -> hit.document().id(), ByteString.unsignedLexicographicalComparator()))
                 .toList();
         aggregates = sortFacets(Hits.newBuilder()
@@ -111,7 +113,7 @@ final class NaiveConditionalSearch {
         SearchAfter.Builder after = SearchAfter.newBuilder()
                 .setScore(hit.score())
                 .setId(hit.document().id());
-        hit.sortValue().ifPresent(after::setSortValue);
+        hit.sortKey().copyTo(after);
         return after.build();
     }
 
@@ -121,7 +123,7 @@ final class NaiveConditionalSearch {
             hits.addIds(hit.document().id())
                     .addScores(hit.score())
                     .addCommitTimestamps(hit.document().commitTs());
-            hit.sortValue().ifPresent(hits::addSortValues);
+            hit.sortKey().appendTo(hits);
         }
         return hits.build();
     }
@@ -134,6 +136,8 @@ final class NaiveConditionalSearch {
         return (!request.hasFilter() || (value >= range.getMinimum() && value <= range.getMaximum()))
                 && conditions.getRequiredPhrasesList().stream().allMatch(hasPhrase)
                 && conditions.getExcludedPhrasesList().stream().noneMatch(hasPhrase)
+                && (request.getCandidateIdsCount() == 0
+                        || request.getCandidateIdsList().contains(document.id()))
                 && hasTerms(document);
     }
 

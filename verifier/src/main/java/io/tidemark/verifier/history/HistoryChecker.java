@@ -75,13 +75,16 @@ public final class HistoryChecker {
         boolean isRequestedExpiry = read.getOutcome().equals("cursor_expired")
                 && read.request() instanceof SearchRequest search
                 && search.cursorTtlMs() != null;
-        if (!isRequestedExpiry && !ALLOWED_READ_OUTCOMES.contains(read.getOutcome())) {
+        if (!isRequestedExpiry
+                && read.findTypeRefusalTs().isEmpty()
+                && !ALLOWED_READ_OUTCOMES.contains(read.getOutcome())) {
             String promise = read.getOutcome().endsWith("_expired") ? "P5" : "API";
             violations.add(promise + ": unexpected " + read.error() + " for " + read.request());
         }
     }
 
     private void checkSearch(List<Exchange<SearchRequest, SearchResponse>> exchanges) {
+        exchanges.forEach(this::checkTypeRefusal);
         List<SearchResponse> pages = listResponses(exchanges);
         if (pages.isEmpty()) {
             return;
@@ -98,6 +101,18 @@ public final class HistoryChecker {
                 violations.add((isFirstPageRight ? "P5: " : "P2: ") + differences.getFirst() + "; snapshot_ts "
                         + snapshotTs + "; " + request);
             }
+        });
+    }
+
+    private void checkTypeRefusal(Exchange<SearchRequest, SearchResponse> exchange) {
+        SearchRequest request = exchange.request();
+        exchange.findTypeRefusalTs().ifPresent(snapshotTs -> {
+            checkSnapshotTs(exchange, snapshotTs, request.minTs(), request.snapshotTs());
+            replayer.addCheck(snapshotTs, reference -> {
+                if (!ResponseChecker.hasMistypedFilter(reference, request, snapshotTs)) {
+                    violations.add("P2: a valid filter got " + exchange.error() + "; " + request);
+                }
+            });
         });
     }
 

@@ -66,13 +66,7 @@ final class LaneScores {
     }
 
     private Comparator<Integer> compareAttributes(Sort sort) {
-        Comparator<Long> direction =
-                sort.order() == Sort.Order.ASCENDING ? Comparator.naturalOrder() : Comparator.reverseOrder();
-        return (left, right) -> Comparator.nullsLast(direction)
-                .compare(findInteger(left, sort.field()), findInteger(right, sort.field()));
-    }
-
-    private @Nullable Long findInteger(int index, String field) {
-        return snapshot.getLiveVersion(index).attributes().get(field) instanceof Long value ? value : null;
+        ReferenceSort order = new ReferenceSort(sort);
+        return (left, right) -> order.compareDocuments(snapshot.getLiveVersion(left), snapshot.getLiveVersion(right));
     }
 }

@@ -66,21 +66,21 @@ public final class ReferenceSearch {
         Map<Integer, Integer> vectorRanks = rankLane(SearchMode.VECTOR, getRankWindow());
         return Stream.concat(keywordRanks.keySet().stream(), vectorRanks.keySet().stream())
                 .distinct()
-                .filter(conditions::satisfiesPhrases)
+                .filter(this::satisfiesConditions)
                 .map(index -> createHit(index, keywordRanks.get(index), vectorRanks.get(index)))
                 .sorted(HIT_ORDER)
                 .limit(hitCount)
                 .toList();
     }
 
-    /** Counts the documents that match in any lane of the request and violate no phrase, whatever their rank. */
+    /** Counts the documents that match in any lane of the request and violate no condition, whatever their rank. */
     public int countMatches() {
         List<LaneScores> scores = List.copyOf(lanes.values());
         return (int) conditions
                 .streamFilterMatches()
                 .filter(index ->
                         (scores.getFirst().isMatch(index) || scores.getLast().isMatch(index))
-                                && conditions.satisfiesPhrases(index))
+                                && satisfiesConditions(index))
                 .count();
     }
 
@@ -131,11 +131,28 @@ public final class ReferenceSearch {
         return hits;
     }
 
-    /** Returns the hit that {@code row} has with these ranks, or null if it is not live or violates a phrase. */
+    /** Returns the hit that {@code row} has with these ranks, or null if it is not live or violates a condition. */
     @Nullable
     Hit findHit(int row, @Nullable Integer keywordRank, @Nullable Integer vectorRank) {
         int index = Arrays.binarySearch(snapshot.liveRows(), row);
-        return index < 0 || !conditions.satisfiesPhrases(index) ? null : createHit(index, keywordRank, vectorRank);
+        return index < 0 || !satisfiesConditions(index) ? null : createHit(index, keywordRank, vectorRank);
+    }
+
+    /** Returns true if hits of the vector lane can be removed after the ranking. */
+    boolean hasConditions() {
+        return query.hasPhrases() || requiresAllWords();
+    }
+
+    ReferenceFieldTypes computeFieldTypes() {
+        return new ReferenceFieldTypes(request, snapshot);
+    }
+
+    private boolean requiresAllWords() {
+        return request.match() == MatchMode.ALL && !query.terms().isEmpty();
+    }
+
+    private boolean satisfiesConditions(int index) {
+        return requiresAllWords() ? getLane(SearchMode.KEYWORD).isMatch(index) : conditions.satisfiesPhrases(index);
     }
 
     private LaneScores getLane(SearchMode lane) {

@@ -62,9 +62,19 @@ public final class ResponseChecker {
             checker.checkApproximateHits();
         }
         checker.checkAggregates();
+        checker.checkFields();
         pages.forEach(checker::checkExplanation);
         pages.forEach(page -> page.hits().forEach(checker::checkHighlights));
         return List.copyOf(checker.violations);
+    }
+
+    /** Returns true if {@code request} must be refused at {@code snapshotTs} for the operand types of its filter. */
+    public static boolean hasMistypedFilter(ReferenceCollection collection, SearchRequest request, long snapshotTs) {
+        return !collection
+                .search(request, snapshotTs)
+                .computeFieldTypes()
+                .listMistypedFields()
+                .isEmpty();
     }
 
     /** Returns the share of {@code exactHits} whose ids are in {@code hits}, or 1 if there are none. */
@@ -98,6 +108,18 @@ public final class ResponseChecker {
         if (!hasMorePages && !pages.getLast().windowExhausted() && expected.countMatches() > hits.size()) {
             addViolation("the list ends after " + hits.size() + " of " + expected.countMatches()
                     + " matches without window_exhausted");
+        }
+    }
+
+    private void checkFields() {
+        ReferenceFieldTypes fields = expected.computeFieldTypes();
+        if (!fields.listMistypedFields().isEmpty()) {
+            addViolation("the filter has the wrong type for " + fields.listMistypedFields() + ", but was not refused");
+        }
+        for (SearchResponse page : pages) {
+            if (!page.unknownFields().equals(fields.listUnknownFields())) {
+                addViolation("unknown_fields is " + page.unknownFields() + ", expected " + fields.listUnknownFields());
+            }
         }
     }
 
@@ -174,8 +196,8 @@ public final class ResponseChecker {
             addViolation("hits are out of order");
         }
         int requiredCount = isHybrid ? Math.min(request.limit(), expected.getRankWindow()) : request.limit();
-        // Phrases remove vector hits after the ranking, so they may shorten the list.
-        if (!expected.getQuery().hasPhrases() && hits.size() < requiredCount && hits.size() < expected.countMatches()) {
+        // Conditions remove vector hits after the ranking, so they may shorten the list.
+        if (!expected.hasConditions() && hits.size() < requiredCount && hits.size() < expected.countMatches()) {
             addViolation(
                     "the page has " + hits.size() + " hits although " + expected.countMatches() + " documents match");
         }
@@ -206,7 +228,7 @@ public final class ResponseChecker {
                     keyword == null ? null : keyword.rank(),
                     vector == null ? null : vector.rank());
             if (exact == null || exact.commitTs() != hit.commitTs()) {
-                addViolation(describeHit(hit) + " is not the live version, or violates a phrase");
+                addViolation(describeHit(hit) + " is not the live version, or violates a condition");
             } else if (hit.keyword() == null && vector == null) {
                 addViolation(describeHit(hit) + " has no lane entry");
             } else if (!Objects.equals(vector, exact.vector())) {

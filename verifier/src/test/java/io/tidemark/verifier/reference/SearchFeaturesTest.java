@@ -115,6 +115,24 @@ class SearchFeaturesTest {
                 .containsExactly(0.6f, -1f);
     }
 
+    @Test
+    void removesVectorHitsThatLackAWord() {
+        assertThat(listHits(SearchRequest.of("late refund").withMatch(MatchMode.ALL)))
+                .extracting(Hit::id)
+                .containsExactlyInAnyOrder("a", "b");
+    }
+
+    @Test
+    void rejectsAnswerToAMistypedFilter() {
+        collection.applyWrite(1, WriteRequest.ofUpserts(List.of(new Document("e", "", Map.of("private", "true")))));
+        SearchRequest request = KEYWORD.withFilter(new Filter.Not(new Filter.Equal("private", true)));
+
+        assertThat(ResponseChecker.checkResponse(collection, request, createResponse(request)))
+                .singleElement()
+                .asString()
+                .contains("wrong type for [private]");
+    }
+
     static Stream<UnaryOperator<SearchRequest>> listFeatures() {
         return Stream.of(
                 request -> request.withMatch(MatchMode.ALL),
@@ -122,6 +140,7 @@ class SearchFeaturesTest {
                 request -> request.withExclusions(true),
                 request -> request.withPrefix(true),
                 request -> request.withCount(true),
+                request -> request.withFilter(new Filter.Not(new Filter.Equal("misspelled", 1))),
                 request -> request.withFacets(List.of("key")),
                 request -> request.withWeights(new LaneWeights(1, 2)),
                 request -> request.withFields(List.of("text")),
@@ -178,6 +197,7 @@ class SearchFeaturesTest {
                 false,
                 search.computeMatchCount(),
                 search.computeFacets(),
-                request.explain() ? new SearchResponse.Explanation(4L, 2.5, Map.of()) : null);
+                request.explain() ? new SearchResponse.Explanation(4L, 2.5, Map.of()) : null,
+                search.computeFieldTypes().listUnknownFields());
     }
 }

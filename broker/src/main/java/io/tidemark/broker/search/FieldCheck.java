@@ -1,0 +1,82 @@
+package io.tidemark.broker.search;
+
+import io.tidemark.api.AttributeTypes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.FieldProbe;
+import io.tidemark.api.proto.Filter;
+import io.tidemark.api.proto.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Checks the attribute names and operand types of a search against the documents that are live at its snapshot.
+ *
+ * @param probes one for each field of the filter, the sort and the facets, in that order
+ */
+record FieldCheck(List<FieldProbe> probes) {
+    static FieldCheck fromRequest(SearchRequest request) {
+        Map<String, Integer> operandTypes = new LinkedHashMap<>();
+        if (request.filter() != null) {
+            addOperandTypes(request.filter(), operandTypes);
+        }
+        if (request.sort() != null) {
+            operandTypes.putIfAbsent(request.sort().getField(), AttributeTypes.NONE);
+        }
+        for (String field : request.response().aggregation().facetFields()) {
+            operandTypes.putIfAbsent(field, AttributeTypes.NONE);
+        }
+        List<FieldProbe> probes = new ArrayList<>(operandTypes.size());
+        operandTypes.forEach((field, types) -> probes.add(FieldProbe.newBuilder()
+                .setField(field)
+                .setExpectedTypes(types == AttributeTypes.NONE ? AttributeTypes.ALL : types)
+                .build()));
+        return new FieldCheck(probes);
+    }
+
+    /**
+     * Returns the fields that no live document has. Throws {@code invalid_request} for a field that has only other types than
+     * its operands, because the negation of such a comparison would match every document.
+     *
+     * @param foundTypes merged over all partitions
+     */
+    List<String> checkFields(FieldTypes foundTypes, long snapshotTs) {
+        List<String> unknownFields = new ArrayList<>();
+        for (int index = 0; index < foundTypes.typesByProbe().size(); index++) {
+            FieldProbe probe = probes.get(index);
+            int types = foundTypes.typesByProbe().get(index);
+            if (types == AttributeTypes.NONE) {
+                unknownFields.add(probe.getField());
+            } else if ((types & probe.getExpectedTypes()) == 0) {
+                throw new TidemarkException(
+                        ErrorCode.INVALID_REQUEST,
+                        "'filter' compares field '" + probe.getField() + "' with type "
+                                + AttributeTypes.formatTypes(probe.getExpectedTypes())
+                                + ", which it has in no document at snapshot_ts " + snapshotTs + "; it has type "
+                                + AttributeTypes.formatTypes(types)
+                                + ", so change the operand or rewrite the documents");
+            }
+        }
+        return unknownFields;
+    }
+
+    private static void addOperandTypes(Filter filter, Map<String, Integer> operandTypes) {
+        switch (filter.getKindCase()) {
+            case IN -> {
+                int types = AttributeTypes.NONE;
+                for (Value value : filter.getIn().getValuesList()) {
+                    types |= AttributeTypes.getType(value.getKindCase());
+                }
+                operandTypes.merge(filter.getIn().getField(), types, (left, right) -> left | right);
+            }
+            case RANGE ->
+                operandTypes.merge(filter.getRange().getField(), AttributeTypes.INTEGER, (left, right) -> left | right);
+            case AND -> filter.getAnd().getFiltersList().forEach(child -> addOperandTypes(child, operandTypes));
+            case OR -> filter.getOr().getFiltersList().forEach(child -> addOperandTypes(child, operandTypes));
+            case NOT -> addOperandTypes(filter.getNot(), operandTypes);
+            case KIND_NOT_SET -> {}
+        }
+    }
+}

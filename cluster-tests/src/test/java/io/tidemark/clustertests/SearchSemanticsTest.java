@@ -1,0 +1,277 @@
+package io.tidemark.clustertests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.ObjectArrays;
+import io.tidemark.api.Limits;
+import io.tidemark.api.SortKey;
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.Document;
+import io.tidemark.client.Filter;
+import io.tidemark.client.HighlightOptions;
+import io.tidemark.client.Hit;
+import io.tidemark.client.MatchMode;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SearchResponse;
+import io.tidemark.client.Sort;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Searches whose wrong answer would look plausible, on one cluster of real processes. Each test has its own collection. */
+class SearchSemanticsTest {
+    private static final int TIMEOUT_MS = 30_000;
+    private static LocalCluster cluster;
+    private static TidemarkClient client;
+
+    private String collection;
+
+    @BeforeAll
+    static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        cluster =
+                LocalCluster.start(new LocalCluster.Options(directory, 0, 3, 1, 3, Map.of("flush_interval", "500ms")));
+        client = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        client.close();
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createCollection(TestInfo test) {
+        collection = "c" + Integer.toHexString(test.getDisplayName().hashCode());
+        client.createCollection(collection);
+    }
+
+    @Test
+    void defaultWeightsKeepTheOnlyDocumentWithARareTokenOnPageOne() {
+        Random random = new Random(1);
+        writeDocuments(IntStream.range(700_000, 701_000)
+                .mapToObj(number -> new Document(
+                        "t" + number,
+                        (number % 10 == 9 ? "Refund" : "Question") + " for order " + number + ": "
+                                + joinWords(random.ints(40, 0, 2_000))))
+                .toList());
+
+        for (int number = 700_000; number < 701_000; number += 50) {
+            assertThat(listIds(sendSearch(SearchRequest.of("refund for order " + number))))
+                    .contains("t" + number);
+        }
+    }
+
+    @Test
+    void hybridMatchAllKeepsExactlyTheVectorHitsWithEveryWord() {
+        List<Document> documents = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            // The keyword lane ranks the short full matches first, and the vector lane those with few distinct tokens.
+            documents.add(new Document("short" + index, "broken kettle " + joinWords(IntStream.range(0, 12))));
+            documents.add(new Document("long" + index, "broken kettle" + " lid".repeat(60)));
+        }
+        documents.add(new Document("partial", "broken"));
+        writeDocuments(documents);
+        SearchRequest prefix = SearchRequest.of("broken kett")
+                .withPrefix(true)
+                .withRankWindow(3)
+                .withExact(true);
+
+        assertThat(listIds(sendSearch(prefix))).contains("partial", "long0", "long1");
+        assertThat(listIds(sendSearch(prefix.withMatch(MatchMode.ALL))))
+                .containsExactly("short0", "short1", "short2", "long0", "long1");
+        SearchResponse everyMatch = sendSearch(
+                SearchRequest.of("broken kettle").withMatch(MatchMode.ALL).withRankWindow(6));
+        assertThat(listIds(everyMatch)).hasSize(6).doesNotContain("partial");
+        assertThat(everyMatch.windowExhausted()).isFalse();
+        assertThat(sendSearch(SearchRequest.of("broken toaster").withMatch(MatchMode.ALL))
+                        .hits())
+                .isEmpty();
+    }
+
+    @Test
+    void checksFilterTypesAgainstTheDocumentsThatAreLiveAtTheSnapshot() {
+        long stringTs = writeDocuments(List.of(new Document("a", "note", Map.of("private", "true"))));
+        long mixedTs = writeDocuments(List.of(new Document("b", "", Map.of("private", false))));
+        long replacedTs = writeDocuments(List.of(new Document("b", "note")));
+        long emptyArrayTs = writeDocuments(List.of(new Document("a", "note", Map.of("private", List.of()))));
+        long deletedTs =
+                client.write(collection, WriteRequest.ofDeletes(List.of("a")).withTimeoutMs(TIMEOUT_MS));
+
+        for (SearchMode mode : SearchMode.values()) {
+            for (String query : List.of("note", "!")) {
+                SearchRequest request = SearchRequest.of(query)
+                        .withMode(mode)
+                        .withFilter(new Filter.Not(new Filter.Equal("private", true)));
+                for (long snapshotTs : List.of(stringTs, replacedTs, emptyArrayTs)) {
+                    assertRefused(request.withSnapshotTs(snapshotTs), "field 'private' with type boolean");
+                }
+                assertThat(sendSearch(request.withSnapshotTs(mixedTs)).unknownFields())
+                        .isEmpty();
+                assertThat(sendSearch(request.withSnapshotTs(deletedTs)).unknownFields())
+                        .containsExactly("private");
+                for (List<Object> operands : List.<List<Object>>of(List.of(), List.of(true, "true"))) {
+                    assertThat(sendSearch(request.withSnapshotTs(emptyArrayTs)
+                                            .withFilter(new Filter.In("private", operands)))
+                                    .unknownFields())
+                            .isEmpty();
+                }
+            }
+        }
+    }
+
+    @Test
+    void commandLineReportsUnknownFieldsAndRefusesInexactBounds() {
+        long commitTs = writeDocuments(List.of(new Document("a", "note", Map.of("priority", 1))));
+
+        CommandResult result = runSearchCommand(
+                commitTs,
+                "--filter={\"not\": {\"field\": \"privat\", \"eq\": true}}",
+                "--sort=creatd",
+                "--facet=priority",
+                "--facet=tagz",
+                "note");
+
+        assertThat(result.requireSuccess()).contains("note");
+        assertThat(result.errors()).contains("'privat'", "'creatd'", "'tagz'").doesNotContain("priority");
+        for (String bound : List.of("1.5", "\"2026-03-01\"", "null", "true", "1e30")) {
+            assertThat(runSearchCommand(commitTs, "--filter={\"field\": \"priority\", \"gte\": " + bound + "}", "note")
+                            .errors())
+                    .contains("gte must be an integer");
+        }
+    }
+
+    @Test
+    void pagesThroughASortOfEveryType() {
+        String longPrefix = "m".repeat(SortKey.MAX_COMMON_PREFIX_BYTES);
+        List<Object> values = List.of(
+                -1,
+                10,
+                "",
+                "10",
+                "9",
+                "Z",
+                List.of("y", "aa"),
+                "b",
+                longPrefix,
+                longPrefix + "aaa",
+                longPrefix + "b",
+                "ｚ",
+                "😀",
+                false,
+                true,
+                List.of());
+        writeDocuments(IntStream.range(0, values.size())
+                .mapToObj(index ->
+                        new Document(Integer.toHexString(15 - index), "note", Map.of("key", values.get(index))))
+                .toList());
+
+        for (int limit : List.of(1, 3, 100)) {
+            SearchRequest request = SearchRequest.of("note").withLimit(limit);
+            assertThat(String.join("", listAllIds(request.withSort(Sort.ascending("key")))))
+                    .isEqualTo("fedcba9876543210");
+            assertThat(String.join("", listAllIds(request.withSort(Sort.descending("key")))))
+                    .isEqualTo("ef3495678abcd120");
+        }
+        writeDocuments(List.of(new Document("x", "note", Map.of("key", longPrefix + "ab"))));
+        assertRefused(SearchRequest.of("note").withSort(Sort.descending("key")), "cannot order documents '6' and 'x'");
+    }
+
+    @Test
+    void acceptsAQueryAtBothLimitsWithEveryOption(@TempDir Path directory) throws IOException {
+        String words = joinWords(IntStream.range(0, Limits.MAX_QUERY_TOKEN_COUNT));
+        String query = Strings.padEnd(
+                (words + " ").repeat(Limits.MAX_QUERY_BYTES / (words.length() + 1)), Limits.MAX_QUERY_BYTES, ' ');
+        // From 128 documents on, each term takes two bytes of a cursor.
+        long commitTs = writeDocuments(IntStream.range(100, 230)
+                .mapToObj(id -> new Document("t" + id, id == 100 ? query : words))
+                .toList());
+        SearchRequest request = SearchRequest.of(query).withLimit(100).withFields(List.of());
+
+        for (SearchMode mode : SearchMode.values()) {
+            assertThat(listAllIds(request.withMode(mode).withRankWindow(200)))
+                    .hasSize(130)
+                    .doesNotHaveDuplicates();
+        }
+        Hit hit = sendSearch(request.withLimit(1)
+                        .withMatch(MatchMode.ALL)
+                        .withExplain(true)
+                        .withHighlight(HighlightOptions.DEFAULT))
+                .hits()
+                .getFirst();
+        assertThat(hit.keyword().terms()).hasSize(Limits.MAX_QUERY_TOKEN_COUNT);
+        assertThat(hit.highlights()).isNotEmpty();
+        assertThat(listIds(sendSearch(SearchRequest.of('"' + query.strip()).withPhrases(true))))
+                .containsExactly("t100");
+        Path queryFile = Files.writeString(directory.resolve("query.txt"), query);
+        assertThat(runSearchCommand(commitTs, "--query-file=" + queryFile).requireSuccess())
+                .contains("t100");
+        assertRefused(SearchRequest.of(query + " "), "limit is 262144");
+        assertRefused(SearchRequest.of(words + " zzz"), "8192");
+    }
+
+    /** Spells each number with the letters a to j. */
+    private static String joinWords(IntStream numbers) {
+        return numbers.mapToObj(number -> Integer.toString(number)
+                        .chars()
+                        .mapToObj(digit -> Character.toString(digit - '0' + 'a'))
+                        .collect(Collectors.joining()))
+                .collect(Collectors.joining(" "));
+    }
+
+    private long writeDocuments(List<Document> documents) {
+        return client.write(collection, WriteRequest.ofUpserts(documents).withTimeoutMs(TIMEOUT_MS));
+    }
+
+    private SearchResponse sendSearch(SearchRequest request) {
+        return client.search(collection, request.withTimeoutMs(TIMEOUT_MS));
+    }
+
+    private List<String> listAllIds(SearchRequest request) {
+        List<String> ids = new ArrayList<>();
+        String cursor = null;
+        do {
+            SearchResponse page = sendSearch(request.withCursor(cursor));
+            ids.addAll(listIds(page));
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return ids;
+    }
+
+    private static List<String> listIds(SearchResponse response) {
+        return response.hits().stream().map(Hit::id).toList();
+    }
+
+    private CommandResult runSearchCommand(long minTs, String... arguments) {
+        String[] options = {"--collection=" + collection, "--min-ts=" + minTs, "--timeout-ms=" + TIMEOUT_MS};
+        return CommandResult.runCommand(
+                cluster.getBrokers().getFirst(), "search", ObjectArrays.concat(options, arguments, String.class));
+    }
+
+    private void assertRefused(SearchRequest request, String expectedText) {
+        assertThatThrownBy(() -> sendSearch(request))
+                .hasMessageContaining(expectedText)
+                .isInstanceOfSatisfying(
+                        TidemarkClientException.class,
+                        failure -> assertThat(failure.getError().code()).isEqualTo("invalid_request"));
+    }
+}

@@ -1,0 +1,96 @@
+package io.tidemark.index.filter;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.tidemark.api.AttributeTypes;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Value;
+import java.io.IOException;
+
+/** Iterates over a serialized {@code Attributes} message, and decodes a value only on request. Not thread-safe. */
+final class AttributeIterator {
+    /** The tag of {@code string_list} and its length of 0. */
+    private static final int EMPTY_ARRAY_BYTES = 2;
+
+    private final ByteString attributes;
+    private final CodedInputStream input;
+    private int nameStart;
+    private int nameEnd;
+    private int valueStart;
+    private int valueEnd;
+
+    AttributeIterator(ByteString attributes) {
+        this.attributes = attributes;
+        input = attributes.newCodedInput();
+    }
+
+    /** Returns false at the end. */
+    boolean advanceAttribute() {
+        try {
+            if (input.readTag() == 0) {
+                return false;
+            }
+            int end = input.readRawVarint32() + input.getTotalBytesRead();
+            // An empty name is omitted.
+            nameEnd = nameStart;
+            valueEnd = valueStart;
+            while (input.getTotalBytesRead() < end) {
+                int fieldNumber = WireFormat.getTagFieldNumber(input.readTag());
+                int length = input.readRawVarint32();
+                if (fieldNumber == Attribute.NAME_FIELD_NUMBER) {
+                    nameStart = input.getTotalBytesRead();
+                    nameEnd = nameStart + length;
+                } else {
+                    valueStart = input.getTotalBytesRead();
+                    valueEnd = valueStart + length;
+                }
+                input.skipRawBytes(length);
+            }
+            return true;
+        } catch (IOException exception) {
+            throw createFailure(exception);
+        }
+    }
+
+    /** Returns false if no later attribute has {@code name}. */
+    boolean advanceToName(ByteString name) {
+        while (advanceAttribute()) {
+            if (nameEnd - nameStart == name.size() && getName().equals(name)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    ByteString getName() {
+        return attributes.substring(nameStart, nameEnd);
+    }
+
+    /** Returns one of the {@link AttributeTypes}. */
+    int getType() {
+        return AttributeTypes.getType(getKind());
+    }
+
+    boolean isEmptyArray() {
+        return valueEnd - valueStart == EMPTY_ARRAY_BYTES && getKind() == Value.KindCase.STRING_LIST;
+    }
+
+    Value decodeValue() {
+        try {
+            return Value.parseFrom(attributes.substring(valueStart, valueEnd));
+        } catch (IOException exception) {
+            throw createFailure(exception);
+        }
+    }
+
+    private Value.KindCase getKind() {
+        return valueStart == valueEnd
+                ? Value.KindCase.KIND_NOT_SET
+                : Value.KindCase.forNumber(WireFormat.getTagFieldNumber(attributes.byteAt(valueStart)));
+    }
+
+    private static IllegalStateException createFailure(IOException cause) {
+        return new IllegalStateException("A row's attributes are not a serialized Attributes message", cause);
+    }
+}

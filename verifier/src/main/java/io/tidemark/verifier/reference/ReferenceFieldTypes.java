@@ -1,0 +1,69 @@
+package io.tidemark.verifier.reference;
+
+import io.tidemark.client.Filter;
+import io.tidemark.client.SearchRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the fields that a search names with the attributes of the live documents. */
+final class ReferenceFieldTypes {
+    private final List<String> unknownFields = new ArrayList<>();
+    private final List<String> mistypedFields = new ArrayList<>();
+    private final Map<String, Set<Class<?>>> operandTypes = new LinkedHashMap<>();
+
+    ReferenceFieldTypes(SearchRequest request, VersionTable.Snapshot snapshot) {
+        addFilter(request.filter());
+        if (request.sort() != null) {
+            addOperands(request.sort().field(), List.of());
+        }
+        if (request.facets() != null) {
+            request.facets().forEach(field -> addOperands(field, List.of()));
+        }
+        operandTypes.forEach((field, expectedTypes) -> {
+            Set<Class<?>> types = new HashSet<>();
+            for (int index = 0; index < snapshot.liveRows().length; index++) {
+                Object value = snapshot.getLiveVersion(index).attributes().get(field);
+                if (value != null) {
+                    types.add(value instanceof List ? String.class : value.getClass());
+                }
+            }
+            if (types.isEmpty()) {
+                unknownFields.add(field);
+            } else if (!expectedTypes.isEmpty() && Collections.disjoint(types, expectedTypes)) {
+                mistypedFields.add(field);
+            }
+        });
+    }
+
+    List<String> listUnknownFields() {
+        return unknownFields;
+    }
+
+    /** The search must be refused exactly if the result is not empty. */
+    List<String> listMistypedFields() {
+        return mistypedFields;
+    }
+
+    private void addFilter(@Nullable Filter filter) {
+        switch (filter) {
+            case null -> {}
+            case Filter.And and -> and.and().forEach(this::addFilter);
+            case Filter.Or or -> or.or().forEach(this::addFilter);
+            case Filter.Not not -> addFilter(not.not());
+            case Filter.Equal equal -> addOperands(equal.field(), List.of(equal.eq()));
+            case Filter.In in -> addOperands(in.field(), in.in());
+            case Filter.Range range -> addOperands(range.field(), List.of(0L));
+        }
+    }
+
+    private void addOperands(String field, List<Object> operands) {
+        Set<Class<?>> types = operandTypes.computeIfAbsent(field, _ -> new HashSet<>());
+        operands.forEach(operand -> types.add(operand.getClass()));
+    }
+}

@@ -52,6 +52,14 @@ class ClusterTest(unittest.TestCase):
     def setUp(self):
         self.client = self.open_client()
 
+    def test_reports_unknown_and_mistyped_filter_fields(self):
+        self.client.create_collection("notes")
+        self.client.write("notes", upserts=[{"id": "a", "text": "note", "attributes": {"private": "true"}}])
+        page = self.client.search("notes", "note", filter={"field": "privat", "eq": True}, timeout_ms=TIMEOUT_MS)
+        self.assertEqual(page["unknown_fields"], ["privat"])
+        with self.assertRaisesRegex(TidemarkError, "'private' with type boolean"):
+            self.client.search("notes", "note", filter={"field": "private", "eq": True}, timeout_ms=TIMEOUT_MS)
+
     def test_reads_its_merge_back(self):
         self.client.create_collection("tickets", analyzer="english")
         tickets = [{"id": name, "text": "😀 Charged twice", "attributes": {"new": True}} for name in "ab"]

@@ -89,11 +89,12 @@ class RequestParserTest {
 
     @Test
     void acceptsEachLimitAndRefusesOneMore() {
-        assertLimit(SEARCH, 1_024, count -> "{'query': '" + "a ".repeat(count) + "'}");
+        assertLimit(SEARCH, 256 << 10, count -> "{'query': '" + "a".repeat(count) + "'}");
+        assertLimit(SEARCH, 8_192, count -> "{'query': '" + joinElements(count, " w#") + "'}");
         assertLimit(
                 SEARCH, 32, depth -> wrapFilter("{'and': [".repeat(depth - 1) + "{'or': []}" + "]}".repeat(depth - 1)));
         assertLimit(SEARCH, 10_000, count -> wrapFilter("{'field': 'f', 'in': [" + joinElements(count, "#") + "]}"));
-        assertLimit(SEARCH, 1_024, count -> "{'exclusions': true, 'query': '" + "-a ".repeat(count) + "'}");
+        assertLimit(SEARCH, 8_192, count -> "{'exclusions': true, 'query': '" + joinElements(count, " -w#") + "'}");
         assertLimit(SEARCH, 16, count -> "{'query': 'a', 'facets': [" + joinElements(count, "'#'") + "]}");
         assertLimit(SEARCH, 1_536, count -> "{'query': 'a', 'vector': [" + joinElements(count, "#") + "]}");
         assertLimit(WRITE, 10_000, count -> "{'deletes': [" + joinElements(count, "'#'") + "]}");

@@ -24,8 +24,8 @@ public record Exchange<Q, R>(
         return matcher.find() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }
 
-    /** Returns the error code, or {@code ok}. */
+    /** Returns the error code, or {@code ok} for an answer. */
     public String getOutcome() {
-        return error == null ? "ok" : error.code();
+        return error == null || findTypeRefusalTs().isPresent() ? "ok" : error.code();
     }
 }

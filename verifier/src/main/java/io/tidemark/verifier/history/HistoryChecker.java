@@ -75,9 +75,7 @@ public final class HistoryChecker {
         boolean isRequestedExpiry = read.getOutcome().equals("cursor_expired")
                 && read.request() instanceof SearchRequest search
                 && search.cursorTtlMs() != null;
-        if (!isRequestedExpiry
-                && read.findTypeRefusalTs().isEmpty()
-                && !ALLOWED_READ_OUTCOMES.contains(read.getOutcome())) {
+        if (!isRequestedExpiry && !ALLOWED_READ_OUTCOMES.contains(read.getOutcome())) {
             String promise = read.getOutcome().endsWith("_expired") ? "P5" : "API";
             violations.add(promise + ": unexpected " + read.error() + " for " + read.request());
         }

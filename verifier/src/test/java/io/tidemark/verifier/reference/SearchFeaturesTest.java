@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
+import io.tidemark.client.Filter;
 import io.tidemark.client.Highlight;
 import io.tidemark.client.HighlightOptions;
 import io.tidemark.client.Hit;

@@ -6,6 +6,9 @@ import java.util.Locale;
 
 /** The readers that are assigned one partition in one lane. */
 public final class ReplicaSet {
+    /** A healthy replica can miss a shorter timeout. */
+    public static final long MIN_OUTAGE_NANOS = 100_000_000;
+
     private final Lane lane;
     private final int partition;
     private final TimestampWaiters waiters = new TimestampWaiters();
@@ -72,7 +75,7 @@ public final class ReplicaSet {
         long startNanos = System.nanoTime();
         boolean hasNoReplica = getServableTs(startNanos) == 0;
         waiters.awaitTimestamp(targetTs, timeoutNanos, () -> getServableTs(System.nanoTime()) >= targetTs);
-        if (hasNoReplica || System.nanoTime() - startNanos >= timeoutNanos) {
+        if (hasNoReplica || System.nanoTime() - startNanos >= Math.max(timeoutNanos, MIN_OUTAGE_NANOS)) {
             lastOutageNanos = System.nanoTime();
         }
     }

@@ -57,6 +57,7 @@ final class BatchRunner {
 
     void runBatch(List<Item> items, ApiKey key, long arrivalNanos, ServerResponse response) {
         if (!requestPermits.tryAcquire(items.size())) {
+            memoryBudget.recordContention();
             throw new TidemarkException(
                     ErrorCode.OVERLOADED, "This broker runs too many batched requests; retry, or add brokers");
         }
@@ -67,8 +68,11 @@ final class BatchRunner {
         }
         int pendingCount = items.size();
         try {
-            OutputStream output =
-                    new BufferedOutputStream(response.header(CONTENT_TYPE).outputStream(), BUFFER_BYTES);
+            OutputStream output = new BufferedOutputStream(
+                    ClientConnection.CURRENT
+                            .get()
+                            .monitorOutput(response.header(CONTENT_TYPE).outputStream()),
+                    BUFFER_BYTES);
             while (pendingCount > 0) {
                 // Every request ends by its own deadline.
                 Outcome outcome = Uninterruptibles.takeUninterruptibly(outcomes);

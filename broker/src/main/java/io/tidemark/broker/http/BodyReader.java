@@ -35,7 +35,8 @@ record BodyReader(ServerRequest request, Reservation memory) {
             return new byte[0];
         }
         memory.reserveBytes(BODY_MEMORY_FACTOR * declaredLength.orElse(CHUNKED_PREFIX_BYTES));
-        try (InputStream input = request.content().inputStream()) {
+        try (InputStream input =
+                ClientConnection.CURRENT.get().monitorInput(request.content().inputStream())) {
             return declaredLength.isPresent()
                     ? readDeclaredBody(input, (int) declaredLength.getAsLong())
                     : readChunkedBody(input);

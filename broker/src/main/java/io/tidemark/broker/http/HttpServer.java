@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.helidon.common.tls.Tls;
 import io.helidon.http.DirectHandler;
 import io.helidon.http.DirectHandler.EventType;
@@ -7,6 +8,7 @@ import io.helidon.http.DirectHandler.TransportResponse;
 import io.helidon.http.ServerResponseHeaders;
 import io.helidon.http.Status;
 import io.helidon.webserver.WebServer;
+import io.helidon.webserver.WebServerConfig;
 import io.helidon.webserver.http.DirectHandlers;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
@@ -19,13 +21,21 @@ import io.tidemark.security.NodeCredentials;
 import io.tidemark.security.TlsIdentity;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The Helidon listener. */
 public final class HttpServer implements AutoCloseable {
@@ -38,14 +48,31 @@ public final class HttpServer implements AutoCloseable {
     private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
     /** Referenced so that its level is not lost to garbage collection. */
-    private static final Logger HELIDON_LOGGER = Logger.getLogger("io.helidon");
+    private static final java.util.logging.Logger HELIDON_LOGGER = java.util.logging.Logger.getLogger("io.helidon");
 
-    private final WebServer server;
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
+
     private final RequestDispatcher dispatcher;
+    private final Supplier<WebServerConfig.Builder> configuration;
+    private final InetSocketAddress address;
+    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("http-monitor").daemon().factory());
+    private volatile WebServer server;
 
-    private HttpServer(WebServer server, RequestDispatcher dispatcher) {
+    @SuppressWarnings("FutureReturnValueIgnored") // close() ends the tasks.
+    private HttpServer(
+            RequestDispatcher dispatcher,
+            Supplier<WebServerConfig.Builder> configuration,
+            InetSocketAddress requestedAddress,
+            ConnectionMonitor monitor)
+            throws IOException {
         this.dispatcher = dispatcher;
-        this.server = server;
+        this.configuration = configuration;
+        server = startListener(requestedAddress);
+        address = new InetSocketAddress(requestedAddress.getAddress(), server.port());
+        long intervalMs = ConnectionMonitor.CHECK_INTERVAL_MS;
+        scheduler.scheduleWithFixedDelay(monitor::checkConnections, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+        scheduler.scheduleWithFixedDelay(this::reopenClosedPort, 0, 1, TimeUnit.SECONDS);
     }
 
     /** Serves HTTPS if there are {@code credentials}. */
@@ -57,45 +84,75 @@ public final class HttpServer implements AutoCloseable {
             BrokerMetrics metrics)
             throws IOException {
         HELIDON_LOGGER.setLevel(Level.WARNING);
-        String host = config.host();
-        int port = config.httpPort();
-        InetAddress address = ListenAddress.resolveHost(host, credentials != null);
+        InetAddress address = ListenAddress.resolveHost(config.host(), credentials != null);
+        MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, MAX_MEMORY_WAIT);
+        int maxConnectionCount = getMaxConnectionCount();
+        ConnectionMonitor monitor = new ConnectionMonitor(maxConnectionCount, memoryBudget::pollContention);
         RequestDispatcher dispatcher = new RequestDispatcher(
-                endpoints,
-                authenticator,
-                new BrowserGuard(credentials == null),
-                new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, MAX_MEMORY_WAIT),
-                metrics);
+                endpoints, authenticator, new BrowserGuard(credentials == null), memoryBudget, metrics);
         DirectHandlers.Builder protocolErrorHandlers = DirectHandlers.builder();
         for (EventType type : EventType.values()) {
             protocolErrorHandlers.addHandler(type, HttpServer::describeProtocolError);
         }
-        WebServer server = WebServer.builder()
-                .address(address)
-                .port(port)
+        Supplier<WebServerConfig.Builder> configuration = () -> WebServer.builder()
+                .protocolsDiscoverServices(false)
+                .addConnectionSelector(monitor)
                 .update(builder -> {
                     if (credentials != null) {
                         builder.tls(createTls(credentials.getApiIdentity()));
                     }
                 })
                 .backlog(ACCEPT_BACKLOG)
-                .maxTcpConnections(MAX_CONNECTION_COUNT)
+                .maxTcpConnections(maxConnectionCount)
                 .maxPayloadSize(MAX_DISCARDED_BYTES)
                 .connectionOptions(options -> options.tcpNoDelay(true))
                 .directHandlers(protocolErrorHandlers.build())
                 .shutdownHook(false)
                 .shutdownGracePeriod(SHUTDOWN_TIMEOUT)
-                .routing(routing -> routing.any(dispatcher))
+                .routing(routing -> routing.any(dispatcher));
+        return new HttpServer(dispatcher, configuration, new InetSocketAddress(address, config.httpPort()), monitor);
+    }
+
+    /** Clients get at most half of the file descriptors; connections to other nodes need the rest. */
+    private static int getMaxConnectionCount() {
+        long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        return (int) Math.min(MAX_CONNECTION_COUNT, descriptorCount / 2);
+    }
+
+    private WebServer startListener(InetSocketAddress listenAddress) throws IOException {
+        String message = "Cannot listen on " + listenAddress.getHostString() + ":" + listenAddress.getPort()
+                + "; choose a free port";
+        WebServer listener = configuration
+                .get()
+                .address(listenAddress.getAddress())
+                .port(listenAddress.getPort())
                 .build();
         try {
-            server.start();
+            listener.start();
         } catch (RuntimeException e) {
-            throw new IOException("Cannot listen on " + host + ":" + port + "; choose a free port", e);
+            throw new IOException(message, e);
         }
-        if (!server.isRunning()) {
-            throw new IOException("Cannot listen on " + host + ":" + port + "; choose a free port");
+        if (!listener.isRunning()) {
+            throw new IOException(message);
         }
-        return new HttpServer(server, dispatcher);
+        return listener;
+    }
+
+    /** Helidon closes its port after one failed {@code accept}, without a callback, and still reports that it runs. */
+    private void reopenClosedPort() {
+        try {
+            new ServerSocket(address.getPort(), 1, address.getAddress()).close();
+        } catch (IOException _) {
+            // The listener has the port, or there is no free file descriptor yet.
+            return;
+        }
+        try {
+            server = startListener(address);
+            LOGGER.warn("Reopened {} after a failed accept", address);
+        } catch (IOException | RuntimeException e) {
+            LOGGER.warn("Cannot reopen {} after a failed accept; retrying", address, e);
+        }
     }
 
     private static Tls createTls(TlsIdentity identity) {
@@ -107,7 +164,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     public int getPort() {
-        return server.port();
+        return address.getPort();
     }
 
     /** From now on {@code /readyz} fails, and each response closes its connection. */
@@ -117,6 +174,7 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     public void close() {
+        scheduler.close();
         server.stop();
     }
 

@@ -77,6 +77,16 @@ final class RequestDispatcher implements Handler {
 
     @Override
     public void handle(ServerRequest request, ServerResponse response) {
+        ClientConnection connection = ClientConnection.CURRENT.get();
+        connection.enterState(ClientConnection.State.PROCESSING);
+        try {
+            dispatchRequest(request, response);
+        } finally {
+            connection.enterState(ClientConnection.State.IDLE);
+        }
+    }
+
+    private void dispatchRequest(ServerRequest request, ServerResponse response) {
         long arrivalNanos = System.nanoTime();
         String operation = UNROUTED_OPERATION;
         try (Reservation memory = memoryBudget.openReservation()) {
@@ -177,7 +187,7 @@ final class RequestDispatcher implements Handler {
         if (request.prologue().method().equals(Method.HEAD)) {
             response.send();
         } else {
-            response.send(route.content().get());
+            ResponseStream.sendBytes(response, route.content().get());
         }
     }
 

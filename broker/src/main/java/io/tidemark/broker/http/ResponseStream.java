@@ -4,6 +4,7 @@ import io.helidon.webserver.http.ServerResponse;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,8 @@ final class ResponseStream extends OutputStream {
     public void write(byte[] bytes, int offset, int length) throws IOException {
         if (chunkedOutput == null && size + length > MAX_BUFFER_BYTES) {
             // Each write is a system call and a TCP segment, and the JSON generator's writes are small.
-            chunkedOutput = new BufferedOutputStream(response.outputStream(), MAX_BUFFER_BYTES);
+            chunkedOutput = new BufferedOutputStream(
+                    ClientConnection.CURRENT.get().monitorOutput(response.outputStream()), MAX_BUFFER_BYTES);
             chunkedOutput.write(buffer, 0, size);
         }
         if (chunkedOutput != null) {
@@ -48,7 +50,22 @@ final class ResponseStream extends OutputStream {
         if (chunkedOutput != null) {
             chunkedOutput.close();
         } else {
-            response.send(buffer, 0, size);
+            sendBytes(response, buffer, size);
+        }
+    }
+
+    static void sendBytes(ServerResponse response, byte[] body) {
+        sendBytes(response, body, body.length);
+    }
+
+    private static void sendBytes(ServerResponse response, byte[] bytes, int length) {
+        try {
+            ClientConnection.CURRENT.get().runTransfer(() -> {
+                response.send(bytes, 0, length);
+                return length;
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

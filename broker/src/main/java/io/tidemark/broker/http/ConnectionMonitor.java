@@ -1,0 +1,129 @@
+package io.tidemark.broker.http;
+
+import io.helidon.common.buffers.BufferData;
+import io.helidon.common.concurrency.limits.Limit;
+import io.helidon.webserver.ConnectionContext;
+import io.helidon.webserver.http1.Http1Config;
+import io.helidon.webserver.http1.Http1ConnectionSelector;
+import io.helidon.webserver.spi.ServerConnection;
+import io.helidon.webserver.spi.ServerConnectionSelector;
+import io.tidemark.broker.http.ClientConnection.State;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Disconnects stalled clients, because Helidon's socket reads and writes have no timeout. A slow client is disconnected
+ * only while others need its memory or its connection. Time is counted in checks, so a pause of the broker is not charged
+ * to its clients. See journal/stalled-clients.md.
+ */
+final class ConnectionMonitor implements ServerConnectionSelector {
+    static final long CHECK_INTERVAL_MS = 100;
+
+    private static final long TRANSFER_TIMEOUT_MS = 60_000;
+    private static final long IDLE_TIMEOUT_MS = 300_000;
+    private static final long MIN_CONTENDED_BYTES_PER_MS = 256;
+    /** How far a transfer may fall behind {@link #MIN_CONTENDED_BYTES_PER_MS}; half of a read's default timeout. */
+    private static final long MAX_CONTENDED_LAG_MS = 500;
+
+    private static final int SPARE_CONNECTION_DIVISOR = 8;
+
+    private final ServerConnectionSelector http1 =
+            Http1ConnectionSelector.builder().config(Http1Config.create()).build();
+    private final Set<Progress> connections = ConcurrentHashMap.newKeySet();
+    private final int maxConnectionCount;
+    private final BooleanSupplier contentionPoll;
+
+    /** @param contentionPoll tells whether a request has lacked memory since its last call */
+    ConnectionMonitor(int maxConnectionCount, BooleanSupplier contentionPoll) {
+        this.maxConnectionCount = maxConnectionCount;
+        this.contentionPoll = contentionPoll;
+    }
+
+    /** One thread calls this every {@link #CHECK_INTERVAL_MS}. */
+    void checkConnections() {
+        boolean isContended = contentionPoll.getAsBoolean();
+        connections.forEach(progress -> progress.checkProgress(isContended));
+        int excessCount = connections.size() - (maxConnectionCount - maxConnectionCount / SPARE_CONNECTION_DIVISOR);
+        if (excessCount > 0) {
+            connections.stream()
+                    .filter(progress -> progress.silenceMs > 0)
+                    .sorted(Comparator.comparingLong(progress -> -progress.silenceMs))
+                    .limit(excessCount)
+                    .forEach(progress -> progress.connection.closeInState(progress.state));
+        }
+    }
+
+    private static final class Progress {
+        final ClientConnection connection = new ClientConnection();
+        State state = State.PROCESSING;
+        long transferredBytes;
+        long silenceMs;
+        long lagMs;
+
+        void checkProgress(boolean isContended) {
+            State previousState = state;
+            state = connection.getState();
+            long newBytes = connection.getTransferredBytes() - transferredBytes;
+            transferredBytes += newBytes;
+            boolean isSilent = newBytes == 0 && state == previousState && state != State.PROCESSING;
+            silenceMs = isSilent ? silenceMs + CHECK_INTERVAL_MS : 0;
+            lagMs = state == State.TRANSFERRING
+                    ? Math.max(0, lagMs + CHECK_INTERVAL_MS - newBytes / MIN_CONTENDED_BYTES_PER_MS)
+                    : 0;
+            if (silenceMs >= (state == State.IDLE ? IDLE_TIMEOUT_MS : TRANSFER_TIMEOUT_MS)
+                    || (isContended && lagMs >= MAX_CONTENDED_LAG_MS)) {
+                connection.closeInState(state);
+            }
+        }
+    }
+
+    @Override
+    public ServerConnection connection(ConnectionContext context) {
+        ServerConnection delegate = http1.connection(context);
+        return new ServerConnection() {
+            @Override
+            public void handle(Limit limit) throws InterruptedException {
+                Progress progress = new Progress();
+                connections.add(progress);
+                try {
+                    ScopedValue.where(ClientConnection.CURRENT, progress.connection)
+                            .call(() -> {
+                                delegate.handle(limit);
+                                return true;
+                            });
+                } finally {
+                    connections.remove(progress);
+                }
+            }
+
+            // Turns off Helidon's idle timeout, which also ends a transfer that is making progress.
+            @Override
+            public Duration idleTime() {
+                return Duration.ZERO;
+            }
+
+            @Override
+            public void close(boolean interrupt) {
+                delegate.close(interrupt);
+            }
+        };
+    }
+
+    @Override
+    public int bytesToIdentifyConnection() {
+        return http1.bytesToIdentifyConnection();
+    }
+
+    @Override
+    public Support supports(BufferData data) {
+        return http1.supports(data);
+    }
+
+    @Override
+    public Set<String> supportedApplicationProtocols() {
+        return http1.supportedApplicationProtocols();
+    }
+}

@@ -12,6 +12,7 @@ import io.tidemark.verifier.VerificationReport;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -48,12 +49,16 @@ class FaultTest {
                 return true;
             });
             Thread.ofPlatform().daemon().start(faults);
+            List<VerificationReport> reports = new ArrayList<>();
             for (long seed = 1; !faults.isDone(); seed++) {
                 VerificationReport report = new Verification(
                                 cluster.getBrokers(), Duration.ofSeconds(30), 2, 2, seed, List.of())
                         .verifyCluster(Writer.nullWriter());
                 assertThat(report.violations()).isEmpty();
+                reports.add(report);
             }
+            assertThat(VerificationReport.checkAvailability(reports, VerificationReport.DEFAULT_MIN_SUCCESS_PERCENT))
+                    .isEmpty();
             // Throws if a node did not rejoin.
             faults.get();
         }

@@ -5,6 +5,7 @@ import io.tidemark.verifier.history.History;
 import io.tidemark.verifier.history.HistoryChecker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -21,10 +22,19 @@ public record VerificationReport(
         List<String> violations,
         Map<String, Long> writeOutcomes,
         Map<String, Long> readOutcomes,
+        Map<String, Availability> availability,
         int collectionCount,
         List<Gap> writeGaps,
         List<Gap> readGaps) {
+    public static final int DEFAULT_MIN_SUCCESS_PERCENT = 80;
+
     private static final long MIN_GAP_NANOS = 500_000_000;
+
+    public record Availability(long successCount, long requestCount) {
+        Availability add(Availability other) {
+            return new Availability(successCount + other.successCount, requestCount + other.requestCount);
+        }
+    }
 
     public record Gap(long startEpochMs, long durationMs) {}
 
@@ -36,9 +46,41 @@ public record VerificationReport(
                         .toList(),
                 countOutcomes(histories.stream().flatMap(history -> history.writes().stream())),
                 countOutcomes(histories.stream().flatMap(History::streamReads)),
+                new TreeMap<>(Map.of(
+                        "writes", countSuccesses(histories.stream().flatMap(history -> history.writes().stream())),
+                        "reads", countSuccesses(histories.stream().flatMap(History::streamReads)),
+                        "searches",
+                                countSuccesses(histories.stream()
+                                        .flatMap(history -> history.searches().stream())
+                                        .flatMap(List::stream)))),
                 histories.size(),
                 findGaps(histories.getFirst().writes().stream(), stopNanos),
                 findGaps(histories.getFirst().streamReads(), stopNanos));
+    }
+
+    /**
+     * Describes each kind of request of which less than {@code minSuccessPercent} succeeded in {@code reports} together.
+     * A cluster that refuses everything violates no promise, so a run without answers proves nothing.
+     */
+    public static List<String> checkAvailability(List<VerificationReport> reports, int minSuccessPercent) {
+        Map<String, Availability> totals = new TreeMap<>();
+        reports.forEach(report ->
+                report.availability().forEach((kind, counts) -> totals.merge(kind, counts, Availability::add)));
+        List<String> failures = new ArrayList<>();
+        totals.forEach((kind, counts) -> {
+            if (100 * counts.successCount() < minSuccessPercent * Math.max(1, counts.requestCount())) {
+                failures.add("Only %d of %d %s succeeded; at least %d%% must"
+                        .formatted(counts.successCount(), counts.requestCount(), kind, minSuccessPercent));
+            }
+        });
+        return failures;
+    }
+
+    private static Availability countSuccesses(Stream<? extends Exchange<?, ?>> exchanges) {
+        LongSummaryStatistics successes = exchanges
+                .mapToLong(exchange -> exchange.error() == null ? 1 : 0)
+                .summaryStatistics();
+        return new Availability(successes.getSum(), successes.getCount());
     }
 
     private static Map<String, Long> countOutcomes(Stream<? extends Exchange<?, ?>> exchanges) {

@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
         name = "verify",
         description = {
             "Sends writes and searches to temporary collections, and checks every response against the promises.",
-            "Prints a JSON report as its last line, and exits with 1 after a violation."
+            "Prints a JSON report as its last line, and exits with 1 after a violation or if too few requests succeed."
         })
 public final class VerifyCommand implements Callable<Integer> {
     private static final int MAX_PRINTED_VIOLATION_COUNT = 20;
@@ -39,6 +39,11 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Option(names = "--searchers", description = "Concurrent searchers. Default: ${DEFAULT-VALUE}.")
     private int searcherCount = 4;
+
+    @Option(
+            names = "--min-success-percent",
+            description = "Of the writes, of the reads and of the searches. Default: ${DEFAULT-VALUE}.")
+    private int minSuccessPercent = VerificationReport.DEFAULT_MIN_SUCCESS_PERCENT;
 
     @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
@@ -60,6 +65,10 @@ public final class VerifyCommand implements Callable<Integer> {
         if (durationSeconds < 1 || writerCount < 1 || searcherCount < 1) {
             throw new IllegalArgumentException("--seconds, --writers and --searchers must be at least 1");
         }
+        if (minSuccessPercent < 1 || minSuccessPercent > 100) {
+            throw new IllegalArgumentException(
+                    "--min-success-percent must be from 1 to 100, but is " + minSuccessPercent);
+        }
         List<String> texts = textFile == null ? List.of() : readTexts(textFile);
         Verification verification = new Verification(
                 brokers.getBrokers(), Duration.ofSeconds(durationSeconds), writerCount, searcherCount, seed, texts);
@@ -68,13 +77,15 @@ public final class VerifyCommand implements Callable<Integer> {
             report = verification.verifyCluster(brokers.addCredentials(ClientOptions.NO_RETRIES), output);
         }
         report.violations().stream().limit(MAX_PRINTED_VIOLATION_COUNT).forEach(System.err::println);
+        List<String> availabilityFailures = VerificationReport.checkAvailability(List.of(report), minSuccessPercent);
+        availabilityFailures.forEach(System.err::println);
         System.out.println(Json.MAPPER
                 .valueToTree(report)
                 .asObject()
                 .without("violations")
                 .asObject()
                 .put("violation_count", report.violations().size()));
-        return report.violations().isEmpty() ? 0 : 1;
+        return report.violations().isEmpty() && availabilityFailures.isEmpty() ? 0 : 1;
     }
 
     private static List<String> readTexts(Path file) throws IOException {

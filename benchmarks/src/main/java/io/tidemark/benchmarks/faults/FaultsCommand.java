@@ -127,7 +127,14 @@ public final class FaultsCommand implements Callable<Integer> {
             }
             List<VerificationReport> reports = verification.get();
             output.println(Json.MAPPER.writeValueAsString(new Result(rate, trials, reports)));
-            return reports.stream().allMatch(report -> report.violations().isEmpty()) ? 0 : 1;
+            List<String> availabilityFailures =
+                    VerificationReport.checkAvailability(reports, VerificationReport.DEFAULT_MIN_SUCCESS_PERCENT);
+            availabilityFailures.forEach(System.err::println);
+            return availabilityFailures.isEmpty()
+                            && reports.stream()
+                                    .allMatch(report -> report.violations().isEmpty())
+                    ? 0
+                    : 1;
         }
     }
 

@@ -10,10 +10,13 @@ import io.tidemark.cli.importer.CollectionImport;
 import io.tidemark.cli.importer.ColumnMapping;
 import io.tidemark.cli.importer.DocumentReader;
 import io.tidemark.cli.importer.FeedColumns;
+import io.tidemark.cli.importer.ImportCounts;
 import io.tidemark.cli.importer.ImportException;
 import io.tidemark.cli.importer.ImportInput;
+import io.tidemark.cli.importer.Quoting;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.StoredDocument;
@@ -43,6 +46,8 @@ import picocli.CommandLine.Spec;
         sortOptions = false)
 public final class ImportCommand implements Callable<Integer> {
     private static final int MAX_CONCURRENCY = 64;
+    /** Minutes of retries, as for the writes. */
+    private static final int VERSION_READ_ATTEMPT_COUNT = 300;
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -103,6 +108,13 @@ public final class ImportCommand implements Callable<Integer> {
     private Charset charset = StandardCharsets.UTF_8;
 
     @Option(
+            names = "--quoting",
+            paramLabel = "RULE",
+            description =
+                    "Of CSV cells: rfc4180; none, if quotes are text; or checked (default), which refuses an ambiguous cell.")
+    private Quoting quoting = Quoting.CHECKED;
+
+    @Option(
             names = "--batch-size",
             paramLabel = "COUNT",
             description = "Documents in one write. Default: ${DEFAULT-VALUE}.")
@@ -142,7 +154,7 @@ public final class ImportCommand implements Callable<Integer> {
                 attributes.stream().map(AttributeColumn::parseOption).toList(),
                 ignoredColumns,
                 new FeedColumns(versionColumn, vectorColumn, deletedColumn));
-        DocumentReader reader = new DocumentReader(mapping, charset);
+        DocumentReader reader = new DocumentReader(mapping, charset, quoting);
         reader.checkIgnoredColumns(inputs);
         CollectionImport.Options options = new CollectionImport.Options(
                 collection,
@@ -150,38 +162,42 @@ public final class ImportCommand implements Callable<Integer> {
                 vectorColumn != null,
                 checkpointFile);
         PrintWriter errors = spec.commandLine().getErr();
-        try (TidemarkClient client = brokers.createInteractiveClient()) {
+        try (TidemarkClient client = brokers.createInteractiveClient();
+                TidemarkClient versionClient =
+                        brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(VERSION_READ_ATTEMPT_COUNT));
+                ImportCounts counts = new ImportCounts()) {
             BatchWriter writer = new BatchWriter(
                     request -> client.write(collection, request),
-                    (id, snapshotTs) -> readVersion(client, id, snapshotTs),
+                    (ids, snapshotTs) -> readVersions(versionClient, ids, snapshotTs),
                     Uninterruptibles::sleepUninterruptibly,
+                    counts,
                     batchSize,
                     concurrency);
             Stopwatch stopwatch = Stopwatch.createStarted();
             try (CollectionImport target = new CollectionImport(client, options, writer, errors::println)) {
-                writeFiles(inputs, reader, target, writer);
+                writeFiles(inputs, reader, target, writer, counts);
                 target.finishImport();
             }
+            ImportCounts.Summary summary = counts.summarizeRows();
             spec.commandLine()
                     .getOut()
                     .printf(
                             Locale.ROOT,
                             "Imported %,d documents into '%s' in %.1f s (last commit_ts %d)%n",
-                            writer.getCommittedRowCount(),
+                            summary.documentCount(),
                             collection,
                             stopwatch.elapsed().toMillis() / 1e3,
                             writer.getLastCommitTs());
+            summary.describeOtherRows().forEach(spec.commandLine().getOut()::println);
         }
     }
 
-    private @Nullable Long readVersion(TidemarkClient client, String id, long snapshotTs) {
-        GetRequest request = GetRequest.of(List.of(id))
+    private List<StoredDocument> readVersions(TidemarkClient client, List<String> ids, long snapshotTs) {
+        GetRequest request = GetRequest.of(ids)
                 .withSnapshotTs(snapshotTs)
                 .withFields(List.of())
                 .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
-        List<StoredDocument> documents =
-                client.getDocuments(collection, request).documents();
-        return documents.isEmpty() ? null : documents.getFirst().version();
+        return client.getDocuments(collection, request).documents();
     }
 
     private void checkRange(String option, int value, int maximum) {
@@ -192,10 +208,14 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private void writeFiles(
-            List<ImportInput> inputs, DocumentReader reader, CollectionImport target, BatchWriter writer)
+            List<ImportInput> inputs,
+            DocumentReader reader,
+            CollectionImport target,
+            BatchWriter writer,
+            ImportCounts counts)
             throws IOException {
         PrintWriter errors = spec.commandLine().getErr();
-        try (ProgressReporter _ = new ProgressReporter(errors, writer::getCommittedRowCount)) {
+        try (ProgressReporter _ = new ProgressReporter(errors, counts::getRowCount)) {
             try {
                 for (ImportInput input : inputs) {
                     reader.readOperations(input.getName(), input.openStream(), target);
@@ -208,7 +228,7 @@ public final class ImportCommand implements Callable<Integer> {
             errors.printf(
                     Locale.ROOT,
                     "Stopped after %,d documents. It is safe to repeat the import.%n",
-                    writer.getCommittedRowCount());
+                    counts.summarizeRows().documentCount());
             throw failure;
         }
     }

@@ -14,6 +14,7 @@ import io.tidemark.client.Json;
 import io.tidemark.client.Patch;
 import io.tidemark.client.ScanRequest;
 import io.tidemark.client.ScanResponse;
+import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
@@ -266,6 +267,77 @@ class ClientCommandsTest {
         assertThat(steps.get(1)).contains("t-02", "t-03", "t-04");
         assertThat(steps.get(5)).contains("merged with the duplicate").doesNotContain("t-03", "t-04");
         assertThat(steps.get(6).substring(steps.get(6).indexOf("search"))).isSubstringOf(steps.get(1));
+    }
+
+    @Test
+    void importCountsDocumentsByTheirEffect() throws IOException {
+        Path file = Files.writeString(directory.resolve("revisions.csv"), """
+                id,text,revision,deleted
+                a,first,1,false
+                b,second,1,false
+                a,third,2,false
+                b,,2,true
+                c,fourth,5,false
+                c,outdated,4,false
+                """);
+        String[] arguments = {
+            "--collection=revisions",
+            "--version-column=revision",
+            "--deleted-column=deleted",
+            "--batch-size=1",
+            file.toString()
+        };
+        assertThat(runCommand("import", arguments).requireSuccess())
+                .contains("Imported 2 documents", "Delete rows: 1", "the same id: 2", "a higher version: 1");
+        assertThat(runCommand("import", arguments).requireSuccess())
+                .contains("Imported 0 documents", "a higher version: 5");
+    }
+
+    @Test
+    void importRefusesQuotesThatCouldEncloseRows() throws IOException {
+        String file = Files.writeString(
+                        directory.resolve("unquoted.tsv"),
+                        "id\ttext\n1\t\"Pay now is missing\n2\tScreen is 27\"\n3\tLeak\n")
+                .toString();
+        CommandResult refusal = runCommand("import", "--collection=unquoted", file);
+        assertThat(refusal.exitStatus()).isOne();
+        assertThat(refusal.errors()).contains("unquoted.tsv:2", "--quoting none");
+        assertThat(runCommand("import", "--collection=unquoted", "--quoting=none", file)
+                        .requireSuccess())
+                .contains("Imported 3 documents");
+        assertThat(runCommand("import", "--collection=quoted", "--quoting=rfc4180", file)
+                        .requireSuccess())
+                .contains("Imported 2 documents");
+        Path multiline =
+                Files.writeString(directory.resolve("multiline.tsv"), "id\ttext\n1\t\"Hello,\n\nit leaks\n\"\n");
+        assertThat(runCommand("import", "--collection=quoted", multiline.toString())
+                        .requireSuccess())
+                .contains("Imported 1 documents");
+    }
+
+    @Test
+    void aSnapshotOfADroppedCollectionIsNotExportedAsEmpty() {
+        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
+            client.createCollection("recreated");
+            long commitTs = client.write("recreated", WriteRequest.ofUpserts(List.of(new Document("a", "refund"))));
+            client.deleteCollection("recreated");
+            client.createCollection("recreated");
+            Path file = directory.resolve("recreated.ndjson");
+            CommandResult result =
+                    runCommand("export", "--collection=recreated", "--snapshot-ts=" + commitTs, file.toString());
+            assertThat(result.exitStatus()).isOne();
+            assertThat(result.errors()).contains("was dropped");
+            assertThat(file).doesNotExist();
+
+            client.createCollection("created-later");
+            assertThat(client.search(
+                                    "created-later",
+                                    SearchRequest.of("refund")
+                                            .withSnapshotTs(commitTs)
+                                            .withTimeoutMs(30_000))
+                            .hits())
+                    .isEmpty();
+        }
     }
 
     private static CommandResult runSearch(String... arguments) {

@@ -79,6 +79,10 @@ class DocumentationExamplesTest {
     @MethodSource("listPagesWithExamples")
     void runsTheExamplesOf(String page) throws Exception {
         String text = Files.readString(ROOT.resolve(page));
+        if (page.equals("README.md")) {
+            // A new user continues with the tutorial on the same cluster.
+            text += Files.readString(ROOT.resolve("docs/tutorial.md"));
+        }
         if (System.getenv("CI") == null) {
             assumeThat(runScript("command -v curl && python3 -c 'import sys; sys.exit(sys.version_info < (3, 11))'"))
                     .as("the examples need curl and Python 3.11")

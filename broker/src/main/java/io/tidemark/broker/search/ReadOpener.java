@@ -12,9 +12,9 @@ import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.fanout.FanOut;
 import io.tidemark.broker.fanout.ReaderPool;
+import io.tidemark.broker.fanout.ReplicaSet;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.snapshot.SnapshotSelector;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
@@ -22,9 +22,6 @@ import java.util.function.Supplier;
 
 /** The steps that every read starts with: find the collection, select a snapshot, and pass admission control. */
 public final class ReadOpener {
-    /** A read that has waited less can still be on time. */
-    private static final long MIN_OUTAGE_WAIT_NANOS = Duration.ofMillis(100).toNanos();
-
     private final ClusterView view;
     private final CollectionService collections;
     private final SnapshotSelector selector;
@@ -81,6 +78,12 @@ public final class ReadOpener {
             if (view.isCollectionDropped(collection.getId())) {
                 continue;
             }
+            if (snapshotTs < collection.getPredecessorDroppedTs()) {
+                throw new TidemarkException(
+                        ErrorCode.SNAPSHOT_EXPIRED,
+                        "Collection '" + name + "' was dropped after snapshot_ts " + snapshotTs
+                                + " and created again; read the new one at " + collection.getCreatedTs() + " or later");
+            }
             Permit permit = acquirePermit(partitions, deadline);
             FanOut fanOut = new FanOut(readers, collection.getId(), snapshotTs, deadline, permit::releaseEarly);
             return new SnapshotRead(collection, partitions, view.getPartitionCount(), fanOut, permit);
@@ -89,7 +92,7 @@ public final class ReadOpener {
 
     private Permit acquirePermit(BitSet partitions, Deadline deadline) {
         try {
-            boolean isResumed = System.nanoTime() - deadline.arrivalNanos() > MIN_OUTAGE_WAIT_NANOS
+            boolean isResumed = System.nanoTime() - deadline.arrivalNanos() > ReplicaSet.MIN_OUTAGE_NANOS
                     && !readers.listOutages(partitions, deadline).isEmpty();
             return isResumed ? admission.acquirePermitAfterOutage(deadline) : admission.acquirePermit(deadline);
         } catch (TidemarkException e) {

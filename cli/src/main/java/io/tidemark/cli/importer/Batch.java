@@ -36,6 +36,10 @@ final class Batch {
         return rowCount;
     }
 
+    List<Operation> listOperations() {
+        return List.copyOf(operations.values());
+    }
+
     long getCharacterCount() {
         return characterCount;
     }

@@ -1,6 +1,9 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.collect.Maps;
 import io.tidemark.client.ApiError;
+import io.tidemark.client.Document;
+import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.time.Duration;
@@ -8,6 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,9 +39,8 @@ public final class BatchWriter {
     }
 
     public interface VersionReader {
-        /** Returns null if the id has no live document at {@code snapshotTs}, or no version. */
-        @Nullable
-        Long readVersion(String id, long snapshotTs);
+        /** Returns the live documents of {@code ids}, which need only their versions and commit timestamps. */
+        List<StoredDocument> readVersions(List<String> ids, long snapshotTs);
     }
 
     private final ToLongFunction<WriteRequest> writeRequest;
@@ -45,7 +48,7 @@ public final class BatchWriter {
     private final Sleeper sleeper;
     private final int batchSize;
     private final List<BatchQueue> queues;
-    private final AtomicLong committedRowCount = new AtomicLong();
+    private final ImportCounts counts;
     private final AtomicLong lastCommitTs = new AtomicLong();
     /** The starts of the batches that have not committed. */
     private final NavigableMap<Long, InputPosition> pendingStarts = new ConcurrentSkipListMap<>();
@@ -57,10 +60,12 @@ public final class BatchWriter {
             ToLongFunction<WriteRequest> writeRequest,
             VersionReader versionReader,
             Sleeper sleeper,
+            ImportCounts counts,
             int batchSize,
             int concurrency) {
         this.writeRequest = writeRequest;
         this.versionReader = versionReader;
+        this.counts = counts;
         this.sleeper = sleeper;
         this.batchSize = batchSize;
         this.queues = Stream.generate(BatchQueue::new).limit(concurrency).toList();
@@ -98,45 +103,60 @@ public final class BatchWriter {
         queues.forEach(BatchQueue::awaitBatch);
     }
 
-    public long getCommittedRowCount() {
-        return committedRowCount.get();
-    }
-
     /** Returns 0 until a batch commits. */
     public long getLastCommitTs() {
         return lastCommitTs.get();
     }
 
     private void commitBatch(Batch batch) {
-        long commitTs = 0;
-        for (WriteRequest request : batch.createRequests()) {
-            if (patchesNewerVersion(batch, request, commitTs)) {
-                continue;
+        List<WriteRequest> requests = batch.createRequests();
+        Commit commit = commitRequest(requests.getFirst(), batch);
+        List<String> versionedIds = batch.listOperations().stream()
+                .map(Operation::document)
+                .filter(document -> document.version() != null)
+                .map(Document::id)
+                .toList();
+        Map<String, StoredDocument> storedById = Maps.uniqueIndex(
+                versionedIds.isEmpty() ? List.of() : versionReader.readVersions(versionedIds, commit.ts()),
+                StoredDocument::id);
+        for (WriteRequest request : requests.subList(1, requests.size())) {
+            // A patch has no version, so it would apply even though a higher version made the upsert before it void.
+            String id = request.patches().getFirst().id();
+            StoredDocument stored = storedById.get(id);
+            if (Objects.equals(batch.getVersion(id), stored == null ? null : stored.version())) {
+                commitRequest(request, batch);
             }
-            commitTs = commitRequest(
-                    request.withTimeoutMs(WRITE_TIMEOUT_MS), "the batch that starts at " + batch.getFirstLocation());
-            lastCommitTs.accumulateAndGet(commitTs, Math::max);
         }
-        committedRowCount.addAndGet(batch.getRowCount());
+        counts.addBatch(
+                batch,
+                batch.listOperations().stream()
+                        .filter(operation -> commit.hasApplied(
+                                operation, storedById.get(operation.document().id())))
+                        .toList());
         pendingStarts.remove(batch.getStart().rowCount());
     }
 
-    /** A patch has no version, so it would apply even though a higher version made the upsert before it void. */
-    private boolean patchesNewerVersion(Batch batch, WriteRequest request, long snapshotTs) {
-        return request.patches().stream().anyMatch(patch -> {
-            Long version = batch.getVersion(patch.id());
-            return version != null && !version.equals(versionReader.readVersion(patch.id(), snapshotTs));
-        });
+    /** @param followsUnknownAttempt whether an earlier attempt may have committed the same request */
+    private record Commit(long ts, boolean followsUnknownAttempt) {
+        /** @param stored the operation's document at {@code ts}, if the operation has a version */
+        boolean hasApplied(Operation operation, @Nullable StoredDocument stored) {
+            Long version = operation.document().version();
+            if (version == null || stored == null || operation.isDelete()) {
+                return version == null || (stored == null && operation.isDelete());
+            }
+            return stored.commitTs() == ts || (followsUnknownAttempt && version.equals(stored.version()));
+        }
     }
 
-    private long commitRequest(WriteRequest request, String location) {
+    private Commit commitRequest(WriteRequest request, Batch batch) {
         long startNanos = System.nanoTime();
         long unknownThroughTs = 0;
         while (true) {
             try {
-                long commitTs = writeRequest.applyAsLong(request);
+                long commitTs = writeRequest.applyAsLong(request.withTimeoutMs(WRITE_TIMEOUT_MS));
                 if (commitTs > unknownThroughTs) {
-                    return commitTs;
+                    lastCommitTs.accumulateAndGet(commitTs, Math::max);
+                    return new Commit(commitTs, unknownThroughTs > 0);
                 }
                 // An earlier attempt can still commit, and would then overwrite the queue's next batch.
                 sleeper.sleepFor(Duration.of(unknownThroughTs - commitTs, ChronoUnit.MICROS));
@@ -144,7 +164,9 @@ public final class BatchWriter {
                 Long deadlineTs = failure.getError().commitDeadlineTs();
                 boolean isTransient = deadlineTs != null || TRANSIENT_CODES.contains(failure.getCode());
                 if (!isTransient || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
-                    throw new ImportException(location, String.valueOf(failure.getMessage()));
+                    throw new ImportException(
+                            "the batch that starts at " + batch.getFirstLocation(),
+                            String.valueOf(failure.getMessage()));
                 }
                 unknownThroughTs = Math.max(unknownThroughTs, deadlineTs == null ? 0 : deadlineTs);
                 sleeper.sleepFor(Duration.ofSeconds(1));

@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -24,6 +25,7 @@ import tools.jackson.databind.node.StringNode;
 /** Reads delimited text. The header is the first line that has the required columns under one of the delimiters. */
 final class CsvRowReader {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+    private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
     private static final int MAX_HEADER_LINE_NUMBER = 50;
 
     /** @param repeatedNames issue trackers export a list, such as labels or comments, as one column for each element */
@@ -31,13 +33,20 @@ final class CsvRowReader {
 
     private CsvRowReader() {}
 
-    static void readRows(String fileName, BufferedReader reader, List<String> requiredColumns, Consumer<Row> sink)
+    static void readRows(
+            String fileName, BufferedReader reader, List<String> requiredColumns, Quoting quoting, Consumer<Row> sink)
             throws IOException {
-        Header header = readHeader(fileName, reader, requiredColumns);
+        Header header = readHeader(fileName, reader, requiredColumns, quoting);
         long lineNumber = header.lineNumber() + 1;
         try (CSVParser parser = header.format().parse(reader)) {
             for (CSVRecord record : parser) {
                 List<String> cells = record.toList();
+                if (quoting == Quoting.CHECKED && couldBeUnquotedRows(cells, header)) {
+                    throw new ImportException(
+                            fileName + ":" + lineNumber,
+                            "a cell starts with a quote and spans lines that look like rows; pass --quoting none if quotes"
+                                    + " are ordinary text in this file, or --quoting rfc4180 if the lines are one cell");
+                }
                 // Concatenated files repeat their header.
                 if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
                     sink.accept(buildRow(fileName, lineNumber, header, cells));
@@ -48,14 +57,34 @@ final class CsvRowReader {
             if (exception.getCause() instanceof CSVException) {
                 throw new ImportException(
                         fileName + ":" + lineNumber,
-                        "a quoted cell is malformed; close its quote, and double each quote inside it");
+                        "a quoted cell is malformed; close its quote, and double each quote inside it, or pass"
+                                + " --quoting none if quotes are ordinary text in this file");
             }
             throw exception.getCause();
         }
     }
 
-    private static Header readHeader(String fileName, BufferedReader reader, List<String> requiredColumns)
-            throws IOException {
+    /**
+     * Database clients write tabs or bars without quoting, so two unpaired quotes enclose whole rows. Commas and
+     * semicolons are too common in text for their count to show that.
+     */
+    private static boolean couldBeUnquotedRows(List<String> cells, Header header) {
+        String delimiter = header.format().getDelimiterString();
+        if (!"\t|".contains(delimiter) || cells.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+            return false;
+        }
+        List<String> lines = String.join(delimiter, cells)
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .toList();
+        return lines.size() > 1
+                && lines.stream()
+                        .allMatch(line -> CharMatcher.anyOf(delimiter).countIn(line)
+                                == header.names().size() - 1);
+    }
+
+    private static Header readHeader(
+            String fileName, BufferedReader reader, List<String> requiredColumns, Quoting quoting) throws IOException {
         String line;
         for (int lineNumber = 1;
                 lineNumber <= MAX_HEADER_LINE_NUMBER && (line = reader.readLine()) != null;
@@ -64,6 +93,7 @@ final class CsvRowReader {
                 CSVFormat format = CSVFormat.RFC4180
                         .builder()
                         .setDelimiter(delimiter)
+                        .setQuote(quoting == Quoting.NONE ? null : '"')
                         .setIgnoreSurroundingSpaces(true)
                         .get();
                 List<String> names = splitLine(line, format);

@@ -21,13 +21,17 @@ import org.apache.commons.io.input.BOMInputStream;
  *
  * @param charset used unless the stream has a byte order mark
  */
-public record DocumentReader(ColumnMapping mapping, Charset charset) {
+public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quoting) {
     private static final int BUFFER_SIZE = 1 << 16;
     private static final int PEEK_LENGTH = 20;
     private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
     private static final byte[] ZIP_MAGIC = {'P', 'K', 3, 4};
     /** A title above a CSV header can start with a bracket too. */
     private static final Pattern JSON_START = Pattern.compile("\\{|\\[\\s*([\\[\\]{]|$)");
+
+    public DocumentReader(ColumnMapping mapping, Charset charset) {
+        this(mapping, charset, Quoting.CHECKED);
+    }
 
     /** Closes {@code input}. Throws {@link ImportException} at the first bad row. */
     public void readOperations(String fileName, InputStream input, OperationSink sink) {
@@ -61,7 +65,7 @@ public record DocumentReader(ColumnMapping mapping, Charset charset) {
             } else if (JSON_START.matcher(start).lookingAt()) {
                 JsonRowReader.readRows(fileName, reader, rowSink);
             } else if (!start.isEmpty()) {
-                CsvRowReader.readRows(fileName, reader, mapping.listRequiredColumns(), rowSink);
+                CsvRowReader.readRows(fileName, reader, mapping.listRequiredColumns(), quoting, rowSink);
             }
         } catch (CharacterCodingException exception) {
             throw new ImportException(

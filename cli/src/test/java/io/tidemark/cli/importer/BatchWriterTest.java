@@ -16,6 +16,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class BatchWriterTest {
+    private final ImportCounts counts = new ImportCounts();
+
     private static Operation createUpsert(Document document) {
         return new Operation(document, false, "file", 7);
     }
@@ -48,7 +50,7 @@ class BatchWriterTest {
     @Test
     void lastRowOfEachIdWinsDespiteLateCommits() {
         FaultyCluster cluster = new FaultyCluster();
-        BatchWriter writer = new BatchWriter(cluster::commitWrite, (_, _) -> null, _ -> {}, 5, 4);
+        BatchWriter writer = new BatchWriter(cluster::commitWrite, (_, _) -> List.of(), _ -> {}, counts, 5, 4);
         Random random = new Random(2);
         Map<String, Document> expected = new HashMap<>();
         for (int version = 0; version < 2000; version++) {
@@ -63,7 +65,7 @@ class BatchWriterTest {
                 .values()
                 .forEach(request -> request.upserts().forEach(document -> actual.put(document.id(), document)));
         assertThat(actual).isEqualTo(expected);
-        assertThat(writer.getCommittedRowCount()).isEqualTo(2000);
+        assertThat(counts.getRowCount()).isEqualTo(2000);
     }
 
     @Test
@@ -77,8 +79,9 @@ class BatchWriterTest {
                         actual.resolveWrite(1, request);
                         return 1;
                     },
-                    (_, _) -> null,
+                    (_, _) -> List.of(),
                     _ -> {},
+                    counts,
                     50,
                     1);
             for (int row = 0; row < 12; row++) {
@@ -109,8 +112,9 @@ class BatchWriterTest {
                     }
                     return 1;
                 },
-                (_, _) -> null,
+                (_, _) -> List.of(),
                 _ -> {},
+                counts,
                 1,
                 4);
         List.of("a", "b", "c").forEach(id -> writer.addOperation(createUpsert(new Document(id, ""))));
@@ -125,8 +129,9 @@ class BatchWriterTest {
                 _ -> {
                     throw createFailure("invalid_request", null);
                 },
-                (_, _) -> null,
+                (_, _) -> List.of(),
                 _ -> {},
+                counts,
                 5,
                 1);
         writer.addOperation(createUpsert(new Document("a", "")));

@@ -10,9 +10,11 @@ import io.tidemark.controller.proto.ViewUpdate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -25,6 +27,9 @@ final class Catalog {
     private final NavigableMap<Long, Collection> collectionsById = new TreeMap<>();
     private final Map<String, Collection> collectionsByName = new HashMap<>();
     private final Deque<CollectionDrop> drops;
+    /** The drops above the GC horizon, oldest first. */
+    private final SequencedMap<String, Long> dropTsByName = new LinkedHashMap<>();
+
     private long nextCollectionId;
     private int nextFirstPartition;
     private long dropsExpiredTs;
@@ -37,6 +42,9 @@ final class Catalog {
         nextCollectionId = view.getNextCollectionId();
         nextFirstPartition = snapshot.getNextFirstPartition();
         dropsExpiredTs = view.getDropsExpiredTs();
+        snapshot.getDropTsByNameMap().entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .forEach(drop -> dropTsByName.put(drop.getKey(), drop.getValue()));
     }
 
     Collection createCollection(CreateCollection command, long ts, ViewUpdate.Builder changes) {
@@ -64,6 +72,7 @@ final class Catalog {
                 .setFirstPartition(nextFirstPartition)
                 .setPartitionCount(partitionCount)
                 .setCreatedTs(ts)
+                .setPredecessorDroppedTs(dropTsByName.getOrDefault(command.getName(), 0L))
                 .setAnalyzerValue(command.getAnalyzerValue())
                 .setVectorDimensionCount(command.getVectorDimensionCount())
                 .build();
@@ -85,6 +94,7 @@ final class Catalog {
                 .setTs(ts)
                 .build();
         drops.add(drop);
+        dropTsByName.putLast(collection.getName(), ts);
         changes.addDrops(drop);
         return collection;
     }
@@ -93,6 +103,12 @@ final class Catalog {
     void expireDrops(long truncationLimitTs) {
         while (!drops.isEmpty() && drops.getFirst().getTs() + DROP_RETENTION_MICROS <= truncationLimitTs) {
             dropsExpiredTs = drops.removeFirst().getTs();
+        }
+    }
+
+    void expireDroppedNames(long gcHorizonTs) {
+        while (!dropTsByName.isEmpty() && dropTsByName.sequencedValues().getFirst() <= gcHorizonTs) {
+            dropTsByName.pollFirstEntry();
         }
     }
 
@@ -112,7 +128,7 @@ final class Catalog {
     }
 
     void writeSnapshot(StateSnapshot.Builder snapshot) {
-        snapshot.setNextFirstPartition(nextFirstPartition);
+        snapshot.setNextFirstPartition(nextFirstPartition).putAllDropTsByName(dropTsByName);
     }
 
     private static String formatSettings(Collection collection) {

@@ -254,6 +254,7 @@ public final class ControllerState {
                 retention.computeRetentionLimit(ts, entry.getLogRetentionMicros()));
         cutLog.truncateCuts(truncationLimitTs);
         catalog.expireDrops(truncationLimitTs);
+        catalog.expireDroppedNames(retention.getGcHorizonTs());
     }
 
     private ViewUpdate buildUpdate(ViewUpdate.Builder update) {

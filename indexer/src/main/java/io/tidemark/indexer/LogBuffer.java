@@ -106,7 +106,7 @@ final class LogBuffer implements LogClient.LogConsumer {
             Operation operation = mutation.operation();
             PartitionBuffer buffer = getBuffer(operation.getPartition());
             if (mutation.commitTs() > buffer.flushedTs) {
-                int sizeBytes = operation.getSerializedSize() + MUTATION_OVERHEAD_BYTES;
+                int sizeBytes = mutation.getSizeBytes() + MUTATION_OVERHEAD_BYTES;
                 buffer.mutations.add(mutation);
                 buffer.sizeBytes += sizeBytes;
                 totalBytes += sizeBytes;

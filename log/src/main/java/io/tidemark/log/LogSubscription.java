@@ -88,9 +88,7 @@ final class LogSubscription implements LogClient.Subscription {
     private boolean addRecord(long commitTs, WriteRecord record) throws InterruptedException {
         for (Operation operation : record.getOperationsList()) {
             mutations.add(new Mutation(commitTs, record.getCollectionId(), operation));
-            mutationBytes += operation.getId().size()
-                    + operation.getText().size()
-                    + operation.getAttributes().size();
+            mutationBytes += mutations.getLast().getSizeBytes();
         }
         if (mutations.size() >= BATCH_MUTATION_COUNT || mutationBytes >= BATCH_BYTES) {
             deliverMutations();

@@ -19,13 +19,13 @@ import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The snapshots that one batch holds. Calls at the same timestamp share them. Confined to one thread. */
+/** The snapshots that one batch holds. Calls of one collection and timestamp share them. Confined to one thread. */
 final class SnapshotScope implements AutoCloseable {
     private final IntFunction<@Nullable PartitionIndex> indexFinder;
     private final LongPredicate isCollectionDropped;
     private final Map<Key, PartitionSnapshot> snapshots = new HashMap<>();
 
-    private record Key(int partition, long snapshotTs) {}
+    private record Key(int partition, long collectionId, long snapshotTs) {}
 
     SnapshotScope(IntFunction<@Nullable PartitionIndex> indexFinder, LongPredicate isCollectionDropped) {
         this.indexFinder = indexFinder;
@@ -34,8 +34,8 @@ final class SnapshotScope implements AutoCloseable {
 
     /** Throws {@link TidemarkException} unless exactly the request's snapshot of its collection can be served. */
     PartitionSnapshot getSnapshot(int partition, ReaderRequest request) {
-        PartitionSnapshot snapshot =
-                snapshots.computeIfAbsent(new Key(partition, request.getSnapshotTs()), this::acquireSnapshot);
+        PartitionSnapshot snapshot = snapshots.computeIfAbsent(
+                new Key(partition, request.getCollectionId(), request.getSnapshotTs()), this::acquireSnapshot);
         // Merges discard a dropped collection's rows at every snapshot. Checked after the acquisition, so that it
         // covers
         // each merge that the snapshot includes.
@@ -77,7 +77,7 @@ final class SnapshotScope implements AutoCloseable {
         if (index == null) {
             throw refuseSnapshot(key, "is not loaded on this reader");
         }
-        long appliedTs = index.getAppliedTs();
+        long appliedTs = index.getAppliedTs(key.collectionId());
         if (appliedTs < key.snapshotTs()) {
             throw refuseSnapshot(key, "has applied only " + appliedTs);
         }

@@ -92,6 +92,10 @@ public final class FanOut implements AutoCloseable {
         }
     }
 
+    long getCollectionId() {
+        return collectionId;
+    }
+
     ReaderPool getPool() {
         return pool;
     }

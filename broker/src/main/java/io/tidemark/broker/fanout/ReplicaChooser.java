@@ -31,7 +31,12 @@ final class ReplicaChooser {
 
     /** Returns disjoint targets that cover {@code partitions}, or an empty list if the allowed readers cannot. */
     static List<Target> chooseTargets(
-            ReaderPool pool, Lane lane, BitSet partitions, long snapshotTs, Predicate<ReaderConnection> isAllowed) {
+            ReaderPool pool,
+            Lane lane,
+            BitSet partitions,
+            long collectionId,
+            long snapshotTs,
+            Predicate<ReaderConnection> isAllowed) {
         long nowNanos = System.nanoTime();
         List<Target> targets = new ArrayList<>();
         BitSet uncovered = (BitSet) partitions.clone();
@@ -44,11 +49,11 @@ final class ReplicaChooser {
             for (int i = 0; i < readers.size(); i++) {
                 ReaderConnection reader = readers.get((firstIndex + i) % readers.size());
                 ServedPartitions served = reader.getServedPartitions();
-                long appliedTs = served.getAppliedTs(partition);
+                long appliedTs = served.getAppliedTs(partition, collectionId);
                 if (appliedTs == 0 || !isAllowed.test(reader)) {
                     continue;
                 }
-                BitSet covered = served.selectPartitions(uncovered, Math.min(appliedTs, snapshotTs));
+                BitSet covered = served.selectPartitions(uncovered, collectionId, Math.min(appliedTs, snapshotTs));
                 int cost = reader.getPendingCallCount()
                         + (int) (COST_PER_LATENCY_MS * reader.getLatency().getLatencyMs(nowNanos))
                         + (i == 0 ? 0 : NOT_PREFERRED_COST)

@@ -3,11 +3,17 @@ package io.tidemark.broker.fanout;
 import io.tidemark.api.proto.Lane;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
 
 /** The readers that are assigned one partition in one lane. */
 public final class ReplicaSet {
     /** A healthy replica can miss a shorter timeout. */
     public static final long MIN_OUTAGE_NANOS = 100_000_000;
+
+    /** In place of a collection id, selects the state of the partition itself. */
+    public static final long NO_COLLECTION = -1;
+
+    private static final long COLLECTION_POLL_NANOS = 10_000_000;
 
     private final Lane lane;
     private final int partition;
@@ -33,30 +39,37 @@ public final class ReplicaSet {
         return partition;
     }
 
-    /** Returns the newest timestamp of a connected replica, even a silent one, or 0. */
+    /** Returns the newest timestamp that a connected replica, even a silent one, has for every collection, or 0. */
     public long getReportedTs() {
         long reportedTs = 0;
         for (ReaderConnection reader : readers) {
-            reportedTs = Math.max(reportedTs, reader.getServedPartitions().getAppliedTs(partition));
+            reportedTs = Math.max(reportedTs, reader.getServedPartitions().getMinAppliedTs(partition));
         }
         return reportedTs;
     }
 
+    /** As {@link #getReportedTs()}, for one collection. */
+    public long getReportedTs(long collectionId) {
+        return readers.stream()
+                .mapToLong(reader -> reader.getServedPartitions().getAppliedTs(partition, collectionId))
+                .reduce(0, Math::max);
+    }
+
     /** Returns the newest timestamp of a responsive replica, or 0. */
-    public long getServableTs(long nowNanos) {
+    public long getServableTs(long collectionId, long nowNanos) {
         long servableTs = 0;
         for (ReaderConnection reader : readers) {
-            servableTs = Math.max(servableTs, getResponsiveTs(reader, nowNanos));
+            servableTs = Math.max(servableTs, getResponsiveTs(reader, collectionId, nowNanos));
         }
         return servableTs;
     }
 
     /** Returns the newest timestamp that two responsive replicas have, or 0. */
-    public long getRedundantTs(long nowNanos) {
+    public long getRedundantTs(long collectionId, long nowNanos) {
         long bestTs = 0;
         long secondTs = 0;
         for (ReaderConnection reader : readers) {
-            long appliedTs = getResponsiveTs(reader, nowNanos);
+            long appliedTs = getResponsiveTs(reader, collectionId, nowNanos);
             secondTs = Math.max(secondTs, Math.min(bestTs, appliedTs));
             bestTs = Math.max(bestTs, appliedTs);
         }
@@ -71,10 +84,18 @@ public final class ReplicaSet {
     }
 
     /** Parks until a responsive replica has {@code targetTs} or the timeout passes; it may return spuriously. */
-    public void awaitTimestamp(long targetTs, long timeoutNanos) {
+    public void awaitTimestamp(long collectionId, long targetTs, long timeoutNanos) {
         long startNanos = System.nanoTime();
-        boolean hasNoReplica = getServableTs(startNanos) == 0;
-        waiters.awaitTimestamp(targetTs, timeoutNanos, () -> getServableTs(System.nanoTime()) >= targetTs);
+        if (getServableTs(NO_COLLECTION, startNanos) >= targetTs) {
+            // Only the collection is behind, which is no outage. Every progress report would wake a waiter.
+            if (getServableTs(collectionId, startNanos) < targetTs) {
+                LockSupport.parkNanos(Math.min(timeoutNanos, COLLECTION_POLL_NANOS));
+            }
+            return;
+        }
+        boolean hasNoReplica = getServableTs(NO_COLLECTION, startNanos) == 0;
+        waiters.awaitTimestamp(
+                targetTs, timeoutNanos, () -> getServableTs(NO_COLLECTION, System.nanoTime()) >= targetTs);
         if (hasNoReplica || System.nanoTime() - startNanos >= Math.max(timeoutNanos, MIN_OUTAGE_NANOS)) {
             lastOutageNanos = System.nanoTime();
         }
@@ -82,7 +103,7 @@ public final class ReplicaSet {
 
     /** Records an outage if no replica responds. */
     void detectOutage(long nowNanos) {
-        if (getServableTs(nowNanos) == 0) {
+        if (getServableTs(NO_COLLECTION, nowNanos) == 0) {
             lastOutageNanos = nowNanos;
         }
     }
@@ -95,7 +116,7 @@ public final class ReplicaSet {
     /** Counts the responsive replicas that have {@code minimumTs}, which must be positive. */
     public int countReplicas(long minimumTs, long nowNanos) {
         return (int) readers.stream()
-                .filter(reader -> getResponsiveTs(reader, nowNanos) >= minimumTs)
+                .filter(reader -> getResponsiveTs(reader, NO_COLLECTION, nowNanos) >= minimumTs)
                 .count();
     }
 
@@ -104,11 +125,11 @@ public final class ReplicaSet {
     }
 
     /** Returns true if some replica is responsive, and the partition's write volume makes each of those lag. */
-    public boolean isFlooded(long nowNanos) {
+    public boolean isFlooded(long collectionId, long nowNanos) {
         boolean isFlooded = false;
         for (ReaderConnection reader : readers) {
-            if (getResponsiveTs(reader, nowNanos) > 0) {
-                if (!reader.getServedPartitions().isFlooded(partition)) {
+            if (getResponsiveTs(reader, collectionId, nowNanos) > 0) {
+                if (!reader.getServedPartitions().isFlooded(partition, collectionId)) {
                     return false;
                 }
                 isFlooded = true;
@@ -125,7 +146,7 @@ public final class ReplicaSet {
     /** Returns the wait before a large write. A bulk load of many partitions is not paced. */
     public long reserveOperations(int operationCount, long maxWaitNanos) {
         long nowNanos = System.nanoTime();
-        boolean isFloodedAlone = isFlooded(nowNanos)
+        boolean isFloodedAlone = isFlooded(NO_COLLECTION, nowNanos)
                 && readers.stream()
                         .anyMatch(reader -> reader.getServedPartitions().isFloodedAlone(partition));
         return floodPacer.reserveOperations(operationCount, isFloodedAlone, nowNanos, maxWaitNanos);
@@ -157,7 +178,7 @@ public final class ReplicaSet {
         waiters.publishTimestamp(appliedTs);
     }
 
-    private long getResponsiveTs(ReaderConnection reader, long nowNanos) {
-        return reader.isResponsive(nowNanos) ? reader.getServedPartitions().getAppliedTs(partition) : 0;
+    private long getResponsiveTs(ReaderConnection reader, long collectionId, long nowNanos) {
+        return reader.isResponsive(nowNanos) ? reader.getServedPartitions().getAppliedTs(partition, collectionId) : 0;
     }
 }

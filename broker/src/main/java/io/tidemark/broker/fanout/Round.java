@@ -92,7 +92,7 @@ public final class Round {
     TidemarkException createTimeoutFailure(int timeoutMs) {
         Call call = Objects.requireNonNullElse(findUnansweredCall(root), root);
         ReplicaSet suspect = describePartition(root);
-        if (suspect.getServableTs(System.nanoTime()) < fanOut.getSnapshotTs()) {
+        if (suspect.getServableTs(fanOut.getCollectionId(), System.nanoTime()) < fanOut.getSnapshotTs()) {
             return new TidemarkException(
                     ErrorCode.UNAVAILABLE,
                     "No replica of " + suspect + " serves snapshot " + fanOut.getSnapshotTs() + " after " + timeoutMs
@@ -264,7 +264,8 @@ public final class Round {
             if (!slowStart.isCold(nowNanos)) {
                 continue;
             }
-            BitSet served = reader.getServedPartitions().selectPartitions(partitions, fanOut.getSnapshotTs());
+            BitSet served = reader.getServedPartitions()
+                    .selectPartitions(partitions, fanOut.getCollectionId(), fanOut.getSnapshotTs());
             if (served.isEmpty()) {
                 continue;
             }
@@ -306,7 +307,7 @@ public final class Round {
 
     private List<Target> chooseTargets(Call call, Predicate<ReaderConnection> isAllowed) {
         List<Target> targets = ReplicaChooser.chooseTargets(
-                fanOut.getPool(), lane, call.partitions, fanOut.getSnapshotTs(), isAllowed);
+                fanOut.getPool(), lane, call.partitions, fanOut.getCollectionId(), fanOut.getSnapshotTs(), isAllowed);
         return lane == Lane.VECTOR && call.parent == null ? fanOut.splitTargets(targets) : targets;
     }
 

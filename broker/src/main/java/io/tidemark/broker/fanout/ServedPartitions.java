@@ -1,9 +1,13 @@
 package io.tidemark.broker.fanout;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.tidemark.api.proto.CollectionLag;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** One reader's latest progress report in one lane, indexed by partition. Immutable. */
 final class ServedPartitions {
@@ -15,8 +19,10 @@ final class ServedPartitions {
     // Starts at firstPartition, so that a report costs little on a reader with one of hundreds of partitions.
     private final long[] appliedTimestamps;
     private final int firstPartition;
+    private final ListMultimap<Integer, CollectionLag> lagsByPartition;
 
     private ServedPartitions(ReaderProgress progress, Lane lane) {
+        lagsByPartition = Multimaps.index(progress.getCollectionLagsList(), CollectionLag::getPartition);
         progress.getOverloadedPartitionsList().forEach(overloaded::set);
         progress.getFloodedPartitionsList().forEach(flooded::set);
         for (PartitionProgress group : progress.getPartitionsList()) {
@@ -43,6 +49,28 @@ final class ServedPartitions {
         return index >= 0 && index < appliedTimestamps.length ? appliedTimestamps[index] : 0;
     }
 
+    /** Returns the newest snapshot of one collection, which trails its partition while large writes are applied. */
+    long getAppliedTs(int partition, long collectionId) {
+        CollectionLag lag = findLag(partition, collectionId);
+        return Math.min(getAppliedTs(partition), lag == null ? Long.MAX_VALUE : lag.getAppliedTs());
+    }
+
+    /** Returns the newest snapshot that every collection of the partition has. */
+    long getMinAppliedTs(int partition) {
+        return lagsByPartition.get(partition).stream()
+                .mapToLong(CollectionLag::getAppliedTs)
+                .reduce(getAppliedTs(partition), Math::min);
+    }
+
+    private @Nullable CollectionLag findLag(int partition, long collectionId) {
+        return lagsByPartition.isEmpty()
+                ? null
+                : lagsByPartition.get(partition).stream()
+                        .filter(lag -> lag.getCollectionId() == collectionId)
+                        .findAny()
+                        .orElse(null);
+    }
+
     boolean isEmpty() {
         return served.isEmpty();
     }
@@ -52,19 +80,20 @@ final class ServedPartitions {
         return flooded.get(partition) && flooded.cardinality() == 1 && served.cardinality() > 1;
     }
 
-    boolean isFlooded(int partition) {
-        return flooded.get(partition);
+    boolean isFlooded(int partition, long collectionId) {
+        CollectionLag lag = findLag(partition, collectionId);
+        return flooded.get(partition) || (lag != null && lag.getIsFlooded());
     }
 
     boolean isOverloaded(int partition) {
         return overloaded.get(partition);
     }
 
-    /** Returns the members of {@code candidates} that are applied through {@code minimumTs}. */
-    BitSet selectPartitions(BitSet candidates, long minimumTs) {
+    /** Returns the members of {@code candidates} in which the collection is applied through {@code minimumTs}. */
+    BitSet selectPartitions(BitSet candidates, long collectionId, long minimumTs) {
         BitSet selected = new BitSet();
         for (int partition = served.nextSetBit(0); partition >= 0; partition = served.nextSetBit(partition + 1)) {
-            if (candidates.get(partition) && getAppliedTs(partition) >= minimumTs) {
+            if (candidates.get(partition) && getAppliedTs(partition, collectionId) >= minimumTs) {
                 selected.set(partition);
             }
         }

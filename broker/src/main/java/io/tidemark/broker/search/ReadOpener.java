@@ -74,7 +74,7 @@ public final class ReadOpener {
             Collection collection = collections.getCollection(name, deadline);
             BitSet partitions = partitionSelector.apply(collection);
             // Selection comes first, so that a read that waits for a slow partition holds no permit.
-            long snapshotTs = selector.selectSnapshot(snapshot, collection.getCreatedTs(), lanes, partitions, deadline);
+            long snapshotTs = selector.selectSnapshot(snapshot, collection, lanes, partitions, deadline);
             if (view.isCollectionDropped(collection.getId())) {
                 continue;
             }

@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.fanout.ReaderPool;
@@ -35,12 +36,10 @@ public final class SnapshotSelector {
 
     /**
      * Blocks until a snapshot satisfies {@code request}. The result is at or below the view's latest cut, so the view
-     * knows of every collection that was dropped before it.
-     *
-     * @param createdTs the collection's creation, which a fresh snapshot includes
+     * knows of every collection that was dropped before it. A fresh snapshot includes the collection's creation.
      */
     public long selectSnapshot(
-            SnapshotRequest request, long createdTs, List<Lane> lanes, BitSet partitions, Deadline deadline) {
+            SnapshotRequest request, Collection collection, List<Lane> lanes, BitSet partitions, Deadline deadline) {
         List<ReplicaSet> needed = new ArrayList<>(lanes.size() * partitions.cardinality());
         for (Lane lane : lanes) {
             for (int index = partitions.nextSetBit(0); index >= 0; index = partitions.nextSetBit(index + 1)) {
@@ -51,16 +50,19 @@ public final class SnapshotSelector {
             long snapshotTs = request.exactTs().getAsLong();
             checkRetained(snapshotTs);
             awaitCut("snapshot_ts", snapshotTs, deadline);
-            awaitWatermark(needed, snapshotTs, ErrorCode.UNAVAILABLE, deadline);
+            awaitWatermark(needed, collection.getId(), snapshotTs, ErrorCode.UNAVAILABLE, deadline);
             return snapshotTs;
         }
         awaitCut("min_ts", request.minTs(), deadline);
-        long freshTs = Math.max(awaitFreshTs(deadline), Math.max(createdTs, view.getGcHorizonTs()));
+        long freshTs = Math.max(awaitFreshTs(deadline), Math.max(collection.getCreatedTs(), view.getGcHorizonTs()));
         long floorTs = Math.max(freshTs, request.minTs());
         ErrorCode lagCode = request.minTs() >= freshTs ? ErrorCode.MIN_TS_NOT_REACHED : ErrorCode.TOO_STALE;
-        long watermarkTs = awaitWatermark(needed, floorTs, lagCode, deadline);
+        long watermarkTs = awaitWatermark(needed, collection.getId(), floorTs, lagCode, deadline);
         return preferRedundantTs(
-                needed, floorTs, Math.min(watermarkTs, view.getLatestCut().getTs()));
+                needed,
+                collection.getId(),
+                floorTs,
+                Math.min(watermarkTs, view.getLatestCut().getTs()));
     }
 
     private void checkRetained(long snapshotTs) {
@@ -79,7 +81,12 @@ public final class SnapshotSelector {
             throw new TidemarkException(ErrorCode.UNAVAILABLE, "The log has no shards yet; start three log nodes");
         }
         Deadline expired = Deadline.startNow(0);
-        awaitWatermark(readers.getReplicaSets(), awaitFreshTs(expired), ErrorCode.TOO_STALE, expired);
+        awaitWatermark(
+                readers.getReplicaSets(),
+                ReplicaSet.NO_COLLECTION,
+                awaitFreshTs(expired),
+                ErrorCode.TOO_STALE,
+                expired);
     }
 
     private void awaitCut(String fieldName, long targetTs, Deadline deadline) {
@@ -115,7 +122,8 @@ public final class SnapshotSelector {
     }
 
     /** Returns the safe watermark once it is at or above {@code floorTs}. */
-    private static long awaitWatermark(List<ReplicaSet> needed, long floorTs, ErrorCode lagCode, Deadline deadline) {
+    private static long awaitWatermark(
+            List<ReplicaSet> needed, long collectionId, long floorTs, ErrorCode lagCode, Deadline deadline) {
         // A servable timestamp of 0 means that there is no replica.
         long targetTs = Math.max(1, floorTs);
         while (true) {
@@ -123,7 +131,7 @@ public final class SnapshotSelector {
             ReplicaSet slowest = needed.getFirst();
             long watermarkTs = Long.MAX_VALUE;
             for (ReplicaSet replicaSet : needed) {
-                long servableTs = replicaSet.getServableTs(nowNanos);
+                long servableTs = replicaSet.getServableTs(collectionId, nowNanos);
                 if (servableTs < watermarkTs) {
                     watermarkTs = servableTs;
                     slowest = replicaSet;
@@ -134,24 +142,24 @@ public final class SnapshotSelector {
             }
             long waitNanos = getWaitNanos(deadline);
             if (waitNanos <= 0) {
-                throw describeLag(slowest, targetTs, lagCode, deadline);
+                throw describeLag(slowest, collectionId, targetTs, lagCode, deadline);
             }
             for (ReplicaSet replicaSet : needed) {
-                if (replicaSet.getServableTs(nowNanos) < targetTs) {
+                if (replicaSet.getServableTs(collectionId, nowNanos) < targetTs) {
                     replicaSet.requestProgress(targetTs);
                 }
             }
-            slowest.awaitTimestamp(targetTs, waitNanos);
+            slowest.awaitTimestamp(collectionId, targetTs, waitNanos);
         }
     }
 
     /** Partitions whose second replica is missing or far behind do not hold the snapshot back. */
-    private static long preferRedundantTs(List<ReplicaSet> needed, long floorTs, long watermarkTs) {
+    private static long preferRedundantTs(List<ReplicaSet> needed, long collectionId, long floorTs, long watermarkTs) {
         long nowNanos = System.nanoTime();
         long lowestAcceptedTs = Math.max(floorTs, watermarkTs - MAX_REDUNDANCY_LAG_MICROS);
         long snapshotTs = watermarkTs;
         for (ReplicaSet replicaSet : needed) {
-            long redundantTs = replicaSet.getRedundantTs(nowNanos);
+            long redundantTs = replicaSet.getRedundantTs(collectionId, nowNanos);
             if (redundantTs >= lowestAcceptedTs) {
                 snapshotTs = Math.min(snapshotTs, redundantTs);
             }
@@ -160,11 +168,15 @@ public final class SnapshotSelector {
     }
 
     private static TidemarkException describeLag(
-            ReplicaSet slowest, long targetTs, ErrorCode lagCode, Deadline deadline) {
-        long reportedTs = slowest.getReportedTs();
+            ReplicaSet slowest, long collectionId, long targetTs, ErrorCode lagCode, Deadline deadline) {
+        long reportedTs = slowest.getReportedTs(collectionId);
         String advice = " after " + deadline.timeoutMs() + " ms; retry, and check its readers in GET /v1/status";
         if (reportedTs == 0 || reportedTs >= targetTs) {
             return new TidemarkException(ErrorCode.UNAVAILABLE, "No replica of " + slowest + " responds" + advice);
+        }
+        if (slowest.getReportedTs(ReplicaSet.NO_COLLECTION) >= targetTs) {
+            advice = " of this collection after " + deadline.timeoutMs()
+                    + " ms, because it is still indexing a large write request; retry, or raise timeout_ms";
         }
         return new TidemarkException(
                 lagCode,

@@ -122,7 +122,7 @@ public final class WriteService {
                 }
                 paceWrite(replicas, operationCount, deadline);
             }
-            awaitReaders(replicas, deadline);
+            awaitReaders(replicas, collection.getId(), deadline);
         }
     }
 
@@ -142,8 +142,8 @@ public final class WriteService {
     }
 
     /** Holds a write to a flooded partition for up to half its timeout, so that queries stay fresh. */
-    private void awaitReaders(ReplicaSet replicas, Deadline deadline) {
-        while (replicas.isFlooded(System.nanoTime())) {
+    private void awaitReaders(ReplicaSet replicas, long collectionId, Deadline deadline) {
+        while (replicas.isFlooded(collectionId, System.nanoTime())) {
             if (deadline.getRemainingNanos() < deadline.getTimeoutNanos() / 2) {
                 throw createFloodRefusal(replicas);
             }

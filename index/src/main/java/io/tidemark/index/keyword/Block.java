@@ -23,6 +23,9 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
     final Rows rows;
     final LiveCounts liveCounts = new LiveCounts();
 
+    /** Used in a collection's first block of a segment. */
+    final EndLogCursor endLogCursor = new EndLogCursor();
+
     Block(Rows rows) {
         this.rows = rows;
     }

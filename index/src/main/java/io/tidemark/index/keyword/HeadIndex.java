@@ -16,6 +16,7 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
 
     private final Map<Long, List<HeadBlock>> blocksByCollection = new ConcurrentHashMap<>();
     private final List<HeadBlock> blocksByRow = new ArrayList<>();
+    private final EndLogCursor endLogCursor = new EndLogCursor();
     private long termCount;
 
     HeadIndex(Rows rows) {
@@ -56,6 +57,11 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
     @Override
     List<HeadBlock> listBlocks(long collectionId) {
         return blocksByCollection.getOrDefault(collectionId, List.of());
+    }
+
+    @Override
+    EndLogCursor getEndLogCursor(List<? extends Block> blocks) {
+        return endLogCursor;
     }
 
     @Override

@@ -36,6 +36,11 @@ public final class KeywordComponent implements IndexComponent<KeywordIndex> {
     }
 
     @Override
+    public void processEndedRows(KeywordIndex index, long collectionId) {
+        index.subtractEndedRows(collectionId);
+    }
+
+    @Override
     @SuppressWarnings("restricted")
     public KeywordIndex openSegment(Rows rows, MemorySegment body) {
         // The caller keeps the file mapped while it is in use, so no access needs to load the arena's state.

@@ -7,9 +7,6 @@ import java.util.List;
 public abstract sealed class KeywordIndex permits HeadIndex, SegmentIndex {
     final Rows rows;
 
-    /** The number of end log entries that the blocks have received. */
-    private volatile int distributedCount;
-
     KeywordIndex(Rows rows) {
         this.rows = rows;
     }
@@ -18,21 +15,21 @@ public abstract sealed class KeywordIndex permits HeadIndex, SegmentIndex {
 
     abstract Block findBlock(int sourceRow);
 
-    /** Hands the first {@code endedCount} entries of the end log to their blocks, which process them on demand. */
-    final void distributeEndedRows(int endedCount) {
-        if (distributedCount >= endedCount) {
+    /** Returns the cursor of the end log that has the rows of {@code blocks}, a result of {@link #listBlocks}. */
+    abstract EndLogCursor getEndLogCursor(List<? extends Block> blocks);
+
+    /** Does the work for the collection's rows that have already ended, which a query would otherwise wait for. */
+    final void subtractEndedRows(long collectionId) {
+        List<? extends Block> blocks = listBlocks(collectionId);
+        if (blocks.isEmpty()) {
             return;
         }
-        synchronized (this) {
-            int index = distributedCount;
-            for (; index < endedCount; index++) {
-                int sourceRow = rows.getEndedRow(index);
-                Block block = findBlock(sourceRow);
-                synchronized (block) {
-                    block.liveCounts.addEndedRow(index, block.fromSourceRow(sourceRow));
-                }
+        int endedCount = rows.countEndedRows(collectionId, Long.MAX_VALUE);
+        getEndLogCursor(blocks).distributeEndedRows(this, collectionId, endedCount);
+        for (Block block : blocks) {
+            synchronized (block) {
+                block.liveCounts.subtractEndedRows(block, endedCount);
             }
-            distributedCount = index;
         }
     }
 }

@@ -22,15 +22,13 @@ final class SegmentIndex extends KeywordIndex {
         startRows = blocks.stream().mapToInt(block -> block.toSourceRow(0)).toArray();
     }
 
-    /** Does the work for the rows that have already ended, which the first query would otherwise wait for. */
     void subtractEndedRows() {
-        int endedCount = rows.countEndedRows();
-        distributeEndedRows(endedCount);
-        for (SegmentBlock block : blocks) {
-            synchronized (block) {
-                block.liveCounts.subtractEndedRows(block, endedCount);
-            }
-        }
+        Arrays.stream(startRows).mapToLong(rows::getCollectionId).distinct().forEach(this::subtractEndedRows);
+    }
+
+    @Override
+    EndLogCursor getEndLogCursor(List<? extends Block> collectionBlocks) {
+        return collectionBlocks.getFirst().endLogCursor;
     }
 
     @Override

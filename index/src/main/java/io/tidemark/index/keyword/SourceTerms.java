@@ -23,8 +23,8 @@ record SourceTerms(Source<KeywordIndex> source, List<BlockTerms> blocks) {
                 if (blocks.isEmpty()) {
                     continue;
                 }
-                int endedCount = source.rows().countEndedRows(snapshotTs);
-                source.index().distributeEndedRows(endedCount);
+                int endedCount = source.rows().countEndedRows(collectionId, snapshotTs);
+                source.index().getEndLogCursor(blocks).distributeEndedRows(source.index(), collectionId, endedCount);
                 boolean isCached =
                         blocks.size() >= TermLookup.MIN_CACHED_BLOCK_COUNT && source.index() instanceof SegmentIndex;
                 int[][] results = isCached

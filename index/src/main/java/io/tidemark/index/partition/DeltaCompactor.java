@@ -1,7 +1,7 @@
 package io.tidemark.index.partition;
 
-import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.MergePolicy;
@@ -29,6 +29,8 @@ final class DeltaCompactor {
     private static final Logger LOGGER = LoggerFactory.getLogger(DeltaCompactor.class);
     /** A merge that reads more entries than this many heads have is large. */
     private static final int LARGE_MERGE_HEAD_COUNT = 32;
+
+    private static final long LARGE_MERGE_BYTES = 32 << 20;
 
     private final PartitionOptions options;
     private final PartitionState state;
@@ -70,11 +72,6 @@ final class DeltaCompactor {
         }
     }
 
-    /** Writes the heads that are frozen now as one run. */
-    private synchronized void sealFrozenHeads() throws IOException {
-        writeRun(List.of(), state.listFrozenHeads());
-    }
-
     /**
      * Installs a manifest whose {@code flushed_ts} may fall inside a frozen head. Only the head's later rows become a run,
      * so a row that is flushed before its head is full is never written here.
@@ -96,23 +93,17 @@ final class DeltaCompactor {
                                 options.retention().get()));
     }
 
-    /** Applies the next write request as a run of its own, without holding it on the heap. Requires no active head. */
-    void writeRequestRun(List<Mutation> request) throws IOException {
-        sealFrozenHeads();
-        long commitTs = request.getFirst().commitTs();
-        try (SourceList sources = state.acquireSources()) {
-            // The keys of a request are distinct, so a flush records every operation, as a run must.
-            installer.replaceRuns(
-                    List.of(),
-                    writer.flushMutations(
-                            PartitionState.createSourceName(),
-                            request,
-                            commitTs - 1,
-                            commitTs,
-                            options.retention().get(),
-                            sources.newestFirst));
+    /** Calls {@link SourceInstaller#appendBacklogRuns} between two seals, and takes over the files of {@code runs}. */
+    void appendBacklogRuns(CollectionBacklog backlog, long firstTs, List<SegmentInfo> runs) throws IOException {
+        try {
+            installer.verifyRuns(runs);
+            synchronized (this) {
+                installer.appendBacklogRuns(backlog, firstTs, runs);
+            }
+        } finally {
+            installer.deleteUnusedRuns(runs);
         }
-        state.applyMutations(List.of(), 0, commitTs);
+        scheduleCompaction();
     }
 
     /** Seals the frozen heads together with the runs of the small merge that would follow, which saves one write. */
@@ -165,7 +156,7 @@ final class DeltaCompactor {
                 candidates.add(run);
             }
         }
-        return candidates;
+        return candidates.reversed();
     }
 
     private List<SegmentInfo> selectMerge(List<SegmentInfo> runs) {
@@ -174,7 +165,12 @@ final class DeltaCompactor {
 
     private boolean isLarge(List<SegmentInfo> runs) {
         long entryCount = runs.stream().mapToLong(MergePolicy::getSize).sum();
-        return entryCount > (long) LARGE_MERGE_HEAD_COUNT * options.headOperationLimit();
+        long sizeBytes = runs.stream()
+                .flatMap(run -> run.getFilesList().stream())
+                .mapToLong(SegmentFile::getSizeBytes)
+                .sum();
+        return entryCount > (long) LARGE_MERGE_HEAD_COUNT * options.headOperationLimit()
+                || sizeBytes > LARGE_MERGE_BYTES;
     }
 
     private void runLargeMerge(List<SegmentInfo> inputs) throws IOException {

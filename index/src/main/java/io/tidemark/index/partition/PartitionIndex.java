@@ -9,14 +9,18 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.HeadSource;
+import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
@@ -34,9 +38,8 @@ public final class PartitionIndex implements AutoCloseable {
     private final PartitionState state;
     private final SourceInstaller installer;
     private final DeltaCompactor compactor;
-    /** Taken before {@link #manifestLock}. */
+    private final BacklogApplier backlogApplier;
     private final Object applyLock = new Object();
-
     private final Object manifestLock = new Object();
     private final LongAdder snapshotCount = new LongAdder();
     /** The operations in runs that a deferred manifest covers. */
@@ -57,9 +60,10 @@ public final class PartitionIndex implements AutoCloseable {
             MoreFiles.deleteDirectoryContents(runDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
         this.options = options;
-        state = new PartitionState(options);
+        state = new PartitionState(runDirectory, options);
         installer = new SourceInstaller(segmentDirectory, runDirectory, options, state, runListener);
         compactor = new DeltaCompactor(runDirectory, options, state, installer);
+        backlogApplier = new BacklogApplier(runDirectory, options, state, compactor);
     }
 
     /**
@@ -76,39 +80,39 @@ public final class PartitionIndex implements AutoCloseable {
      * Applies whole write requests of this partition in commit order, skipping those at or below {@link
      * #getAppliedTs()}, then advances it to {@code throughTs}. An empty list is cheap. If sealing falls behind, the
      * calling thread seals, which is the backpressure. After an exception, the call can be repeated.
+     *
+     * <p>A large request starts a {@link CollectionBacklog}, which holds back only its own collection.
      */
     public void applyMutations(List<Mutation> mutations, long throughTs) throws IOException {
+        applyMutations(mutations, throughTs, Set.of());
+    }
+
+    /** @param deferredCollectionIds the collections whose requests count as large */
+    public void applyMutations(List<Mutation> mutations, long throughTs, Set<Long> deferredCollectionIds)
+            throws IOException {
+        // A backlog whose task has failed may be too full to append to.
+        backlogApplier.scheduleTasks();
         synchronized (applyLock) {
-            int index = state.applyMutations(mutations, 0, throughTs);
+            int index = state.applyMutations(mutations, 0, throughTs, deferredCollectionIds);
             while (index < mutations.size()) {
-                boolean hasWrittenRun =
-                        applyLargeRequest(mutations.subList(index, PartitionState.findRequestEnd(mutations, index)));
-                if (hasWrittenRun || state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT || exceedsHeapLimit()) {
+                if (state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT || exceedsHeapLimit()) {
                     compactor.compactDelta();
                 } else {
                     compactor.scheduleCompaction();
                 }
-                index = state.applyMutations(mutations, index, throughTs);
+                index = state.applyMutations(mutations, index, throughTs, deferredCollectionIds);
             }
             if (!mutations.isEmpty() && exceedsHeapLimit()) {
                 state.freezeHead();
                 compactor.compactDelta();
             }
         }
+        backlogApplier.scheduleTasks();
     }
 
-    /** Returns false, and does nothing, if the request fits into a head. */
-    private boolean applyLargeRequest(List<Mutation> request) throws IOException {
-        if (!state.isLargeRequest(request)) {
-            return false;
-        }
-        // A manifest must not overtake the request while it is resolved.
-        synchronized (manifestLock) {
-            if (request.getFirst().commitTs() > getAppliedTs()) {
-                compactor.writeRequestRun(request);
-            }
-        }
-        return true;
+    /** Adds each mutation's {@linkplain ResolvedMutation#estimateWorkBytes work} to the total of its collection id. */
+    public void addWorkBytes(List<Mutation> mutations, Map<Long, Long> totals) {
+        state.addWorkBytes(mutations, totals);
     }
 
     private boolean exceedsHeapLimit() {
@@ -195,7 +199,8 @@ public final class PartitionIndex implements AutoCloseable {
     }
 
     /**
-     * Returns the partition at {@code snapshotTs}, without blocking. The caller closes it, on any thread.
+     * Returns the partition at {@code snapshotTs}, without blocking. The caller closes it, on any thread. It is valid for
+     * the collections whose {@link #getAppliedTs(long)} had reached {@code snapshotTs} before this call.
      *
      * @throws TidemarkException {@code snapshot_expired} below the GC horizon; {@code unavailable}
      *     above {@link #getAppliedTs()} or after {@link #close()}
@@ -220,8 +225,27 @@ public final class PartitionIndex implements AutoCloseable {
         return new PartitionSnapshot(sources, snapshotTs);
     }
 
+    /** Returns the position in the log, which is the newest snapshot of every collection without a backlog. */
     public long getAppliedTs() {
         return state.getAppliedTs();
+    }
+
+    /** Returns the newest snapshot of one collection. */
+    public long getAppliedTs(long collectionId) {
+        return state.getAppliedTs(collectionId);
+    }
+
+    /** Returns the newest snapshot that every collection has. */
+    public long getMinAppliedTs() {
+        long partitionTs = state.getAppliedTs();
+        return state.getBacklogs().stream()
+                .mapToLong(CollectionBacklog::getAppliedTs)
+                .reduce(partitionTs, Math::min);
+    }
+
+    /** Returns a live view. Read after {@link #getAppliedTs()}, it has every collection that is behind that value. */
+    public Collection<CollectionBacklog> getBacklogs() {
+        return Collections.unmodifiableCollection(state.getBacklogs());
     }
 
     /** Returns the installed manifest's {@code flushed_ts}. */
@@ -229,13 +253,16 @@ public final class PartitionIndex implements AutoCloseable {
         return state.peekSources().flushedTs;
     }
 
-    /** Returns the number of applied operations above {@link #getFlushedTs()}, or about those above a deferred manifest. */
+    /** Returns the number of operations above {@link #getFlushedTs()}, or about those above a deferred manifest. */
     public long countDeltaOperations() {
         SourceList sources = state.peekSources();
         long operationCount = Stream.concat(sources.runs.stream(), sources.heads.stream())
                 .mapToLong(RowSource::getOperationCount)
                 .sum();
-        return Math.max(0, operationCount - deferredOperationCount);
+        return Math.max(0, operationCount - deferredOperationCount)
+                + state.getBacklogs().stream()
+                        .mapToLong(CollectionBacklog::getMutationCount)
+                        .sum();
     }
 
     /** As {@link #close()}, but leaves the runs' files for {@link #restoreRuns}. */

@@ -4,6 +4,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.index.spi.IndexComponent;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
  * @param sealExecutor runs seals and small merges, which take milliseconds; may be a direct executor
  * @param mergeExecutor runs large merges of runs, which can take minutes; may be a direct executor
  * @param unmapExecutor unmaps replaced files, which frees their pages and disk blocks; may be a direct executor
+ * @param backlogExecutors by collection id, applies large write requests, which can take minutes; may be direct
  * @param headOperationLimit a head is sealed once it holds this many upserts and deletes
  */
 public record PartitionOptions(
@@ -22,6 +24,7 @@ public record PartitionOptions(
         Executor sealExecutor,
         Executor mergeExecutor,
         Executor unmapExecutor,
+        LongFunction<Executor> backlogExecutors,
         int headOperationLimit) {
     public static final int DEFAULT_HEAD_OPERATION_LIMIT = 1024;
 
@@ -32,13 +35,13 @@ public record PartitionOptions(
         }
     }
 
-    /** Unmaps a file on the thread that closes its last snapshot. */
+    /** Unmaps a file on the thread that closes its last snapshot, and applies large requests on the calling thread. */
     public PartitionOptions(
             List<IndexComponent<?>> components,
             Supplier<Retention> retention,
             Executor sealExecutor,
             Executor mergeExecutor,
             int headOperationLimit) {
-        this(components, retention, sealExecutor, mergeExecutor, Runnable::run, headOperationLimit);
+        this(components, retention, sealExecutor, mergeExecutor, Runnable::run, _ -> Runnable::run, headOperationLimit);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.index.partition;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
@@ -8,16 +9,20 @@ import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The current sources and the applied timestamp. Its monitor is the writer lock: it is held to append mutations and to
- * swap the list, and never for file I/O. Readers do not take it.
+ * swap the list, and for no file I/O but that of a backlog's queue. Readers do not take it.
  */
 final class PartitionState {
     /** Unique in the process, so that a closed partition's merge cannot overwrite a file of its successor. */
@@ -32,7 +37,12 @@ final class PartitionState {
     private static final int SINGLE_COLLECTION_HEAD_FACTOR = 4;
     private static final int BULK_HEAD_FACTOR = 8;
 
+    private final Path runDirectory;
     private final PartitionOptions options;
+
+    /** By collection id. A backlog is added before {@link #appliedTs} passes its first request. */
+    private final Map<Long, CollectionBacklog> backlogs = new ConcurrentHashMap<>();
+
     private volatile SourceList sources;
     private volatile long appliedTs;
     private volatile boolean isClosed;
@@ -46,7 +56,8 @@ final class PartitionState {
     @SuppressWarnings("UnusedVariable")
     private long prefetchedSum;
 
-    PartitionState(PartitionOptions options) {
+    PartitionState(Path runDirectory, PartitionOptions options) {
+        this.runDirectory = runDirectory;
         this.options = options;
         sources = new SourceList(0, List.of(), List.of(), List.of(), options.unmapExecutor());
     }
@@ -57,6 +68,25 @@ final class PartitionState {
 
     long getAppliedTs() {
         return appliedTs;
+    }
+
+    long getAppliedTs(long collectionId) {
+        long partitionTs = appliedTs;
+        CollectionBacklog backlog = backlogs.get(collectionId);
+        return backlog == null ? partitionTs : Math.min(partitionTs, backlog.getAppliedTs());
+    }
+
+    Collection<CollectionBacklog> getBacklogs() {
+        return backlogs.values();
+    }
+
+    /** Returns the timestamp through which the sources have every operation of every collection. */
+    synchronized long getInstalledTs() {
+        return Math.max(
+                sources.flushedTs,
+                backlogs.values().stream()
+                        .mapToLong(CollectionBacklog::getInstalledTs)
+                        .reduce(appliedTs, Math::min));
     }
 
     boolean isClosed() {
@@ -80,10 +110,12 @@ final class PartitionState {
     }
 
     /**
-     * Applies mutations from index {@code start} until a head is frozen or a {@linkplain #isLargeRequest large request}
-     * follows, and returns the next index. At the end of the list, it advances the applied timestamp to {@code throughTs}.
+     * Applies mutations from index {@code start} until a head is frozen, and returns the next index. At the end of the list,
+     * it advances the applied timestamp to {@code throughTs}. A large request, any of {@code deferredCollectionIds}, and
+     * all that follow one of those in its collection, go to a backlog instead.
      */
-    synchronized int applyMutations(List<Mutation> mutations, int start, long throughTs) {
+    synchronized int applyMutations(
+            List<Mutation> mutations, int start, long throughTs, Set<Long> deferredCollectionIds) throws IOException {
         checkOpen();
         for (int index = start, end; index < mutations.size(); index = end) {
             end = findRequestEnd(mutations, index);
@@ -91,9 +123,15 @@ final class PartitionState {
             if (commitTs <= appliedTs) {
                 continue;
             }
+            long collectionId = mutations.get(index).collectionId();
+            if (backlogs.containsKey(collectionId)
+                    || deferredCollectionIds.contains(collectionId)
+                    || isLargeRequest(mutations.subList(index, end))) {
+                deferRequest(mutations.subList(index, end));
+                continue;
+            }
             HeadSource head = activeHead;
-            if (isLargeRequest(mutations.subList(index, end))
-                    || (head != null && (isFull(head) || (head.getAfterTs() < boundaryTs && commitTs > boundaryTs)))) {
+            if (head != null && (isFull(head) || (head.getAfterTs() < boundaryTs && commitTs > boundaryTs))) {
                 activeHead = null;
                 appliedTs = commitTs - 1;
                 return index;
@@ -106,8 +144,41 @@ final class PartitionState {
         return mutations.size();
     }
 
+    private void deferRequest(List<Mutation> request) throws IOException {
+        Mutation first = request.getFirst();
+        // After a failed append, the repeated call skips exactly the earlier requests.
+        appliedTs = first.commitTs() - 1;
+        CollectionBacklog backlog = backlogs.get(first.collectionId());
+        if (backlog == null) {
+            backlog = new CollectionBacklog(first.collectionId(), appliedTs);
+        }
+        backlog.appendRequest(request, runDirectory);
+        backlogs.put(first.collectionId(), backlog);
+    }
+
+    /** Returns the backlog's first file, or null. Every head that has an operation before its last one is then frozen. */
+    synchronized @Nullable MutationFile freezeBacklogFile(CollectionBacklog backlog) {
+        checkOpen();
+        if (backlog.isEmpty()) {
+            return null;
+        }
+        activeHead = null;
+        backlog.getFirstFile().freezeFile();
+        return backlog.getFirstFile();
+    }
+
+    /** Serves the backlog's installed runs. Returns true if requests remain, and otherwise removes the backlog. */
+    synchronized boolean advanceBacklog(CollectionBacklog backlog) {
+        if (backlog.isEmpty()) {
+            backlogs.remove(backlog.getCollectionId());
+            return false;
+        }
+        backlog.setAppliedTs(Math.max(sources.flushedTs, backlog.getInstalledTs()));
+        return true;
+    }
+
     /** Returns the index after the last mutation of the write request that has the mutation at {@code start}. */
-    static int findRequestEnd(List<Mutation> mutations, int start) {
+    private static int findRequestEnd(List<Mutation> mutations, int start) {
         int end = start + 1;
         while (end < mutations.size()
                 && mutations.get(end).commitTs() == mutations.get(start).commitTs()) {
@@ -117,12 +188,22 @@ final class PartitionState {
     }
 
     /** Returns true if the next write request could make a head too large. A head takes only whole requests. */
-    synchronized boolean isLargeRequest(List<Mutation> request) {
-        long sizeBytes = 0;
-        for (Mutation mutation : request) {
-            sizeBytes += ResolvedMutation.measureContentBytes(mutation, sources.newestFirst);
+    private boolean isLargeRequest(List<Mutation> request) {
+        long remainingBytes = (long) REQUEST_BYTES_PER_HEAD_OPERATION * options.headOperationLimit();
+        for (int index = 0; index < request.size() && remainingBytes >= 0; index++) {
+            remainingBytes -= ResolvedMutation.estimateWorkBytes(request.get(index), index, sources.newestFirst);
         }
-        return sizeBytes > (long) REQUEST_BYTES_PER_HEAD_OPERATION * options.headOperationLimit();
+        return remainingBytes < 0;
+    }
+
+    synchronized void addWorkBytes(List<Mutation> mutations, Map<Long, Long> totals) {
+        for (int index = 0; index < mutations.size(); index++) {
+            Mutation mutation = mutations.get(index);
+            totals.merge(
+                    mutation.collectionId(),
+                    ResolvedMutation.estimateWorkBytes(mutation, index, sources.newestFirst),
+                    Long::sum);
+        }
     }
 
     /** An insert looks up its key in every source, and each lookup would otherwise wait for memory by itself. */
@@ -214,37 +295,46 @@ final class PartitionState {
      * removedNames}. The applied timestamp advances to their end, which requires that no head remains.
      *
      * @param opened those that are not published yet; they have the ends from every newer segment and run
+     * @param backlog the one whose first file the new runs replace, or null
      */
     synchronized void publishSources(
             long flushedTs,
             List<Segment> segments,
             List<Segment> runs,
             List<Segment> opened,
-            Set<String> removedNames) {
+            Set<String> removedNames,
+            @Nullable CollectionBacklog backlog) {
         checkOpen();
         long throughTs = runs.stream().mapToLong(Segment::getThroughTs).reduce(flushedTs, Math::max);
-        if (throughTs > appliedTs) {
+        long installedTs = getInstalledTs();
+        if (flushedTs > installedTs || backlog != null) {
             // Operations that bypassed the heads can have ended rows of the segments and runs that stay.
-            List<Segment> ordered = SourceList.sortByTimestamp(
-                    Stream.concat(segments.stream(), runs.stream()).toList());
-            for (Segment segment : ordered) {
-                segment.markResolved(appliedTs);
-                segment.resolveEnds(ordered);
+            List<Segment> newerOpened = new ArrayList<>();
+            for (Segment segment : Iterables.concat(runs.reversed(), segments.reversed())) {
+                if (opened.contains(segment)) {
+                    newerOpened.addFirst(segment);
+                } else {
+                    segment.resolveEnds(newerOpened, installedTs);
+                }
             }
         }
         List<HeadSource> heads = sources.heads.stream()
                 .filter(head -> head.getThroughTs() > flushedTs && !removedNames.contains(head.getName()))
                 .toList();
-        opened.forEach(segment -> segment.resolveEnds(heads));
+        opened.forEach(segment -> segment.resolveEnds(heads, flushedTs));
         if (heads.isEmpty()) {
             activeHead = null;
         }
         swapSources(flushedTs, segments, runs, heads);
         appliedTs = Math.max(appliedTs, throughTs);
+        if (backlog != null) {
+            backlog.removeFirstFile();
+        }
     }
 
     synchronized void close() {
         isClosed = true;
+        backlogs.values().forEach(CollectionBacklog::deleteFiles);
         activeHead = null;
         swapSources(sources.flushedTs, List.of(), List.of(), List.of());
     }

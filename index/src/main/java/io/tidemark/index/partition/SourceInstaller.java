@@ -1,5 +1,6 @@
 package io.tidemark.index.partition;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
@@ -81,7 +82,7 @@ final class SourceInstaller {
                             runDirectory.resolve(SegmentFiles.getFileName(movedRuns.getLast(), file)));
                 }
             }
-            replaceSources(current, flushedTs, List.of(), movedRuns, Set.of());
+            replaceSources(current, flushedTs, List.of(), movedRuns, Set.of(), null);
         } finally {
             deleteUnusedRuns(movedRuns);
         }
@@ -92,24 +93,53 @@ final class SourceInstaller {
         replaceInputs(inputs, outputs, null);
     }
 
+    /** Verifies the files of runs that are not open yet. */
+    void verifyRuns(List<SegmentInfo> runs) throws IOException {
+        for (SegmentInfo run : runs) {
+            SegmentFiles.verifyFiles(runDirectory, run, options.components());
+        }
+    }
+
+    /**
+     * Replaces the backlog's first file with the verified {@code outputs}, which follow all other runs. It does nothing if
+     * a manifest has reached {@code firstTs}, because that has ended rows while the outputs were resolved against them.
+     */
+    synchronized void appendBacklogRuns(CollectionBacklog backlog, long firstTs, List<SegmentInfo> outputs)
+            throws IOException {
+        try (SourceList current = state.acquireSources()) {
+            if (current.flushedTs >= firstTs) {
+                return;
+            }
+            List<SegmentInfo> runs = new ArrayList<>(listInfos(current.runs));
+            long newestTs = runs.isEmpty() ? 0 : runs.getLast().getThroughTs();
+            for (SegmentInfo output : outputs) {
+                runs.add(output.toBuilder()
+                        .setThroughTs(Math.max(newestTs, output.getThroughTs()))
+                        .build());
+            }
+            replaceSources(current, current.flushedTs, listInfos(current.segments), runs, Set.of(), backlog);
+        }
+    }
+
     /** @param manifest null to keep the installed one */
     private void replaceInputs(
             List<? extends RowSource> inputs, List<SegmentInfo> outputs, @Nullable PartitionManifest manifest)
             throws IOException {
         Set<String> inputNames = inputs.stream().map(RowSource::getName).collect(Collectors.toSet());
         try {
-            for (SegmentInfo output : outputs) {
-                SegmentFiles.verifyFiles(runDirectory, output, options.components());
-            }
+            verifyRuns(outputs);
             synchronized (this) {
                 try (SourceList current = state.acquireSources()) {
                     List<SegmentInfo> runs = new ArrayList<>(listInfos(current.runs));
+                    // The position decides among runs with the same through_ts.
+                    int firstInput = Iterables.indexOf(runs, run -> inputNames.contains(run.getName()));
+                    runs.addAll(firstInput < 0 ? runs.size() : firstInput, outputs);
                     runs.removeIf(run -> inputNames.contains(run.getName()));
-                    runs.addAll(outputs);
                     if (manifest == null) {
-                        replaceSources(current, current.flushedTs, listInfos(current.segments), runs, inputNames);
+                        replaceSources(current, current.flushedTs, listInfos(current.segments), runs, inputNames, null);
                     } else {
-                        replaceSources(current, manifest.getFlushedTs(), manifest.getSegmentsList(), runs, inputNames);
+                        replaceSources(
+                                current, manifest.getFlushedTs(), manifest.getSegmentsList(), runs, inputNames, null);
                     }
                 }
             }
@@ -123,7 +153,8 @@ final class SourceInstaller {
             long flushedTs,
             List<SegmentInfo> segmentInfos,
             List<SegmentInfo> runInfos,
-            Set<String> removedNames)
+            Set<String> removedNames,
+            @Nullable CollectionBacklog backlog)
             throws IOException {
         long gcHorizonTs = options.retention().get().gcHorizonTs();
         Map<String, Segment> openRuns = indexByName(current.runs);
@@ -155,22 +186,32 @@ final class SourceInstaller {
                 }
                 segments.addFirst(segment);
             }
-            state.publishSources(flushedTs, segments, runs, opened, removedNames);
+            state.publishSources(flushedTs, segments, runs, opened, removedNames, backlog);
         } finally {
             opened.forEach(Segment::close);
         }
         List<SegmentInfo> previousRuns = listInfos(current.runs);
         try {
-            List<SegmentInfo> publishedRuns = listInfos(SourceList.sortByTimestamp(runs));
+            List<SegmentInfo> publishedRuns = listInfos(runs);
             if (!publishedRuns.equals(previousRuns)) {
-                runListener.recordRuns(flushedTs, publishedRuns);
+                runListener.recordRuns(flushedTs, listRestorableRuns(publishedRuns));
             }
         } finally {
             deleteUnusedRuns(previousRuns);
         }
     }
 
-    private void deleteUnusedRuns(List<SegmentInfo> candidates) throws IOException {
+    /** Returns the longest prefix of {@code runs} that has every operation through its end. */
+    private List<SegmentInfo> listRestorableRuns(List<SegmentInfo> runs) {
+        long completeTs = state.getInstalledTs();
+        int count = runs.size();
+        while (count > 0 && runs.get(count - 1).getThroughTs() > completeTs) {
+            completeTs = Math.min(completeTs, runs.get(--count).getAfterTs());
+        }
+        return runs.subList(0, count);
+    }
+
+    void deleteUnusedRuns(List<SegmentInfo> candidates) throws IOException {
         Map<String, Segment> usedRuns = indexByName(state.peekSources().runs);
         for (SegmentInfo info : candidates) {
             if (!usedRuns.containsKey(info.getName())) {
@@ -216,7 +257,8 @@ final class SourceInstaller {
 
     private static List<SegmentInfo> sortNewestFirst(List<SegmentInfo> infos) {
         return infos.stream()
-                .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs).reversed())
-                .toList();
+                .sorted(Comparator.comparingLong(SegmentInfo::getThroughTs))
+                .toList()
+                .reversed();
     }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
- * An immutable set of sources, each list in timestamp order. It holds a reference to each of its segments until its own
+ * An immutable set of sources, each list oldest first. It holds a reference to each of its segments until its own
  * last reference is closed.
  */
 final class SourceList implements AutoCloseable {
@@ -37,8 +37,8 @@ final class SourceList implements AutoCloseable {
             Executor unmapExecutor) {
         this.unmapExecutor = unmapExecutor;
         this.flushedTs = flushedTs;
-        this.segments = sortByTimestamp(segments);
-        this.runs = sortByTimestamp(runs);
+        this.segments = List.copyOf(segments);
+        this.runs = List.copyOf(runs);
         this.heads = List.copyOf(heads);
         this.segments.forEach(Segment::retain);
         this.runs.forEach(Segment::retain);
@@ -63,12 +63,6 @@ final class SourceList implements AutoCloseable {
     /** Returns the sources that a snapshot needs, in the order in which a lane raises its score threshold soonest. */
     List<RowSource> listLargestFirst(long snapshotTs) {
         return snapshotTs >= historyEndTs ? largestFirstWithoutHistory : largestFirst;
-    }
-
-    static List<Segment> sortByTimestamp(List<Segment> segments) {
-        return segments.stream()
-                .sorted(Comparator.comparingLong(Segment::getThroughTs))
-                .toList();
     }
 
     /** Adds a reference, unless the last one was closed. */

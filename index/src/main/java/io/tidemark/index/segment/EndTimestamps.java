@@ -10,8 +10,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 
 /**
- * The mutable state of a segment: each row's end timestamp, and the ended rows by end timestamp, both for the segment
- * and for each collection. It takes one bit of heap a row, and up to 16 bytes of native memory as rows end.
+ * The mutable state of a segment: each row's end timestamp, and each collection's ended rows by end timestamp. It takes one
+ * bit of heap a row, and up to 12 bytes of native memory as rows end.
  *
  * <p>One thread writes. An end that races with a reader is above the reader's snapshot, so either value is right.
  */
@@ -21,31 +21,34 @@ final class EndTimestamps {
     /** Zero for a row that is not ended. */
     private final MemorySegment timestamps;
 
-    private final MemorySegment log;
     /** A collection's log starts at the index of its first row. */
     private final MemorySegment collectionLogs;
 
     private final MemorySegment collectionLogLengths;
-    private volatile int logLength;
+    private int liveRowCount;
+    private long maxEndTs;
+    private volatile long lastEndTs;
 
     EndTimestamps(int rowCount, int collectionCount, Arena arena) {
         endedWords = new long[Math.ceilDiv(rowCount, Long.SIZE)];
         timestamps = SparseMemory.allocateArray(rowCount, Long.BYTES, arena);
-        log = SparseMemory.allocateArray(rowCount, Integer.BYTES, arena);
+        liveRowCount = rowCount;
+        lastEndTs = rowCount == 0 ? 0 : RowTable.NOT_ENDED;
         collectionLogs = SparseMemory.allocateArray(rowCount, Integer.BYTES, arena);
         collectionLogLengths = arena.allocate(JAVA_INT, collectionCount);
     }
 
     void endRow(int row, long endTs, int collection, int collectionFirstRow) {
-        int index = logLength;
         int collectionIndex = collectionLogLengths.getAtIndex(JAVA_INT, collection);
         timestamps.setAtIndex(JAVA_LONG, row, endTs);
         endedWords[row >> 6] |= 1L << row;
-        log.setAtIndex(JAVA_INT, index, row);
         collectionLogs.setAtIndex(JAVA_INT, (long) collectionFirstRow + collectionIndex, row);
         VarHandle.releaseFence();
         collectionLogLengths.setAtIndex(JAVA_INT, collection, collectionIndex + 1);
-        logLength = index + 1;
+        maxEndTs = Math.max(maxEndTs, endTs);
+        if (--liveRowCount == 0) {
+            lastEndTs = maxEndTs;
+        }
     }
 
     long getEndTs(int row) {
@@ -73,16 +76,13 @@ final class EndTimestamps {
         return live;
     }
 
-    int getLogLength() {
-        return logLength;
+    /** As {@link RowTable#getLastEndTs}. */
+    long getLastEndTs() {
+        return lastEndTs;
     }
 
-    int getEndedRow(int logIndex) {
-        return log.getAtIndex(JAVA_INT, logIndex);
-    }
-
-    int countEndedRows(long snapshotTs) {
-        return countEntries(log, 0, logLength, snapshotTs);
+    int getEndedRow(int collectionFirstRow, int logIndex) {
+        return collectionLogs.getAtIndex(JAVA_INT, (long) collectionFirstRow + logIndex);
     }
 
     int countEndedRows(int collection, int collectionFirstRow, long snapshotTs) {

@@ -145,17 +145,23 @@ final class HeadRows implements RowTable {
     }
 
     @Override
-    public int countEndedRows() {
-        return endedCount;
+    public long getLastEndTs() {
+        int count = endedCount;
+        return count < rowCount ? NOT_ENDED : count == 0 ? 0 : getEndTs(storage.endLog()[count - 1]);
     }
 
     @Override
-    public int countEndedRows(long snapshotTs) {
-        return Columns.findFirst(0, endedCount, index -> getEndTs(getEndedRow(index)) > snapshotTs);
+    public int getAttributeSizeBytes(int row) {
+        return BytePool.getLength(storage.attributeHandles()[row]);
     }
 
     @Override
-    public int getEndedRow(int endLogIndex) {
+    public int countEndedRows(long collectionId, long snapshotTs) {
+        return Columns.findFirst(0, endedCount, index -> getEndTs(storage.endLog()[index]) > snapshotTs);
+    }
+
+    @Override
+    public int getEndedRow(RowRange range, int endLogIndex) {
         return storage.endLog()[endLogIndex];
     }
 
@@ -164,7 +170,9 @@ final class HeadRows implements RowTable {
         int committedCount = Columns.findFirst(0, rowCount, row -> getCommitTs(row) > snapshotTs);
         Storage current = storage;
         if (!hasSeveralCollections) {
-            return current.collectionIds()[0] == collectionId ? committedCount - countEndedRows(snapshotTs) : 0;
+            return current.collectionIds()[0] == collectionId
+                    ? committedCount - countEndedRows(collectionId, snapshotTs)
+                    : 0;
         }
         int visibleCount = 0;
         for (int row = 0; row < committedCount; row++) {

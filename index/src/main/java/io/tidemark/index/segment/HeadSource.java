@@ -45,10 +45,7 @@ public final class HeadSource extends RowSource {
         long commitTs = resolved.mutation().commitTs();
         throughTs = commitTs;
         operationCount++;
-        sizeBytes += (long) operation.getId().size()
-                + operation.getText().size()
-                + operation.getVector().size()
-                + operation.getAttributes().size();
+        sizeBytes += resolved.getSizeBytes();
         if (operation.getIsDelete()) {
             return rows.appendDelete(resolved.key(), commitTs, resolved.getClientVersion());
         }

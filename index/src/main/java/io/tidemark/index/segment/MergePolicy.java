@@ -31,6 +31,9 @@ public final class MergePolicy {
 
     private static final int ROWS_FILE_BYTES_PER_ENTRY = 256;
 
+    /** A large document counts as many entries, so that a few small writes do not cause it to be rewritten. */
+    private static final int OTHER_FILE_BYTES_PER_ENTRY = 2048;
+
     /** Fresh queries skip them, and at the default retention most expire before there are this many. */
     private static final int MAX_HISTORY_SEGMENT_COUNT = 32;
 
@@ -88,9 +91,9 @@ public final class MergePolicy {
     public static long getSize(SegmentInfo segment) {
         long size = Math.max(MINIMUM_SIZE, Math.max(segment.getRowCount(), segment.getKeyCount()));
         for (SegmentFile file : segment.getFilesList()) {
-            if (file.getExtension().equals(SegmentFiles.ROWS_EXTENSION)) {
-                size = Math.max(size, file.getSizeBytes() / ROWS_FILE_BYTES_PER_ENTRY);
-            }
+            boolean isRowsFile = file.getExtension().equals(SegmentFiles.ROWS_EXTENSION);
+            size = Math.max(
+                    size, file.getSizeBytes() / (isRowsFile ? ROWS_FILE_BYTES_PER_ENTRY : OTHER_FILE_BYTES_PER_ENTRY));
         }
         return size;
     }

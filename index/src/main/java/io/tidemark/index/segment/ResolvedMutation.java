@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResolvedMutation(
         DocumentKey key, Mutation mutation, @Nullable SourceRow patchedRow) {
+    private static final int ENDED_ROW_SAMPLE_INTERVAL = 32;
+
     public record SourceRow(RowSource source, int row) {}
 
     public static DocumentKey createKey(Mutation mutation) {
@@ -72,20 +74,32 @@ public record ResolvedMutation(
         return null;
     }
 
-    /** Returns the size of the text and the attributes that a head indexes for {@code mutation}. */
-    public static long measureContentBytes(Mutation mutation, List<? extends RowSource> newestFirst) {
-        Operation operation = mutation.operation();
-        long sizeBytes =
-                (long) operation.getText().size() + operation.getAttributes().size();
-        SourceRow liveRow = operation.getIsPatch() ? findLiveRow(createKey(mutation), newestFirst) : null;
+    /**
+     * Estimates the work of applying {@code mutation}, in bytes to index. A patch indexes its document again. Removing a
+     * replaced or deleted row from the statistics costs far less for each byte, so only a sample of those rows counts.
+     *
+     * @param index the mutation's position in any list, which selects the sample
+     */
+    public static long estimateWorkBytes(Mutation mutation, int index, List<? extends RowSource> newestFirst) {
+        boolean countsLiveRow =
+                mutation.operation().getIsPatch() || (mutation.commitTs() + index) % ENDED_ROW_SAMPLE_INTERVAL == 0;
+        return measureBytes(mutation, countsLiveRow ? findLiveRow(createKey(mutation), newestFirst) : null);
+    }
+
+    /** Returns the size of the mutation and of the row that it patches. */
+    long getSizeBytes() {
+        return measureBytes(mutation, patchedRow);
+    }
+
+    private static long measureBytes(Mutation mutation, @Nullable SourceRow liveRow) {
         if (liveRow == null) {
-            return sizeBytes;
+            return mutation.getSizeBytes();
         }
         StoredText stored = liveRow.source().findStoredText();
-        return sizeBytes
-                + liveRow.source().getAttributes(liveRow.row()).size()
+        return (long) mutation.getSizeBytes()
+                + liveRow.source().getRowTable().getAttributeSizeBytes(liveRow.row())
                 + (stored == null
-                        ? (long) Float.BYTES * operation.getVectorDimensionCount()
+                        ? (long) Float.BYTES * mutation.operation().getVectorDimensionCount()
                         : stored.getSizeBytes(liveRow.row()));
     }
 

@@ -70,13 +70,16 @@ public abstract sealed class RowSource permits HeadSource, Segment {
 
     /** Returns the client version that the key has at {@code snapshotTs}, or {@link #NO_VERSION}. */
     public static long findVersion(List<? extends RowSource> newestFirst, DocumentKey key, long snapshotTs) {
+        long maxVersion = NO_VERSION;
         for (RowSource source : newestFirst) {
             long version = source.hasVersions() ? source.getRowTable().findVersion(key, snapshotTs) : NO_VERSION;
-            if (version != NO_VERSION) {
-                return version;
+            maxVersion = Math.max(maxVersion, version);
+            // A manifest that has overtaken a backlog can have a later version than a run's hidden one.
+            if (version != NO_VERSION && source.getHiddenThroughTs() == 0) {
+                break;
             }
         }
-        return NO_VERSION;
+        return maxVersion;
     }
 
     /** Returns the ascending keys above {@code after} in its collection, whether or not they are live. */
@@ -86,11 +89,14 @@ public abstract sealed class RowSource permits HeadSource, Segment {
 
     /** Returns false only if no row is visible at {@code snapshotTs}. */
     public final boolean mayHaveVisibleRows(long snapshotTs) {
-        RowTable rows = getRowTable();
-        int endedCount = rows.countEndedRows();
-        return snapshotTs > getAfterTs()
-                && (endedCount < rows.getRowCount()
-                        || (endedCount > 0 && rows.getEndTs(rows.getEndedRow(endedCount - 1)) > snapshotTs));
+        return snapshotTs > getAfterTs() && snapshotTs < getRowTable().getLastEndTs();
+    }
+
+    /** Calls {@link IndexComponent#processEndedRows} on {@code component}. */
+    public final <I> void processEndedRows(IndexComponent<I> component, long collectionId) {
+        if (getRowTable().getRowCount() > 0) {
+            component.processEndedRows(getIndex(component), collectionId);
+        }
     }
 
     /** Returns the key's row that is visible at {@code snapshotTs}, or -1. */

@@ -18,6 +18,11 @@ sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
     /** Loads the keys' hash slots into the CPU cache, so that their misses overlap. Returns an arbitrary value. */
     long prefetchKeys(List<DocumentKey> batch);
 
+    /** Returns the highest end timestamp if every row is ended, and otherwise {@link #NOT_ENDED}. */
+    long getLastEndTs();
+
+    int getAttributeSizeBytes(int row);
+
     /** As {@link #getAttributes}, without allocating. */
     void copyAttributes(int row, BytesRefBuilder destination);
 
@@ -33,7 +38,7 @@ sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
     /** Returns the ascending keys above {@code after} in its collection. Rows may be appended meanwhile. */
     Iterator<DocumentKey> iterateKeysAfter(DocumentKey after);
 
-    /** Requires a row that is not ended, and an {@code endTs} at or above every earlier one. */
+    /** Requires a row that is not ended, and an {@code endTs} at or above every earlier one in its end log. */
     void endRow(int row, long endTs);
 
     /** Returns the keys in ascending order. No row may be appended meanwhile. */

@@ -21,8 +21,6 @@ public final class Segment extends RowSource implements AutoCloseable {
     private final long hiddenThroughTs;
     private final long operationCount;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
-    /** Every operation through this timestamp has ended its row here. Not advanced by {@link #endLiveRow}. */
-    private long resolvedTs;
 
     private Segment(SegmentInfo info, Arena arena, SegmentRows rows, long hiddenThroughTs) {
         this.info = info;
@@ -30,7 +28,6 @@ public final class Segment extends RowSource implements AutoCloseable {
         this.rows = rows;
         this.hiddenThroughTs = hiddenThroughTs;
         this.operationCount = rows.countOperations(hiddenThroughTs);
-        this.resolvedTs = info.getThroughTs();
     }
 
     /** Verifies and opens a segment; throws {@link CorruptSegmentException} for a missing or damaged file. */
@@ -64,7 +61,7 @@ public final class Segment extends RowSource implements AutoCloseable {
                 throw new IllegalArgumentException(
                         "It has " + segment.rows.getRowCount() + " rows, expected " + info.getRowCount());
             }
-            segment.resolveEnds(newerSources);
+            segment.resolveEnds(newerSources, 0);
             // A segment of tombstones has only a rows file.
             if (info.getRowCount() > 0) {
                 for (IndexComponent<?> component : components) {
@@ -90,27 +87,22 @@ public final class Segment extends RowSource implements AutoCloseable {
     }
 
     /**
-     * Ends each live row at the first later operation on its key. {@code sources} are in timestamp order and do not
-     * change meanwhile. With those of earlier calls, they have every operation after this segment; older ones are skipped.
+     * Ends each live row at the first later operation on its key. With those of earlier calls, {@code newerSources} have
+     * every operation after this segment. They are oldest first, and do not change meanwhile.
+     *
+     * @param resolvedTs every operation through this timestamp has already ended its row here
      */
-    public void resolveEnds(List<? extends RowSource> sources) {
-        for (RowSource source : sources) {
-            if (source.isHistory() || source.getThroughTs() <= resolvedTs) {
-                continue;
+    public void resolveEnds(List<? extends RowSource> newerSources, long resolvedTs) {
+        for (RowSource source : newerSources) {
+            if (!source.isHistory()
+                    && source.getThroughTs() > resolvedTs
+                    && rows.getLastEndTs() == RowTable.NOT_ENDED) {
+                applyOperations(source.getRowTable(), Math.max(resolvedTs, source.getHiddenThroughTs()));
             }
-            if (rows.countEndedRows() < rows.getRowCount()) {
-                applyOperations(source.getRowTable());
-            }
-            resolvedTs = source.getThroughTs();
         }
     }
 
-    /** Records that the writer has passed every operation through {@code appliedTs} to {@link #endLiveRow}. */
-    public void markResolved(long appliedTs) {
-        resolvedTs = Math.max(resolvedTs, appliedTs);
-    }
-
-    private void applyOperations(RowTable newerRows) {
+    private void applyOperations(RowTable newerRows, long resolvedTs) {
         try (Arena scratch = Arena.ofConfined()) {
             PendingEnds pendingEnds = new PendingEnds(scratch);
             for (Iterator<KeyEntry> entries = newerRows.iterateKeys(); entries.hasNext(); ) {

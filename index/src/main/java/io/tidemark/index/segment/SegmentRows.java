@@ -148,18 +148,26 @@ final class SegmentRows implements RowTable {
     }
 
     @Override
-    public int countEndedRows() {
-        return ends.getLogLength();
+    public long getLastEndTs() {
+        return ends.getLastEndTs();
     }
 
     @Override
-    public int countEndedRows(long snapshotTs) {
-        return ends.countEndedRows(snapshotTs);
+    public int getAttributeSizeBytes(int row) {
+        return (int) (attributeOffsets.getLong(row + 1) - attributeOffsets.getLong(row));
     }
 
     @Override
-    public int getEndedRow(int endLogIndex) {
-        return ends.getEndedRow(endLogIndex);
+    public int countEndedRows(long collectionId, long snapshotTs) {
+        int collection = keys.findCollection(collectionId);
+        return collection < 0
+                ? 0
+                : ends.countEndedRows(collection, getInt(collectionFirstRows, collection), snapshotTs);
+    }
+
+    @Override
+    public int getEndedRow(RowRange range, int endLogIndex) {
+        return ends.getEndedRow(range.startRow(), endLogIndex);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Writes segments into one local directory. Thread-safe. An indexer passes all components: keyword, vector and {@code
@@ -26,6 +27,11 @@ public final class SegmentWriter {
 
     /** A spill writes its rows twice, so a flush may take a good part of the heap first. */
     private static final int FLUSH_HEAP_DIVISOR = 12;
+
+    /** A reader writes several runs from mutations at a time. */
+    private static final long MAX_RUN_HEAP_BYTES = 96 << 20;
+
+    private static final int ALL_OPERATIONS = Integer.MAX_VALUE;
 
     private final Path directory;
     private final List<IndexComponent<?>> components;
@@ -108,7 +114,32 @@ public final class SegmentWriter {
      */
     public List<SegmentInfo> writeRun(
             String name, List<? extends RowSource> inputs, long flushedTs, Retention retention) throws IOException {
-        return writeSegments(Job.coverInputs(name, inputs, flushedTs, Integer.MAX_VALUE, retention));
+        return writeSegments(Job.coverInputs(name, inputs, flushedTs, ALL_OPERATIONS, retention));
+    }
+
+    /**
+     * As {@link #flushMutations}, but writes a reader's run, whose range is that of the mutations that take effect.
+     *
+     * @param isCancelled polled between mutations; once it returns true, nothing is written
+     */
+    public List<SegmentInfo> flushRun(
+            String name,
+            List<Mutation> mutations,
+            Retention retention,
+            List<? extends RowSource> olderSources,
+            BooleanSupplier isCancelled)
+            throws IOException {
+        long maxHeapBytes = Math.min(maxFlushHeapBytes, MAX_RUN_HEAP_BYTES);
+        try (FlushInputs inputs = new FlushInputs(directory, name, components, retention, maxHeapBytes, olderSources)) {
+            for (Mutation mutation : mutations) {
+                if (isCancelled.getAsBoolean()) {
+                    return List.of();
+                }
+                inputs.appendMutation(mutation);
+            }
+            List<RowSource> sources = inputs.listSources();
+            return sources.isEmpty() ? List.of() : writeRun(name, sources, 0, retention);
+        }
     }
 
     private List<SegmentInfo> writeSegments(Job job) throws IOException {
@@ -212,7 +243,7 @@ public final class SegmentWriter {
         }
 
         VersionMerger createMerger() {
-            return new VersionMerger(inputs, throughTs, retention);
+            return new VersionMerger(inputs, throughTs, operationsPerKey == ALL_OPERATIONS, retention);
         }
     }
 }

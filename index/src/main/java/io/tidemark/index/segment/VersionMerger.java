@@ -16,6 +16,7 @@ final class VersionMerger {
 
     private final Retention retention;
     private final long throughTs;
+    private final boolean hasAllOperations;
     private long collectionId = -1;
     private boolean isCollectionDropped;
 
@@ -28,8 +29,13 @@ final class VersionMerger {
         void acceptClientVersion(long commitTs, long version);
     }
 
-    /** {@code inputs} are adjacent and oldest first, or all history segments. The newest reaches {@code throughTs}. */
-    VersionMerger(List<? extends RowSource> inputs, long throughTs, Retention retention) {
+    /**
+     * {@code inputs} are adjacent and oldest first, or all history segments. The newest reaches {@code throughTs}.
+     *
+     * @param hasAllOperations true if the inputs are heads and runs, which record every operation of a key
+     */
+    VersionMerger(List<? extends RowSource> inputs, long throughTs, boolean hasAllOperations, Retention retention) {
+        this.hasAllOperations = hasAllOperations && !inputs.getFirst().isHistory();
         this.retention = retention;
         this.throughTs = throughTs;
         for (int input = 0; input < inputs.size(); input++) {
@@ -77,13 +83,18 @@ final class VersionMerger {
             int row = cursor.entry.getRow(cursor.rowIndex++);
             long commitTs = cursor.rows.getCommitTs(row);
             long endTs = cursor.rows.getEndTs(row);
-            if (endTs > throughTs) {
+            if (endTs > findLastOwnTs(cursor.entry)) {
                 endTs = member + 1 < group.size() ? group.get(member + 1).entry.getOperationTs(0) : RowTable.NOT_ENDED;
             }
             if (commitTs > afterTs && endTs > Math.max(commitTs, retention.gcHorizonTs())) {
                 consumer.acceptVersion(cursor.input, row, commitTs, endTs);
             }
         }
+    }
+
+    /** A later end is from a newer source. That can be a backlog's run, whose range overlaps those of the inputs. */
+    private long findLastOwnTs(KeyEntry entry) {
+        return hasAllOperations ? entry.getOperationTs(entry.getOperationCount() - 1) : throughTs;
     }
 
     /** Passes on the first {@code limit} timestamps of the current key's operations above {@code afterTs}. */

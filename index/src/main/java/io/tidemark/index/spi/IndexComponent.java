@@ -33,6 +33,9 @@ public interface IndexComponent<I> {
      */
     I openSegment(Rows rows, MemorySegment body);
 
+    /** Does the work for the collection's ended rows that its next query would otherwise do. Thread-safe. */
+    default void processEndedRows(I index, long collectionId) {}
+
     interface Head<I> {
         /** Adds the next row. The volatile write of the row count that follows publishes it. */
         void appendRow(long collectionId, Operation upsert);

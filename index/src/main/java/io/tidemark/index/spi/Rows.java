@@ -57,16 +57,14 @@ public interface Rows {
     long getMaxCommitTs();
 
     /**
-     * Returns the length of the end log: an append-only list of the rows that have an end timestamp, each once, by end
-     * timestamp ascending. A component derives exact statistics from it: at a snapshot at or above {@link
-     * #getMaxCommitTs()}, the invisible rows are exactly the first {@link #countEndedRows(long)} entries.
+     * Counts the entries through {@code snapshotTs} in the end log of the collection's {@linkplain #getRange range}: an
+     * append-only list of its rows that have an end timestamp, each once, by end timestamp ascending. A component derives
+     * exact statistics from it: at a snapshot at or above {@link #getMaxCommitTs()}, these are the invisible rows.
      */
-    int countEndedRows();
+    int countEndedRows(long collectionId, long snapshotTs);
 
-    /** Returns the number of end log entries whose end timestamp is at or below {@code snapshotTs}. */
-    int countEndedRows(long snapshotTs);
-
-    int getEndedRow(int endLogIndex);
+    /** Returns the row of an entry in the end log of {@code range}, which is a result of {@link #getRange}. */
+    int getEndedRow(RowRange range, int endLogIndex);
 
     /** Returns the number of the collection's rows that are visible at {@code snapshotTs}, in logarithmic time. */
     int countVisibleRows(long collectionId, long snapshotTs);

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -29,6 +30,7 @@ final class FakeRows implements Rows {
     private final List<Version> versions;
     private final boolean isHead;
     private final int[] endLog;
+    private final Map<RowRange, int[]> endLogs = new ConcurrentHashMap<>();
 
     private FakeRows(List<Version> versions, boolean isHead) {
         this.versions = versions;
@@ -133,18 +135,27 @@ final class FakeRows implements Rows {
     }
 
     @Override
-    public int countEndedRows() {
-        return endLog.length / 2; // As if the remaining rows ended after the segment was opened.
+    public int countEndedRows(long collectionId, long snapshotTs) {
+        int[] rangeLog = getEndLog(getRange(collectionId));
+        // Opening asks for all of them. The remaining rows end as if after that.
+        return snapshotTs == Long.MAX_VALUE
+                ? rangeLog.length / 2
+                : (int) IntStream.of(rangeLog)
+                        .filter(row -> versions.get(row).endTs() <= snapshotTs)
+                        .count();
     }
 
     @Override
-    public int countEndedRows(long snapshotTs) {
-        return countVersions(version -> version.endTs() <= snapshotTs);
+    public int getEndedRow(RowRange range, int endLogIndex) {
+        return getEndLog(range)[endLogIndex];
     }
 
-    @Override
-    public int getEndedRow(int endLogIndex) {
-        return endLog[endLogIndex];
+    private int[] getEndLog(RowRange range) {
+        return endLogs.computeIfAbsent(
+                range,
+                _ -> IntStream.of(endLog)
+                        .filter(row -> row >= range.startRow() && row < range.endRow())
+                        .toArray());
     }
 
     @Override

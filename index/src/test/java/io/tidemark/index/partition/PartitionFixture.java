@@ -28,6 +28,11 @@ final class PartitionFixture {
     final Path segmentDirectory;
     final Path runDirectory;
     Executor unmapExecutor = Runnable::run;
+    Executor backlogExecutor = Runnable::run;
+
+    /** Runs whenever the index or a writer tests for a dropped collection, which it does in the middle of its work. */
+    Runnable retentionHook = () -> {};
+
     volatile long gcHorizonTs;
     volatile List<SegmentInfo> recordedRuns = List.of();
 
@@ -48,7 +53,13 @@ final class PartitionFixture {
                 segmentDirectory,
                 runDirectory,
                 new PartitionOptions(
-                        COMPONENTS, this::getRetention, sealExecutor, mergeExecutor, unmapExecutor, headOperationLimit),
+                        COMPONENTS,
+                        this::getRetention,
+                        sealExecutor,
+                        mergeExecutor,
+                        unmapExecutor,
+                        _ -> backlogExecutor,
+                        headOperationLimit),
                 (_, runs) -> recordedRuns = runs);
     }
 
@@ -95,6 +106,9 @@ final class PartitionFixture {
     }
 
     private Retention getRetention() {
-        return new Retention(gcHorizonTs, droppedCollections::contains);
+        return new Retention(gcHorizonTs, collectionId -> {
+            retentionHook.run();
+            return droppedCollections.contains(collectionId);
+        });
     }
 }

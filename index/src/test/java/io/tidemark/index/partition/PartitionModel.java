@@ -45,7 +45,7 @@ final class PartitionModel {
         Set<ByteString> visibleIds = new HashSet<>();
         for (PartitionSources.Source<StoredText> source :
                 snapshot.getSources(StoredTextComponent.INSTANCE).sources()) {
-            verifyEndLog(source.rows(), snapshotTs);
+            verifyEndLog(source.rows(), collectionId, snapshotTs);
             verifyRows(source, collectionId, snapshotTs, filter, expected, visibleIds);
         }
         assertThat(visibleIds).isEqualTo(expected.keySet());
@@ -164,13 +164,14 @@ final class PartitionModel {
         assertThat(rows.countVisibleRows(collectionId, snapshotTs)).isEqualTo(visibleCount);
     }
 
-    private static void verifyEndLog(Rows rows, long snapshotTs) {
+    private static void verifyEndLog(Rows rows, long collectionId, long snapshotTs) {
+        Rows.RowRange range = rows.getRange(collectionId);
         Set<Integer> endedRows = new HashSet<>();
-        for (int index = rows.countEndedRows(snapshotTs) - 1; index >= 0; index--) {
-            assertThat(endedRows.add(rows.getEndedRow(index))).isTrue();
+        for (int index = rows.countEndedRows(collectionId, snapshotTs) - 1; index >= 0; index--) {
+            assertThat(endedRows.add(rows.getEndedRow(range, index))).isTrue();
         }
         Set<Integer> expected = new HashSet<>();
-        for (int row = rows.getRowCount() - 1; row >= 0; row--) {
+        for (int row = range.startRow(); row < range.endRow(); row++) {
             if (rows.getCommitTs(row) <= snapshotTs && !rows.isVisible(row, snapshotTs)) {
                 expected.add(row);
             }

@@ -7,6 +7,7 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.SegmentFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -29,13 +30,15 @@ class PartitionSimulationTest {
 
     private final Queue<Runnable> sealTasks = new ArrayDeque<>();
     private final Queue<Runnable> mergeTasks = new ArrayDeque<>();
+    private final Queue<Runnable> backlogTasks = new ArrayDeque<>();
     private final List<OpenSnapshot> openSnapshots = new ArrayList<>();
     private Random random;
     private PartitionFixture fixture;
     private PartitionIndex index;
     private long latestTs;
+    private boolean defersRequests;
 
-    private record OpenSnapshot(PartitionSnapshot snapshot, long snapshotTs) {}
+    private record OpenSnapshot(PartitionSnapshot snapshot, long snapshotTs, List<Long> collectionIds) {}
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("tidemark.seedCount", 48));
@@ -46,15 +49,17 @@ class PartitionSimulationTest {
     void everySnapshotEqualsTheModel(long seed, @TempDir Path directory) throws IOException {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         fixture = new PartitionFixture(directory);
+        fixture.backlogExecutor = backlogTasks::add;
+        defersRequests = seed % 8 >= 2;
         int idCount = 1 << random.nextInt(1, 8);
         int flushPeriod = seed % 3 == 0 ? 12 : 1;
         openIndex();
-        for (int step = 0; step < 500; step++) {
-            switch (random.nextInt(20)) {
+        for (int step = 0; step < 600; step++) {
+            switch (random.nextInt(24)) {
                 case 0, 1, 2, 3, 4 -> appendWrites(idCount, /* isConditional= */ seed % 2 == 1);
                 case 5, 6, 7 -> applyLog();
                 case 8, 9 -> runTask(sealTasks);
-                case 10 -> runTask(mergeTasks);
+                case 10 -> runInterleavedTask(mergeTasks);
                 case 11, 12 -> {
                     if (random.nextInt(flushPeriod) == 0) {
                         fixture.flushThrough(pickBetween(fixture.getManifest().getFlushedTs(), latestTs));
@@ -63,6 +68,7 @@ class PartitionSimulationTest {
                 case 13 -> mergeSegments();
                 case 14, 15 -> index.installManifest(fixture.getManifest());
                 case 16 -> runRareEvent();
+                case 17, 18, 19, 20 -> runInterleavedTask(backlogTasks);
                 default -> acquireAndVerify();
             }
         }
@@ -110,9 +116,12 @@ class PartitionSimulationTest {
     private void applyLog() throws IOException {
         long throughTs = pickBetween(index.getAppliedTs(), latestTs);
         // A subscription that an install has overtaken repeats mutations.
-        index.applyMutations(fixture.listMutations(index.getAppliedTs() - random.nextInt(5), throughTs), throughTs);
+        index.applyMutations(
+                fixture.listMutations(index.getAppliedTs() - random.nextInt(5), throughTs),
+                throughTs,
+                defersRequests && random.nextBoolean() ? Set.of(1L + random.nextInt(COLLECTION_COUNT)) : Set.of());
         assertThat(index.getAppliedTs()).isEqualTo(throughTs);
-        if (fixture.droppedCollections.isEmpty()) {
+        if (fixture.droppedCollections.isEmpty() && index.getBacklogs().isEmpty()) {
             assertThat(index.countDeltaOperations())
                     .isEqualTo(PartitionModel.countEffectiveMutations(fixture.log, index.getFlushedTs(), throughTs));
         }
@@ -122,6 +131,32 @@ class PartitionSimulationTest {
         if (!tasks.isEmpty()) {
             tasks.remove().run();
         }
+    }
+
+    /** Changes the partition in the middle of the task, as other threads would while it holds no lock. */
+    private void runInterleavedTask(Queue<Runnable> tasks) {
+        fixture.retentionHook = () -> {
+            if (random.nextInt(4) == 0 && !isSealing()) {
+                fixture.retentionHook = () -> {};
+                try {
+                    switch (random.nextInt(4)) {
+                        case 0 -> index.installManifest(fixture.getManifest());
+                        case 1 -> runTask(backlogTasks);
+                        case 2 -> runTask(sealTasks);
+                        default -> applyLog();
+                    }
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            }
+        };
+        runTask(tasks);
+        fixture.retentionHook = () -> {};
+    }
+
+    private static boolean isSealing() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("compactDelta")));
     }
 
     private void mergeSegments() throws IOException {
@@ -176,7 +211,11 @@ class PartitionSimulationTest {
     private void acquireAndVerify() {
         if (index.getAppliedTs() >= fixture.gcHorizonTs) {
             long snapshotTs = pickBetween(fixture.gcHorizonTs, index.getAppliedTs());
-            openSnapshots.add(new OpenSnapshot(index.acquireSnapshot(snapshotTs), snapshotTs));
+            List<Long> collectionIds = LongStream.rangeClosed(1, COLLECTION_COUNT)
+                    .filter(collectionId -> index.getAppliedTs(collectionId) >= snapshotTs)
+                    .boxed()
+                    .toList();
+            openSnapshots.add(new OpenSnapshot(index.acquireSnapshot(snapshotTs), snapshotTs, collectionIds));
         }
         if (openSnapshots.size() > 3) {
             verifyAndClose(openSnapshots.remove(random.nextInt(openSnapshots.size())));
@@ -185,7 +224,7 @@ class PartitionSimulationTest {
 
     private void verifyAndClose(OpenSnapshot open) {
         try (PartitionSnapshot snapshot = open.snapshot()) {
-            for (long collectionId = 1; collectionId <= COLLECTION_COUNT; collectionId++) {
+            for (long collectionId : open.collectionIds()) {
                 if (!fixture.droppedCollections.contains(collectionId)) {
                     PartitionModel.verifySnapshot(
                             snapshot, fixture.log, collectionId, open.snapshotTs(), RandomData.createFilter(random, 2));

@@ -182,17 +182,12 @@ final class FakeRows implements Rows {
     }
 
     @Override
-    public int countEndedRows() {
+    public int countEndedRows(long collectionId, long snapshotTs) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public int countEndedRows(long snapshotTs) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public int getEndedRow(int endLogIndex) {
+    public int getEndedRow(RowRange range, int endLogIndex) {
         throw new UnsupportedOperationException();
     }
 }

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
@@ -26,7 +27,7 @@ final class LogFeed implements LogClient.LogConsumer {
     static final int NO_PARTITION = -1;
 
     private static final Logger LOG = LoggerFactory.getLogger(LogFeed.class);
-    private static final long MAX_LAG_MICROS = 250_000;
+    static final long MAX_LAG_MICROS = 250_000;
     /** Lower, because every query of a collection that includes the partition is this stale. */
     private static final long MAX_ISOLATED_LAG_MICROS = 100_000;
     /** Smaller batches take less time to apply than to hand to other threads, and are not the cause of lag. */
@@ -37,6 +38,9 @@ final class LogFeed implements LogClient.LogConsumer {
     private static final int MIN_DOMINATED_BATCH_COUNT = 3;
     /** An isolated feed can be joined again once it has had no large batch for this long. */
     private static final long ISOLATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Above the size of a full batch of small upserts, which is applied fastest in heads. */
+    private static final long MAX_COLLECTION_WORK_BYTES = 3 << 20;
 
     private final ClusterView view;
     private final ForkJoinPool bulkPool;
@@ -97,12 +101,13 @@ final class LogFeed implements LogClient.LogConsumer {
                     .computeIfAbsent(mutation.operation().getPartition(), _ -> new ArrayList<>())
                     .add(mutation);
         }
+        Set<Long> deferredIds = findExpensiveCollections(mutationsByPartition);
         Consumer<Replica> applyToReplica = replica -> {
             List<Mutation> slice = mutationsByPartition.getOrDefault(replica.getPartition(), List.of());
             if (slice.isEmpty()) {
-                applySlice(replica, slice, throughTs);
+                applySlice(replica, slice, throughTs, deferredIds);
             } else {
-                pacer.runStep(() -> applySlice(replica, slice, throughTs));
+                pacer.runStep(() -> applySlice(replica, slice, throughTs, deferredIds));
             }
         };
         if (mutations.size() >= MIN_LARGE_BATCH_SIZE) {
@@ -126,8 +131,21 @@ final class LogFeed implements LogClient.LogConsumer {
         progressListener.run();
     }
 
-    private void applySlice(Replica replica, List<Mutation> slice, long throughTs) {
-        if (!replica.applyMutations(slice, throughTs)) {
+    /** Returns the collections whose work in one batch, over all requests and partitions, belongs in a backlog. */
+    private Set<Long> findExpensiveCollections(Map<Integer, List<Mutation>> mutationsByPartition) {
+        Map<Long, Long> workBytes = new HashMap<>();
+        for (Replica replica : replicas) {
+            List<Mutation> slice = mutationsByPartition.get(replica.getPartition());
+            if (slice != null) {
+                replica.getIndex().addWorkBytes(slice, workBytes);
+            }
+        }
+        workBytes.values().removeIf(bytes -> bytes <= MAX_COLLECTION_WORK_BYTES);
+        return workBytes.keySet();
+    }
+
+    private void applySlice(Replica replica, List<Mutation> slice, long throughTs, Set<Long> deferredIds) {
+        if (!replica.applyMutations(slice, throughTs, deferredIds)) {
             replicas.remove(replica);
         }
     }

@@ -101,7 +101,7 @@ final class Replica {
     }
 
     /** Returns false if the mutations were not applied; the subscription must then deliver no later ones. */
-    boolean applyMutations(List<Mutation> mutations, long throughTs) {
+    boolean applyMutations(List<Mutation> mutations, long throughTs, Set<Long> deferredCollectionIds) {
         if (isRetired) {
             return false;
         }
@@ -109,7 +109,7 @@ final class Replica {
             if (!mutations.isEmpty()) {
                 mutationCount.add(mutations.size());
             }
-            index.applyMutations(mutations, throughTs);
+            index.applyMutations(mutations, throughTs, deferredCollectionIds);
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot apply the log to partition {}; retrying: {}", partition, e.toString());

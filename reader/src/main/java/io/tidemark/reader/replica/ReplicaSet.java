@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What the reader can serve now. Any thread may read it without blocking; only the supervisor changes its members. */
@@ -43,7 +44,7 @@ public final class ReplicaSet {
             if (index == null) {
                 return false;
             }
-            isAwaiting |= index.getAppliedTs() < request.getSnapshotTs();
+            isAwaiting |= index.getAppliedTs(request.getCollectionId()) < request.getSnapshotTs();
         }
         return isAwaiting;
     }
@@ -59,28 +60,35 @@ public final class ReplicaSet {
     }
 
     public ReaderProgress getProgress() {
-        ReaderProgress.Builder progress = ReaderProgress.newBuilder()
+        return ReaderProgress.newBuilder()
                 .addAllOverloadedPartitions(overloadedPartitions)
-                .addAllFloodedPartitions(floodedPartitions);
+                .addAllFloodedPartitions(floodedPartitions)
+                .addAllPartitions(groupPartitions(PartitionIndex::getAppliedTs))
+                .addAllCollectionLags(CollectionLags.listLags(replicas.values()))
+                .build();
+    }
+
+    private List<PartitionProgress> groupPartitions(ToLongFunction<PartitionIndex> appliedTs) {
         Map<Long, PartitionProgress.Builder> groupByAppliedTs = new TreeMap<>();
         for (Replica replica : replicas.values()) {
             PartitionIndex index = replica.getIndex();
             if (isAdvertising && replica.isServing()) {
                 groupByAppliedTs
                         .computeIfAbsent(
-                                index.getAppliedTs(),
+                                appliedTs.applyAsLong(index),
                                 ts -> PartitionProgress.newBuilder()
                                         .setLane(lane)
                                         .setAppliedTs(ts))
                         .addPartitions(replica.getPartition());
             }
         }
-        groupByAppliedTs.values().forEach(progress::addPartitions);
-        return progress.build();
+        return groupByAppliedTs.values().stream()
+                .map(PartitionProgress.Builder::build)
+                .toList();
     }
 
     public void fillReport(NodeReport.Builder report) {
-        report.addAllProgress(getProgress().getPartitionsList());
+        report.addAllProgress(groupPartitions(PartitionIndex::getMinAppliedTs));
         for (Replica replica : replicas.values()) {
             if (replica.isServing()) {
                 report.addBacklog(PartitionBacklog.newBuilder()

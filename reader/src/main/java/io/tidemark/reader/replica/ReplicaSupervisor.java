@@ -73,6 +73,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
             BackgroundThreads.createSearchFactory("reader-unmap-"),
             (task, _) -> task.run());
 
+    private final ExecutorService largeWriteExecutor =
+            Executors.newCachedThreadPool(BackgroundThreads.createSearchFactory("reader-large-write-"));
+
     private final RestartPacer restartPacer;
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread =
@@ -115,6 +118,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 this::submitSeal,
                 mergeExecutor,
                 unmapExecutor,
+                new CollectionExecutors(largeWriteExecutor, CollectionExecutors.computePermitCount())::getExecutor,
                 PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
     }
 
@@ -237,8 +241,14 @@ public final class ReplicaSupervisor implements AutoCloseable {
         isClosed = true;
         wakeups.release();
         Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
-        for (ExecutorService executor :
-                List.of(installExecutor, backlogExecutor, scrubExecutor, sealExecutor, bulkPool, mergeExecutor)) {
+        for (ExecutorService executor : List.of(
+                installExecutor,
+                backlogExecutor,
+                scrubExecutor,
+                sealExecutor,
+                bulkPool,
+                mergeExecutor,
+                largeWriteExecutor)) {
             executor.shutdownNow();
             var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
         }

@@ -11,6 +11,8 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.NodeReport;
@@ -200,6 +202,16 @@ public final class FakeController implements ControllerClient, ClusterView {
     @Override
     public List<Assignment> getAssignments() {
         return assignments;
+    }
+
+    @Override
+    public ErasurePlan getErasurePlan() {
+        return ErasurePlan.getDefaultInstance();
+    }
+
+    @Override
+    public CompletableFuture<ErasureStatus> getPurge(long purgeTs) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

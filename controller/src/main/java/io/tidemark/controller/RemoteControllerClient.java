@@ -8,6 +8,7 @@ import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.ShardReport;
@@ -145,6 +146,11 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
                 Request.newBuilder()
                         .setGetGarbage(Request.GetGarbage.newBuilder().setIncludeReferences(includeReferences)),
                 Reply::getGarbage);
+    }
+
+    @Override
+    public CompletableFuture<ErasureStatus> getPurge(long purgeTs) {
+        return sendRequest(Request.newBuilder().setGetPurge(purgeTs), Reply::getPurge);
     }
 
     @Override

@@ -21,9 +21,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ final class Coordinator {
     private final DrainPacer drainPacer = new DrainPacer();
     private final EditCommitter committer;
     private final FlushSchedule schedule;
+    private final IndexerErasureTracker erasureTracker;
     private final List<PartitionState> states;
     private final Multiset<Task.Kind> runningTaskKinds = EnumMultiset.create(Task.Kind.class);
     private final BitSet staleCachePartitions = new BitSet();
@@ -69,6 +72,8 @@ final class Coordinator {
     private BitSet assignedPartitions = new BitSet();
     private @Nullable LogBuffer buffer;
     private long segmentSequence;
+    /** One at a time, because an erasure makes all partitions due at once, and readers download each result. */
+    private @Nullable Task largeErasureMerge;
 
     Coordinator(
             NodeConfig config,
@@ -76,7 +81,7 @@ final class Coordinator {
             LogClient log,
             SegmentBuilder builder,
             long maxBufferBytes,
-            Runnable attemptListener) {
+            Supplier<CompletableFuture<?>> orphanScanner) {
         this.nodeName = config.name();
         this.view = controller.getView();
         this.log = log;
@@ -84,7 +89,11 @@ final class Coordinator {
         this.maxBufferBytes = maxBufferBytes;
         this.backlogMicros =
                 TimeUnit.MICROSECONDS.convert(config.settings().flushInterval().plus(BACKLOG_LAG));
-        this.committer = new EditCommitter(nodeName, controller, loop, this::finishTask, attemptListener);
+        this.committer = new EditCommitter(nodeName, controller, loop, this::finishTask, () -> {
+            var _ = orphanScanner.get();
+        });
+        this.erasureTracker = new IndexerErasureTracker(view, orphanScanner);
+        controller.addReportContributor(erasureTracker::fillReport);
         this.schedule =
                 new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());
         this.states = Stream.generate(PartitionState::new)
@@ -102,8 +111,12 @@ final class Coordinator {
             assignedPartitions = assigned;
             staleCachePartitions.set(0, states.size());
         }
+        boolean canEdit = !assigned.isEmpty() && committer.getAttemptId() != EditCommitter.NO_ATTEMPT;
+        if (canEdit) {
+            startErasureMerges();
+        }
         boolean isActive =
-                !assigned.isEmpty() && !view.isIndexingPaused() && committer.getAttemptId() != EditCommitter.NO_ATTEMPT;
+                canEdit && (!view.isIndexingPaused() || assigned.stream().anyMatch(this::needsErasureFlush));
         if (buffer != null && !(isActive && buffer.isFollowing(assigned))) {
             closeBuffer();
         }
@@ -120,7 +133,9 @@ final class Coordinator {
                         drainPacer.paceConsumer(newBuffer, view.getLatestCut().getTs() - backlogMicros));
                 buffer = newBuffer;
             }
-            startMerges(nowNanos);
+            if (!view.isIndexingPaused()) {
+                startMerges(nowNanos);
+            }
             if (drainPacer.isDraining() && isDrained()) {
                 drainPacer.endDrain();
             }
@@ -129,6 +144,37 @@ final class Coordinator {
             committer.submitCommand(!runningTaskKinds.isEmpty());
         }
         deleteStaleFiles();
+        // Only a new attempt turns the unfinished uploads of this node's previous process into orphans.
+        if (canEdit || assigned.isEmpty()) {
+            erasureTracker.advanceCleanup(() -> {
+                staleCachePartitions.set(0, states.size());
+                deleteStaleFiles();
+                return staleCachePartitions.isEmpty();
+            });
+        }
+    }
+
+    private boolean needsErasureFlush(int partition) {
+        return view.getManifest(partition).getFlushedTs()
+                < view.getErasurePlan().getFlushTs();
+    }
+
+    private void startErasureMerges() {
+        view.getErasurePlan().getTargetsMap().forEach((partition, target) -> {
+            if (assignedPartitions.get(partition)) {
+                MergePolicy.selectErasureMerge(view.getManifest(partition), target)
+                        .filter(merge -> merge.inputs().stream().noneMatch(states.get(partition)::isMerging))
+                        .ifPresent(merge -> startErasureMerge(partition, merge));
+            }
+        });
+    }
+
+    private void startErasureMerge(int partition, MergePolicy.Merge merge) {
+        if (getMergeKind(merge) == Task.Kind.SMALL_MERGE) {
+            startMerge(partition, merge, System.nanoTime());
+        } else if (largeErasureMerge == null) {
+            largeErasureMerge = startMerge(partition, merge, System.nanoTime());
+        }
     }
 
     private long getMaxBufferBytes() {
@@ -150,7 +196,9 @@ final class Coordinator {
             boolean isLarge = backlog.sizeBytes() >= MAX_FLUSH_BYTES
                     || waitingBytes > getMaxBufferBytes() / FLUSH_THRESHOLD_DIVISOR;
             waitingBytes -= backlog.sizeBytes();
-            if ((isLarge || schedule.isDue(backlog.partition()))
+            boolean isErasing = needsErasureFlush(backlog.partition())
+                    && source.getThroughTs() >= view.getErasurePlan().getFlushTs();
+            if ((isLarge || isErasing || schedule.isDue(backlog.partition()))
                     && (backlog.sizeBytes() == 0 || canStart(backlog.partition(), Task.Kind.FLUSH, nowNanos))) {
                 startFlush(source, source.getSlice(backlog.partition()));
             }
@@ -201,14 +249,21 @@ final class Coordinator {
         return view.getManifest(partition).getFlushedTs() < view.getLatestCut().getTs() - backlogMicros;
     }
 
-    private void startMerge(int partition, MergePolicy.Merge merge, long nowNanos) {
+    private static Task.Kind getMergeKind(MergePolicy.Merge merge) {
         long size = merge.inputs().stream().mapToLong(MergePolicy::getSize).sum();
-        Task.Kind kind = size >= LARGE_MERGE_SIZE ? Task.Kind.LARGE_MERGE : Task.Kind.SMALL_MERGE;
+        return size >= LARGE_MERGE_SIZE ? Task.Kind.LARGE_MERGE : Task.Kind.SMALL_MERGE;
+    }
+
+    /** Returns null if the merge cannot start now. */
+    private @Nullable Task startMerge(int partition, MergePolicy.Merge merge, long nowNanos) {
+        Task.Kind kind = getMergeKind(merge);
         if (canStart(partition, kind, nowNanos)) {
             String name = createSegmentName(partition);
             Task task = addTask(new Task(kind, name, createEdit(partition, merge.inputs()), merge.inputs(), () -> {}));
             runTask(task, () -> builder.mergeSegments(name, partition, merge));
+            return task;
         }
+        return null;
     }
 
     private boolean canStart(int partition, Task.Kind kind, long nowNanos) {
@@ -230,6 +285,7 @@ final class Coordinator {
 
     private Task addTask(Task task) {
         states.get(task.getPartition()).addTask(task);
+        erasureTracker.addTask(task);
         return task;
     }
 
@@ -270,6 +326,10 @@ final class Coordinator {
 
     private void finishTask(Task task) {
         states.get(task.getPartition()).removeTask(task);
+        erasureTracker.removeTask(task);
+        if (task.equals(largeErasureMerge)) {
+            largeErasureMerge = null;
+        }
         if (task.hasFiles()) {
             staleCachePartitions.set(task.getPartition());
         }
@@ -277,7 +337,6 @@ final class Coordinator {
 
     private void deleteStaleFiles() {
         for (int partition : staleCachePartitions.stream().toArray()) {
-            staleCachePartitions.clear(partition);
             List<SegmentInfo> segments = assignedPartitions.get(partition)
                     ? view.getManifest(partition).getSegmentsList()
                     : List.of();
@@ -290,6 +349,7 @@ final class Coordinator {
             PartitionState state = states.get(partition);
             try {
                 builder.retainFiles(partition, key -> cachedKeys.contains(key) || state.usesFile(key));
+                staleCachePartitions.clear(partition);
             } catch (IOException e) {
                 LOG.warn("Cannot clean the local cache of partition {}: {}", partition, e.toString());
             }

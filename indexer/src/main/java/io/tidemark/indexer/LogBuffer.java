@@ -144,6 +144,10 @@ final class LogBuffer implements LogClient.LogConsumer {
                 .toList();
     }
 
+    synchronized long getThroughTs() {
+        return throughTs;
+    }
+
     synchronized Slice getSlice(int partition) {
         PartitionBuffer buffer = getBuffer(partition);
         return new Slice(partition, List.copyOf(buffer.mutations), buffer.flushedTs, throughTs, buffer.sizeBytes);

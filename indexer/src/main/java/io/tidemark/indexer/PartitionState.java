@@ -69,7 +69,7 @@ final class PartitionState {
                 .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs == 0));
     }
 
-    private boolean isMerging(SegmentInfo segment) {
+    boolean isMerging(SegmentInfo segment) {
         return tasks.stream().anyMatch(task -> task.getInputNames().contains(segment.getName()));
     }
 }

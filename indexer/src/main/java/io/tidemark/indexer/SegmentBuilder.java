@@ -142,6 +142,7 @@ final class SegmentBuilder {
     }
 
     Retention getRetention() {
-        return new Retention(view.getGcHorizonTs(), view::isCollectionDropped);
+        // A segment records that it omits the drops through its horizon. The view has only those through its cut.
+        return new Retention(Math.min(view.getLatestCut().getTs(), view.getGcHorizonTs()), view::isCollectionDropped);
     }
 }

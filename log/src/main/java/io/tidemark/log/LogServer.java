@@ -20,6 +20,7 @@ public final class LogServer implements AutoCloseable {
     private static final int REPORT_INTERVAL_MS = 100;
     private static final int START_INTERVAL_MS = 200;
     private static final int COMPACTION_INTERVAL_MS = 5_000;
+    private static final int ERASURE_INTERVAL_MS = 500;
 
     private final String address;
     private final RaftHost raftHost;
@@ -50,6 +51,9 @@ public final class LogServer implements AutoCloseable {
         // Followers repeat the report too: the leader may have failed, or may be unable to reach the sequencer.
         server.scheduleTask(server.reporter, "report", REPORT_INTERVAL_MS, server::reportPosition);
         server.scheduleTask(server.maintainer, "compact", COMPACTION_INTERVAL_MS, server::compactLog);
+        server.scheduleTask(server.maintainer, "erase", ERASURE_INTERVAL_MS, server::eraseRecords);
+        controller.addReportContributor(report -> server.shards.forEach(
+                (id, shard) -> report.putErasedLogIndexes(id, shard.member().getErasedIndex())));
         return server;
     }
 
@@ -91,6 +95,13 @@ public final class LogServer implements AutoCloseable {
         HostedShard hosted = shards.get(shard.getId());
         if (hosted != null) {
             hosted.member().compactLog(shard.getTruncatedIndex());
+        }
+    }
+
+    private void eraseRecords(LogShard shard) throws IOException {
+        HostedShard hosted = shards.get(shard.getId());
+        if (hosted != null) {
+            hosted.member().eraseRecords(shard);
         }
     }
 

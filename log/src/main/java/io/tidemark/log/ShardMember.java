@@ -44,6 +44,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     private final int shardId;
     private final ControllerClient controller;
     private final ShardState state = new ShardState();
+    private final ShardEraser eraser = new ShardEraser();
     private final EntryCache cache = new EntryCache(this::loadRecords);
     private final Map<BatchId, CompletableFuture<AppendReply>> proposals = new ConcurrentHashMap<>();
     private final ExecutorService proposer;
@@ -75,6 +76,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     public ByteString applyEntry(long term, long index, ByteString command) {
         Batch batch = LogFormat.parseAliased(Batch.parser(), command);
         AppendReply reply = state.applyBatch(term, index, batch);
+        eraser.recordEntry(index, batch);
         if (isLeader()) {
             reportPosition();
             if (hasManySubscribers()) {
@@ -88,6 +90,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     @Override
     public void restoreState(long term, long index, ByteString snapshot) {
         state.restoreSnapshot(term, index, snapshot);
+        eraser.recordSnapshot(index);
         applyListener.run();
     }
 
@@ -229,6 +232,19 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
                             checkpoint.snapshot().toByteString());
             state.discardEntries(checkpoint);
         }
+    }
+
+    /** Removes the records that the erasure plan covers from the files, as far as they are truncated. Blocks. */
+    void eraseRecords(LogShard shard) throws IOException {
+        long targetIndex = controller.getView().getErasurePlan().getLogIndexesOrDefault(shardId, -1);
+        if (getErasedIndex() < targetIndex && targetIndex <= shard.getTruncatedIndex()) {
+            compactLog(shard.getTruncatedIndex());
+        }
+        eraser.eraseRecords(getRaftMember(), shard, targetIndex);
+    }
+
+    long getErasedIndex() {
+        return eraser.getErasedIndex();
     }
 
     private boolean isLeader() {

@@ -36,6 +36,7 @@ final class ShardState {
             long index,
             long firstSequence,
             int recordCount,
+            int sizeBytes,
             long writerId,
             long batchNumber,
             long commitDeadlineTs,
@@ -74,6 +75,7 @@ final class ShardState {
                 index,
                 nextSequence,
                 isNew ? batch.getRecordCount() : 0,
+                batch.getRecords().size(),
                 batch.getId().getWriterId(),
                 batch.getId().getNumber(),
                 batch.getCommitDeadlineTs(),
@@ -132,10 +134,12 @@ final class ShardState {
             return null;
         }
         BitSet partitions = new BitSet();
-        entries.subList(countEntriesThrough(sequencedIndex), entries.size())
-                .forEach(entry -> partitions.or(entry.partitions()));
-        return ShardReport.newBuilder()
-                .setShardId(shardId)
+        ShardReport.Builder report = ShardReport.newBuilder();
+        for (EntrySummary entry : entries.subList(countEntriesThrough(sequencedIndex), entries.size())) {
+            partitions.or(entry.partitions());
+            report.addEntrySizes(entry.sizeBytes());
+        }
+        return report.setShardId(shardId)
                 .setLastIndex(entries.getLast().index())
                 .setLastTerm(entries.getLast().term())
                 .setNextSequence(nextSequence)

@@ -108,6 +108,14 @@ final class FakeRaft {
         }
 
         @Override
+        public long purgeLog() {
+            return 0;
+        }
+
+        @Override
+        public void deleteQuarantinedFiles() {}
+
+        @Override
         public void compactLog(long term, long index, ByteString state) {}
 
         @Override

@@ -221,6 +221,14 @@ final class SimulatedShards implements ConsumerEnvironment {
         }
 
         @Override
+        public long purgeLog() {
+            return 0;
+        }
+
+        @Override
+        public void deleteQuarantinedFiles() {}
+
+        @Override
         public void compactLog(long term, long index, ByteString snapshot) {}
 
         @Override

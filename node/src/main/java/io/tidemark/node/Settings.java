@@ -2,7 +2,10 @@ package io.tidemark.node;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -13,6 +16,8 @@ import java.util.regex.Pattern;
  *
  * @param snapshotRetention how long a snapshot stays readable without a pin
  * @param logRetention the least time that changes stay readable
+ * @param maxErasureDelay the longest time that deleted data stays on a disk; above both retentions
+ * @param maxPinnedLogBytes the most log that pins keep beyond {@code logRetention}
  * @param flushInterval the longest time between flushes of a partition
  * @param replicaTimeout how long a replica may be silent or lagging before the controller places another
  * @param replicaCount readers for each partition and lane
@@ -22,6 +27,8 @@ import java.util.regex.Pattern;
 public record Settings(
         Duration snapshotRetention,
         Duration logRetention,
+        Duration maxErasureDelay,
+        long maxPinnedLogBytes,
         Duration flushInterval,
         Duration replicaTimeout,
         int replicaCount,
@@ -33,6 +40,8 @@ public record Settings(
     private static final Map<String, String> DEFAULTS = Map.of(
             "snapshot_retention", "5m",
             "log_retention", "10m",
+            "max_erasure_delay", "24h",
+            "max_pinned_log_mib", "1024",
             "flush_interval", "10s",
             "replica_timeout", "10s",
             "replica_count", "2",
@@ -51,6 +60,8 @@ public record Settings(
         return new Settings(
                 getDuration(values, "snapshot_retention"),
                 getDuration(values, "log_retention"),
+                getMaxErasureDelay(values, overrides.containsKey("max_erasure_delay")),
+                (long) getCount(values, "max_pinned_log_mib") << 20,
                 getDuration(values, "flush_interval"),
                 getDuration(values, "replica_timeout"),
                 getCount(values, "replica_count"),
@@ -65,6 +76,23 @@ public record Settings(
                     name + " must be a positive duration such as 500ms, 20s, 5m or 1h, but is '" + text + "'");
         }
         return Duration.of(Long.parseLong(matcher.group(1)), UNITS.getOrDefault(matcher.group(2), ChronoUnit.MILLIS));
+    }
+
+    /** The default is added to a retention that it does not exceed, so that long retentions need no further setting. */
+    private static Duration getMaxErasureDelay(Map<String, String> values, boolean isOverridden) {
+        Duration delay = getDuration(values, "max_erasure_delay");
+        String longestKey = Collections.max(
+                List.of("snapshot_retention", "log_retention"), Comparator.comparing(key -> getDuration(values, key)));
+        Duration retention = getDuration(values, longestKey);
+        if (delay.compareTo(retention) > 0) {
+            return delay;
+        }
+        if (isOverridden) {
+            throw new IllegalArgumentException("max_erasure_delay must exceed both retentions, but is "
+                    + values.get("max_erasure_delay") + " and " + longestKey + " is " + values.get(longestKey)
+                    + "; raise max_erasure_delay or lower " + longestKey);
+        }
+        return retention.plus(delay);
     }
 
     private static Duration getDuration(Map<String, String> values, String key) {

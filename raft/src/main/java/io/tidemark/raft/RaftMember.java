@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This process's member of one Raft group. */
 public interface RaftMember extends AutoCloseable {
+    /** The entry after the one that fills a log segment file to this size starts a new file. */
+    int LOG_SEGMENT_BYTES = 8 << 20;
+
     /**
      * Returns the result of {@link ReplicatedStateMachine#applyEntry}. After any failure the entry may still commit.
      * The result has no timeout; it fails when this member stops leading.
@@ -33,6 +36,15 @@ public interface RaftMember extends AutoCloseable {
      * the log through it. A restart, or a member that lacks the deleted entries, starts from {@code state}. Blocks.
      */
     void compactLog(long term, long index, ByteString state) throws IOException;
+
+    /**
+     * Deletes the full log segment files that hold only compacted entries, as {@link #compactLog} does unless it is
+     * interrupted. Returns the lowest index that a file may still hold, which {@link #readCommand} can read. Blocks.
+     */
+    long purgeLog();
+
+    /** Deletes the files that this member moved aside because they were corrupt. */
+    void deleteQuarantinedFiles() throws IOException;
 
     @Override
     void close() throws IOException;

@@ -56,6 +56,7 @@ final class RatisMember implements RaftMember {
     private final AtomicLong nextCallId = new AtomicLong();
     private final AtomicLong followedTerm = new AtomicLong();
     private final String groupName;
+    private final Path directory;
     private final RaftGroupId groupId;
     private final RecoveryGuard guard;
     private final StorageSync storageSync;
@@ -80,6 +81,7 @@ final class RatisMember implements RaftMember {
                     "This node's address " + address + " is not among the members of " + groupName + ": " + members);
         }
         this.groupName = groupName;
+        this.directory = directory;
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
         guard = new RecoveryGuard(
                 members.stream().filter(member -> !member.equals(address)).toList());
@@ -297,8 +299,24 @@ final class RatisMember implements RaftMember {
     @Override
     public void compactLog(long term, long index, ByteString state) throws IOException {
         if (stateMachine.writeSnapshot(TermIndex.valueOf(term, index), state)) {
-            division.getRaftLog().purge(index).join();
+            purgeLog();
         }
+    }
+
+    @Override
+    public long purgeLog() {
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        if (snapshot == null) {
+            return 0;
+        }
+        division.getRaftLog().purge(snapshot.getIndex()).join();
+        long startIndex = division.getRaftLog().getStartIndex();
+        return startIndex < 0 ? snapshot.getIndex() + 1 : startIndex;
+    }
+
+    @Override
+    public void deleteQuarantinedFiles() throws IOException {
+        StorageRepair.deleteQuarantine(directory);
     }
 
     @Override

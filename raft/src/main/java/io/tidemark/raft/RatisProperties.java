@@ -34,7 +34,7 @@ final class RatisProperties {
         Log.setLogMetadataEnabled(properties, false);
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.setPurgeGap(properties, 1);
-        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(RaftMember.LOG_SEGMENT_BYTES));
         Log.setSegmentCacheNumMax(properties, 2);
         // One entry's fsync writes all the preallocated bytes, on every member at once. A larger entry is written
         // only once, without zeros before it.

@@ -87,11 +87,20 @@ final class StorageRepair {
         return !isSystemFailure && FILE_PARSERS.stream().anyMatch(Throwables.getStackTraceAsString(failure)::contains);
     }
 
-    static void quarantineDirectory(Path directory, Throwable cause) throws IOException {
-        Path quarantine = directory.resolveSibling(directory.getFileName() + ".corrupt");
+    private static Path getQuarantine(Path directory) {
+        return directory.resolveSibling(directory.getFileName() + ".corrupt");
+    }
+
+    static void deleteQuarantine(Path directory) throws IOException {
+        Path quarantine = getQuarantine(directory);
         if (Files.exists(quarantine)) {
             MoreFiles.deleteRecursively(quarantine, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    static void quarantineDirectory(Path directory, Throwable cause) throws IOException {
+        deleteQuarantine(directory);
+        Path quarantine = getQuarantine(directory);
         LOG.error("{} is corrupt; moving it to {} and copying the leader's log", directory, quarantine, cause);
         Files.move(directory, quarantine);
     }

@@ -89,6 +89,7 @@ public final class ReaderServer implements AutoCloseable {
         ReaderServer server = new ReaderServer(context.getConfig(), controller, log, store, warmUpDuration);
         controller.addReportContributor(server.replicas::fillReport);
         controller.addReportContributor(server.service::fillReport);
+        controller.addReportContributor(server.supervisor::fillReport);
         context.addService(server.service);
         server.supervisor.start();
         server.progressThread.start();

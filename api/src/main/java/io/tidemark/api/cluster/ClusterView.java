@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
 import java.util.List;
@@ -49,4 +50,6 @@ public interface ClusterView {
     List<Assignment> getAssignments();
 
     boolean isIndexingPaused();
+
+    ErasurePlan getErasurePlan();
 }

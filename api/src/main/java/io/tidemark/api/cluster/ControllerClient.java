@@ -4,6 +4,7 @@ import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.ShardReport;
@@ -51,6 +52,9 @@ public interface ControllerClient {
     CompletableFuture<ClusterStatus> getStatus();
 
     CompletableFuture<Garbage> getGarbage(boolean includeReferences);
+
+    /** Fails with {@code invalid_request} unless a pending or recent purge began at {@code purgeTs}. */
+    CompletableFuture<ErasureStatus> getPurge(long purgeTs);
 
     /** Every cut with shard ranges in {@code (afterTs, throughTs]}. */
     record CutPage(List<Cut> cuts, long throughTs) {}

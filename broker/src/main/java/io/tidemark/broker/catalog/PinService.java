@@ -15,12 +15,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Explicit pins. A pin's id contains its snapshot, so that any broker can renew it without a lookup. The controller
- * checks the snapshot and the number of pins.
+ * Explicit pins. A pin's id contains its snapshot and whether it holds changes, so that any broker can renew it without
+ * a lookup. The controller checks the snapshot and the number of pins.
  */
 public final class PinService {
     public static final long MAX_TTL_MS = Duration.ofDays(1).toMillis();
-    private static final Pattern PIN_ID = Pattern.compile("([0-9]{1,16})-[0-9a-f-]{36}(-[0-9a-f]{16})?");
+    private static final String CHANGES_MARKER = "-changes";
+    private static final Pattern PIN_ID =
+            Pattern.compile("([0-9]{1,16})(" + CHANGES_MARKER + ")?-[0-9a-f-]{36}(-[0-9a-f]{16})?");
 
     private final ControllerClient controller;
 
@@ -33,9 +35,13 @@ public final class PinService {
      *
      * @param ownerSuffix ends the pin's id: empty, or '-' and an API key's id
      */
-    public Pin createPin(OptionalLong snapshotTs, long ttlMs, String ownerSuffix, Deadline deadline) {
+    public Pin createPin(
+            OptionalLong snapshotTs, long ttlMs, boolean holdsChanges, String ownerSuffix, Deadline deadline) {
         long pinnedTs = snapshotTs.orElseGet(() -> Futures.awaitController(controller.requestFreshCut(), deadline));
-        return renewPin(pinnedTs + "-" + UUID.randomUUID() + ownerSuffix, ttlMs, deadline);
+        return renewPin(
+                pinnedTs + (holdsChanges ? CHANGES_MARKER : "") + "-" + UUID.randomUUID() + ownerSuffix,
+                ttlMs,
+                deadline);
     }
 
     public Pin renewPin(String pinId, long ttlMs, Deadline deadline) {
@@ -47,6 +53,7 @@ public final class PinService {
         SetPin.Builder setPin = SetPin.newBuilder()
                 .setPinId(pinId)
                 .setSnapshotTs(Long.parseLong(matcher.group(1)))
+                .setHoldsChanges(matcher.group(2) != null)
                 .setTtlMs(ttlMs);
         return Futures.awaitController(
                         controller.submitCommand(

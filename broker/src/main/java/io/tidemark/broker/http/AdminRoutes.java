@@ -22,6 +22,7 @@ public record AdminRoutes(ControllerClient controller, ReaderPool readers, Snaps
                 new Route(Method.GET, "/v1/status", "status", this::getStatus),
                 new Route(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing)));
         routes.addAll(new TopologyRoutes(controller).listRoutes());
+        routes.addAll(new PurgeRoutes(controller).listRoutes());
         return routes;
     }
 

@@ -62,6 +62,7 @@ final class ClusterMetrics {
         samples.addValue("tidemark.segments", status.getSegmentCount());
         addStorage(samples, new StorageStatus(status));
         samples.addValue("tidemark.pins", status.getPinsCount());
+        samples.addValue("tidemark.erasure.overdue", status.hasOverdueErasure() ? 1 : 0);
         samples.addValue("tidemark.indexing.paused", view.isIndexingPaused() ? 1 : 0);
         samples.addValue("tidemark.under.replicated.partitions", summary.countUnderReplicatedPartitions());
         // The horizon of a new cluster is 0.

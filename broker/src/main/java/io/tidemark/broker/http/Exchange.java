@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import io.helidon.common.uri.UriQuery;
 import io.tidemark.api.ErrorCode;
@@ -26,16 +27,21 @@ record Exchange(
         long arrivalNanos,
         Reservation memory) {
     private static final int CONTROLLER_TIMEOUT_MS = 5_000;
+    private static final int MAX_QUOTED_NAME_LENGTH = 256;
     private static final Pattern COLLECTION_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
     String getCollectionName() {
-        if (!COLLECTION_NAME.matcher(pathParameter).matches()) {
+        return checkCollectionName(pathParameter);
+    }
+
+    static String checkCollectionName(String name) {
+        if (!COLLECTION_NAME.matcher(name).matches()) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST,
                     "A collection name must have 1 to 128 ASCII letters, digits, '_', '-' or '.', and must not start"
-                            + " with '-' or '.', but is '" + pathParameter + "'");
+                            + " with '-' or '.', but is '" + Ascii.truncate(name, MAX_QUOTED_NAME_LENGTH, "...") + "'");
         }
-        return pathParameter;
+        return name;
     }
 
     Deadline createDeadline(int timeoutMs) {

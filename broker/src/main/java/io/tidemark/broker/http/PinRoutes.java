@@ -34,6 +34,7 @@ public record PinRoutes(PinService pins) {
         return Responses.describePin(pins.createPin(
                 request.snapshotTs(),
                 request.ttlMs(),
+                request.holdsChanges().orElse(false),
                 getOwnerSuffix(exchange.key()),
                 exchange.createDefaultDeadline()));
     }

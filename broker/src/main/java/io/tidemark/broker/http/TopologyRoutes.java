@@ -30,6 +30,7 @@ record TopologyRoutes(ControllerClient controller) {
         ChangeTopology change = TopologyParser.parseDrain(exchange.readBody());
         ClusterStatus status = getStatus(exchange);
         boolean isKnown = status.getTopology().getDrainingNodesList().contains(change.getNodeName())
+                || status.getCacheNodesList().contains(change.getNodeName())
                 || status.getNodesList().stream()
                         .map(node -> node.getReport().getNode())
                         .anyMatch(node -> node.getName().equals(change.getNodeName())

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.PinService;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Parses the bodies of requests that go to the controller. An empty body is an empty object. */
@@ -48,18 +49,38 @@ public final class AdminParser {
         });
     }
 
+    /** Returns the name of the collection to purge. */
+    public static String parsePurge(byte[] body) {
+        return JsonInput.parseOptionalBody(body, input -> {
+            String collectionName = null;
+            for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+                if (!name.equals("collection")) {
+                    throw input.refuseField("collection");
+                }
+                collectionName = input.readString();
+            }
+            if (collectionName == null) {
+                throw JsonInput.createFailure(
+                        "'collection' is required; pass the name of a live or a dropped collection");
+            }
+            return collectionName;
+        });
+    }
+
     public static PinRequest parsePin(byte[] body) {
         return JsonInput.parseOptionalBody(body, input -> {
             OptionalLong snapshotTs = OptionalLong.empty();
             OptionalLong ttlMs = OptionalLong.empty();
+            Boolean holdsChanges = null;
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
                 switch (name) {
                     case "snapshot_ts" -> snapshotTs = input.readOptionalLong(0, ReadParser.MAX_TIMESTAMP);
                     case "ttl_ms" -> ttlMs = input.readOptionalLong(1, PinService.MAX_TTL_MS);
-                    default -> throw input.refuseField("snapshot_ts or ttl_ms");
+                    case "hold_changes" -> holdsChanges = input.isNull() ? null : input.readBoolean();
+                    default -> throw input.refuseField("snapshot_ts, ttl_ms or hold_changes");
                 }
             }
-            return new PinRequest(snapshotTs, ttlMs.orElse(DEFAULT_PIN_TTL_MS));
+            return new PinRequest(snapshotTs, ttlMs.orElse(DEFAULT_PIN_TTL_MS), Optional.ofNullable(holdsChanges));
         });
     }
 
@@ -68,6 +89,9 @@ public final class AdminParser {
         PinRequest request = parsePin(body);
         if (request.snapshotTs().isPresent()) {
             throw JsonInput.createFailure("A renewal cannot change 'snapshot_ts'; omit it, or create another pin");
+        }
+        if (request.holdsChanges().isPresent()) {
+            throw JsonInput.createFailure("A renewal cannot change 'hold_changes'; omit it, or create another pin");
         }
         return request.ttlMs();
     }
@@ -80,5 +104,5 @@ public final class AdminParser {
         };
     }
 
-    public record PinRequest(OptionalLong snapshotTs, long ttlMs) {}
+    public record PinRequest(OptionalLong snapshotTs, long ttlMs, Optional<Boolean> holdsChanges) {}
 }

@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.LogClient.ChangePage;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.StoredDocument;
@@ -17,6 +18,7 @@ import io.tidemark.broker.search.FieldSelection;
 import io.tidemark.broker.search.ScanPage;
 import io.tidemark.broker.search.SearchPage;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
@@ -107,11 +109,20 @@ public final class Responses {
             json.writeStringProperty("pin_id", pin.getPinId());
             json.writeNumberProperty("snapshot_ts", pin.getSnapshotTs());
             json.writeNumberProperty("expires_ts", pin.getExpiresTs());
+            json.writeBooleanProperty("hold_changes", pin.getHoldsChanges());
         };
     }
 
     public static JsonBody describePins(List<Pin> pins) {
         return json -> writeObjects(json, "pins", pins, pin -> describePin(pin).writeFields(json));
+    }
+
+    public static void writeBlockers(JsonGenerator json, String name, ErasureStatus erasure) {
+        writeObjects(json, name, erasure.getBlockersList(), blocker -> {
+            json.writeStringProperty("kind", blocker.getKind().name().toLowerCase(Locale.ROOT));
+            json.writeStringProperty("name", blocker.getName());
+            json.writeStringProperty("message", blocker.getMessage());
+        });
     }
 
     /** Writes an array property with one object for each element. */

@@ -60,6 +60,8 @@ public final class StatusResponse implements JsonBody {
         json.writeNumberProperty("watermark_ts", slowestFirst.getFirst().getWatermarkTs());
         json.writeNumberProperty("latest_ts", status.getLatestTs());
         json.writeNumberProperty("gc_horizon_ts", view.getGcHorizonTs());
+        json.writeNumberProperty("erased_through_ts", status.getErasedThroughTs());
+        Responses.writeBlockers(json, "overdue_erasure_blockers", status.getOverdueErasure());
         json.writeNumberProperty("manifest_version", status.getManifestVersion());
         json.writeNumberProperty(
                 "delta_row_count", Arrays.stream(deltaRowCounts).sum());

@@ -5,6 +5,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
@@ -37,6 +38,7 @@ final class LocalView implements ClusterView {
     private volatile long logTruncatedTs;
     private volatile long nextCollectionId;
     private volatile boolean isIndexingPaused;
+    private volatile ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
     private volatile List<LogShard> logShards = List.of();
     private volatile List<Assignment> assignments = List.of();
     private volatile Cut latestCut = Cut.getDefaultInstance();
@@ -66,6 +68,9 @@ final class LocalView implements ClusterView {
         }
         if (update.hasPlacement() && !update.getPlacement().getAssignmentsList().equals(assignments)) {
             assignments = update.getPlacement().getAssignmentsList();
+        }
+        if (update.hasErasurePlan()) {
+            erasurePlan = update.getErasurePlan();
         }
         latestCut = update.getCut();
         return true;
@@ -177,5 +182,10 @@ final class LocalView implements ClusterView {
     @Override
     public boolean isIndexingPaused() {
         return isIndexingPaused;
+    }
+
+    @Override
+    public ErasurePlan getErasurePlan() {
+        return erasurePlan;
     }
 }

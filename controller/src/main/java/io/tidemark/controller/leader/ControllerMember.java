@@ -17,6 +17,7 @@ import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.state.ControllerState;
+import io.tidemark.controller.state.ErasureProgress;
 import io.tidemark.controller.state.StoredFormat;
 import io.tidemark.node.NodeConfig;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public final class ControllerMember {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerMember.class);
     private static final long LEADERSHIP_POLL_MICROS = 100_000;
     private static final long PLACEMENT_INTERVAL_MICROS = 500_000;
+    private static final long ERASURE_CHECK_INTERVAL_MICROS = 500_000;
     /** Nodes that start together share one placement, which every subscriber receives whole. */
     private static final long REGISTRATION_DELAY_MICROS = 200_000;
     /** Three heartbeat intervals, in which a process that survived would have shown that the cluster was not down. */
@@ -74,6 +76,7 @@ public final class ControllerMember {
 
         List<LogShard> newLogShards = List.of();
         long nextPlacementMicros = Long.MIN_VALUE;
+        long nextErasureCheckTs;
         /** True once an entry of this leadership is applied. */
         boolean isConfirmed;
 
@@ -208,6 +211,10 @@ public final class ControllerMember {
                     .setPartitionCount(config.partitionCount())
                     .setCursorKey(ByteString.copyFrom(cursorKey)));
         }
+        if (current.isConfirmed && state != null && entry.getClockTs() >= current.nextErasureCheckTs) {
+            current.nextErasureCheckTs = entry.getClockTs() + ERASURE_CHECK_INTERVAL_MICROS;
+            assessErasures(state).addDecisions(entry);
+        }
         if (current.newPlacement != null) {
             entry.setPlacement(current.newPlacement);
         }
@@ -215,6 +222,10 @@ public final class ControllerMember {
         current.newLogShards = List.of();
         current.proposal = current.pending.drainInto(entry);
         environment.proposeEntry(entry.build());
+    }
+
+    private ErasureProgress assessErasures(ControllerState committed) {
+        return committed.assessErasures(registry.listNodes(committed.getPlacement()), config.settings());
     }
 
     private void publishCut(
@@ -303,6 +314,7 @@ public final class ControllerMember {
                 case GET_STATUS ->
                     reply.setStatus(
                             committed.buildStatus(registry.listNodes(committed.getPlacement()), config.settings()));
+                case GET_PURGE -> reply.setPurge(assessErasures(committed).getPurge(request.getGetPurge()));
                 case GET_GARBAGE -> reply.setGarbage(committed.listGarbage(request.getGetGarbage()));
                 case KIND_NOT_SET ->
                     throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The request's kind is missing or unknown");

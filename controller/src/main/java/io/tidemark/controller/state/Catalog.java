@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Live collections and recent drops. */
 final class Catalog {
@@ -80,6 +81,11 @@ final class Catalog {
         addCollection(collection);
         changes.addCollections(collection);
         return collection;
+    }
+
+    @Nullable
+    Collection findCollection(String name) {
+        return collectionsByName.get(name);
     }
 
     Collection dropCollection(long collectionId, long ts, ViewUpdate.Builder changes) {

@@ -41,6 +41,7 @@ public final class ControllerState {
     private final ObjectLedger ledger;
     private final Manifests manifests;
     private final Retention retention;
+    private final Erasures erasures;
     private final CommandOutcomes outcomes;
     private long term;
     private Cut latestCut;
@@ -59,6 +60,7 @@ public final class ControllerState {
         ledger = new ObjectLedger(snapshot);
         manifests = new Manifests(snapshot, ledger);
         retention = new Retention(snapshot);
+        erasures = new Erasures(snapshot);
         outcomes = new CommandOutcomes(snapshot);
         term = view.getTerm();
         latestCut = view.getCut();
@@ -91,6 +93,11 @@ public final class ControllerState {
             replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, ts, changes)));
         }
         expireState(entry, ts, changes);
+        if (entry.hasErasureDecisions()) {
+            erasures.applyDecisions(entry.getErasureDecisions(), ts, cutLog.listShards());
+            erasures.removeDrainedNodes(topology, placement);
+        }
+        erasures.advanceErasures(retention.getGcHorizonTs(), manifests, ts, changes);
         term = entryTerm;
         latestCut = cut.toBuilder().setManifestVersion(manifests.getVersion()).build();
         cutLog.retainCut(latestCut);
@@ -107,6 +114,7 @@ public final class ControllerState {
                 .setGenesis(genesis)
                 .addAllManifests(manifests.listManifests())
                 .addAllLogShards(cutLog.listShards())
+                .setErasurePlan(erasures.getPlan())
                 .setPlacement(placement);
         catalog.writeView(view, knownTs);
         return buildUpdate(view);
@@ -123,6 +131,7 @@ public final class ControllerState {
         cutLog.writeSnapshot(snapshot);
         ledger.writeSnapshot(snapshot);
         retention.writeSnapshot(snapshot);
+        erasures.writeSnapshot(snapshot);
         outcomes.writeSnapshot(snapshot);
         return snapshot.build();
     }
@@ -151,7 +160,15 @@ public final class ControllerState {
                 .addAllNodes(nodes)
                 .setTopology(resolveTopology(settings))
                 .addAllPins(retention.listPins())
+                .mergeFrom(assessErasures(nodes, settings).buildStatus())
                 .build();
+    }
+
+    /** The result is valid until the next entry. */
+    public ErasureProgress assessErasures(List<ClusterStatus.Node> nodes, Settings settings) {
+        ErasureBlockers blockers = new ErasureBlockers(
+                erasures, retention, manifests, ledger, cutLog.listShards(), topology, nodes, settings, getLatestTs());
+        return new ErasureProgress(erasures, blockers, settings, getLatestTs(), manifests.computeMinimumFlushedTs());
     }
 
     public long getLatestTs() {
@@ -205,6 +222,7 @@ public final class ControllerState {
         Set<String> replacedIndexers = listIndexers(placement);
         replacedIndexers.removeAll(listIndexers(newPlacement));
         replacedIndexers.forEach(ledger::abortAttempt);
+        erasures.recordPlacement(newPlacement);
         placement = newPlacement;
     }
 
@@ -220,9 +238,16 @@ public final class ControllerState {
         switch (command.getKindCase()) {
             case CREATE_COLLECTION ->
                 result.setCollection(catalog.createCollection(command.getCreateCollection(), ts, changes));
-            case DROP_COLLECTION ->
+            case DROP_COLLECTION -> {
                 result.setCollection(
                         catalog.dropCollection(command.getDropCollection().getCollectionId(), ts, changes));
+                erasures.recordDrop(result.getCollection(), ts);
+            }
+            case START_PURGE -> {
+                String name = command.getStartPurge();
+                erasures.startPurge(name, catalog.findCollection(name), ts, cutLog.listShards())
+                        .forEach(result::setCollection);
+            }
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(
@@ -233,7 +258,7 @@ public final class ControllerState {
                         .forEach(edit -> result.addEditApplied(manifests.applyEdit(edit, ts, changes)));
             case CONFIRM_DELETION ->
                 ledger.confirmDeletion(command.getConfirmDeletion().getObjectKeysList());
-            case SET_PIN -> result.setPin(retention.setPin(command.getSetPin(), ts));
+            case SET_PIN -> result.setPin(retention.setPin(command.getSetPin(), ts, cutLog.getTruncatedTs()));
             case CHANGE_TOPOLOGY ->
                 topology = TopologyChanges.applyChange(
                         topology,
@@ -252,9 +277,12 @@ public final class ControllerState {
         long truncationLimitTs = Math.min(
                 manifests.computeMinimumFlushedTs(),
                 retention.computeRetentionLimit(ts, entry.getLogRetentionMicros()));
-        cutLog.truncateCuts(truncationLimitTs);
-        catalog.expireDrops(truncationLimitTs);
         catalog.expireDroppedNames(retention.getGcHorizonTs());
+        long unpinnedTs = retention.holdChanges(
+                truncationLimitTs,
+                pinnedTs -> cutLog.measureBytes(pinnedTs, truncationLimitTs) > entry.getMaxPinnedLogBytes());
+        cutLog.truncateCuts(unpinnedTs);
+        catalog.expireDrops(unpinnedTs);
     }
 
     private ViewUpdate buildUpdate(ViewUpdate.Builder update) {

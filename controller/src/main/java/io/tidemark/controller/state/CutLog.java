@@ -19,6 +19,8 @@ import java.util.TreeMap;
 /** The sequenced position of each log shard, and the retained cuts that have shard ranges. */
 final class CutLog {
     private static final int MAX_PAGE_CUT_COUNT = 2_000;
+    /** Each retained cut takes memory here, so the limit on pinned bytes must also bound their number. */
+    private static final int MIN_CUT_BYTES = 4096;
 
     private final ByteString allPartitions;
     private final List<LogShard> shards;
@@ -27,6 +29,7 @@ final class CutLog {
     private final NavigableMap<Long, ByteString> cutsByTs = new TreeMap<>();
 
     private long truncatedTs;
+    private long logSizeBytes;
 
     CutLog(StateSnapshot snapshot) {
         BitSet partitions = new BitSet();
@@ -37,6 +40,7 @@ final class CutLog {
         snapshot.getCutsList()
                 .forEach(cut -> cutsByTs.put(StoredFormat.parseCut(cut).getTs(), cut));
         truncatedTs = snapshot.getView().getLogTruncatedTs();
+        logSizeBytes = snapshot.getLogSizeBytes();
     }
 
     List<LogShard> listShards() {
@@ -68,8 +72,10 @@ final class CutLog {
     /** Sequences the new records directly below the cut's own timestamp, which commands take. */
     Cut appendCut(long previousTs, long clockTs, List<ShardReport> reports) {
         List<ShardRange.Builder> ranges = new ArrayList<>();
+        long sizeBytes = 0;
         for (ShardReport report : reports) {
             if (isUnsequenced(report)) {
+                sizeBytes += measureUnsequencedBytes(report);
                 ranges.add(advanceShard(report));
             }
         }
@@ -77,12 +83,35 @@ final class CutLog {
                 ranges.stream().mapToLong(ShardRange.Builder::getRecordCount).sum();
         long ts = Math.max(clockTs, previousTs + recordCount + 1);
         Cut.Builder cut = Cut.newBuilder().setPreviousTs(previousTs).setTs(ts);
+        if (!ranges.isEmpty()) {
+            cut.setLogOffsetBytes(logSizeBytes);
+            logSizeBytes += Math.max(MIN_CUT_BYTES, sizeBytes);
+        }
         long commitTs = ts - recordCount;
         for (ShardRange.Builder range : ranges) {
             cut.addRanges(range.setFirstCommitTs(commitTs));
             commitTs += range.getRecordCount();
         }
         return cut.build();
+    }
+
+    private long measureUnsequencedBytes(ShardReport report) {
+        return report.getEntrySizesList().reversed().stream()
+                .limit(report.getLastIndex() - shards.get(report.getShardId()).getSequencedIndex())
+                .mapToLong(Integer::longValue)
+                .sum();
+    }
+
+    /** Returns the size of the entries of the retained cuts in (afterTs, throughTs]. */
+    long measureBytes(long afterTs, long throughTs) {
+        return findOffsetAfter(throughTs) - findOffsetAfter(afterTs);
+    }
+
+    private long findOffsetAfter(long ts) {
+        Map.Entry<Long, ByteString> next = cutsByTs.higherEntry(ts);
+        return next == null
+                ? logSizeBytes
+                : StoredFormat.parseCut(next.getValue()).getLogOffsetBytes();
     }
 
     void retainCut(Cut cut) {
@@ -124,7 +153,9 @@ final class CutLog {
     }
 
     void writeSnapshot(StateSnapshot.Builder snapshot) {
-        snapshot.addAllNextSequences(nextSequences).addAllCuts(cutsByTs.values());
+        snapshot.addAllNextSequences(nextSequences)
+                .addAllCuts(cutsByTs.values())
+                .setLogSizeBytes(logSizeBytes);
     }
 
     private ShardRange.Builder advanceShard(ShardReport report) {

@@ -77,6 +77,12 @@ final class ObjectLedger {
                 .toList();
     }
 
+    long countRetiredObjects(long throughTs) {
+        return retiredObjects.values().stream()
+                .filter(object -> object.getRetiredTs() <= throughTs)
+                .count();
+    }
+
     void writeReferences(Garbage.Builder garbage) {
         garbage.setNextAttemptId(nextAttemptId).addAllActiveAttemptIds(attemptIdsByNode.values());
         retiredObjects.values().stream()

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /** Pins and the GC horizon. Downtime that the timestamps skipped does not count against any retention period. */
 final class Retention {
@@ -42,7 +43,7 @@ final class Retention {
         return limitTs < resumedTs ? limitTs - skippedMicros : limitTs;
     }
 
-    Pin setPin(SetPin command, long ts) {
+    Pin setPin(SetPin command, long ts, long logTruncatedTs) {
         if (command.getTtlMs() < 0 || command.getTtlMs() > MAX_PIN_TTL_MS) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST,
@@ -56,6 +57,7 @@ final class Retention {
                                 ? existing.getSnapshotTs()
                                 : command.getSnapshotTs())
                 .setExpiresTs(ts + TimeUnit.MILLISECONDS.toMicros(command.getTtlMs()))
+                .setHoldsChanges(command.getHoldsChanges())
                 .build();
         if (command.getTtlMs() == 0) {
             pins.remove(pin.getPinId());
@@ -66,6 +68,14 @@ final class Retention {
                     ErrorCode.SNAPSHOT_EXPIRED,
                     "Cannot pin snapshot_ts " + pin.getSnapshotTs() + ": the oldest readable snapshot is "
                             + gcHorizonTs);
+        }
+        if (pin.getHoldsChanges() && pin.getSnapshotTs() < logTruncatedTs) {
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    "Cannot hold the changes after snapshot_ts " + pin.getSnapshotTs()
+                            + ": the log is truncated through "
+                            + logTruncatedTs + ". Pin a newer snapshot"
+                            + (existing == null ? "" : ", and raise max_pinned_log_mib, which this pin exceeded"));
         }
         if (pin.getSnapshotTs() > ts) {
             throw new TidemarkException(
@@ -88,6 +98,25 @@ final class Retention {
             limitTs = Math.min(limitTs, pin.getSnapshotTs());
         }
         gcHorizonTs = Math.max(gcHorizonTs, limitTs);
+    }
+
+    /**
+     * Returns {@code limitTs}, or the oldest snapshot below it whose changes a pin holds. A pin stops holding changes once
+     * {@code exceedsLimit} is true of its snapshot.
+     */
+    long holdChanges(long limitTs, LongPredicate exceedsLimit) {
+        long heldTs = limitTs;
+        for (Map.Entry<String, Pin> entry : pins.entrySet()) {
+            Pin pin = entry.getValue();
+            if (pin.getHoldsChanges() && pin.getSnapshotTs() < heldTs) {
+                if (exceedsLimit.test(pin.getSnapshotTs())) {
+                    entry.setValue(pin.toBuilder().setHoldsChanges(false).build());
+                } else {
+                    heldTs = pin.getSnapshotTs();
+                }
+            }
+        }
+        return heldTs;
     }
 
     long getGcHorizonTs() {

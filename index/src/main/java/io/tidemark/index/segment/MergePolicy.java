@@ -1,5 +1,8 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.api.cluster.ErasurePlans;
+import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.Comparator;
@@ -65,6 +68,16 @@ public final class MergePolicy {
     public static Optional<Merge> selectLazyMerge(List<SegmentInfo> segments, Retention retention) {
         return selectTieredMerge(segments, LAZY_SIZE_RATIO, LAZY_SIZE_RATIO)
                 .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()));
+    }
+
+    /** Returns the next merge that removes data which {@code target} covers. Its output is not selected again. */
+    public static Optional<Merge> selectErasureMerge(PartitionManifest manifest, ErasurePlan.Target target) {
+        List<SegmentInfo> inputs = manifest.getFlushedTs() < target.getErasureTs()
+                ? List.of()
+                : ErasurePlans.selectMergeInputs(manifest, target);
+        return inputs.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Merge(inputs, inputs.getFirst().getExpiresTs() == 0));
     }
 
     /** Returns the inputs of the next merge among a delta's adjacent {@code runs}, or an empty list. */

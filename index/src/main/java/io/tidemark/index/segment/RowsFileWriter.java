@@ -45,6 +45,7 @@ final class RowsFileWriter {
     private final NativeLongList rowOrigins;
 
     private final PendingEnds ends;
+    private long minEndTs = RowTable.NOT_ENDED;
     private long maxEndTs;
 
     RowsFileWriter(List<? extends RowSource> inputs, IndexOutput output, Arena arena) {
@@ -83,6 +84,7 @@ final class RowsFileWriter {
         commitTimestamps.add(commitTs);
         if (endTs != RowTable.NOT_ENDED) {
             ends.addEnd(row, endTs);
+            minEndTs = Math.min(minEndTs, endTs);
             maxEndTs = Math.max(maxEndTs, endTs);
         }
     }
@@ -140,6 +142,10 @@ final class RowsFileWriter {
 
     int getKeyCount() {
         return keyHashes.size();
+    }
+
+    long getMinEndTs() {
+        return minEndTs;
     }
 
     long getMaxEndTs() {

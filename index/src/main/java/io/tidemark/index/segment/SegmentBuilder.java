@@ -41,13 +41,15 @@ final class SegmentBuilder implements AutoCloseable {
         return rowsWriter;
     }
 
-    SegmentInfo finishSegment(long afterTs, long throughTs, long expiresTs) throws IOException {
+    SegmentInfo finishSegment(long afterTs, long throughTs, long expiresTs, long gcHorizonTs) throws IOException {
         rowsWriter.finishFile();
         SegmentInfo.Builder info = SegmentInfo.newBuilder()
                 .setName(name)
                 .setAfterTs(afterTs)
                 .setThroughTs(throughTs)
                 .setExpiresTs(expiresTs)
+                .setMinEndTs(rowsWriter.getMinEndTs())
+                .setGcHorizonTs(gcHorizonTs)
                 .setRowCount(rowsWriter.getRowCount())
                 .setKeyCount(rowsWriter.getKeyCount())
                 .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION));

@@ -153,11 +153,13 @@ public final class SegmentWriter {
             RowsFileWriter endedRows = history == null ? liveRows : history.getRowsWriter();
             distributeVersions(job, liveRows, endedRows);
             List<SegmentInfo> segments = new ArrayList<>();
+            long gcHorizonTs = job.retention().gcHorizonTs();
             if (liveRows.getKeyCount() > 0) {
-                segments.add(ordinary.finishSegment(job.afterTs(), job.throughTs(), 0));
+                segments.add(ordinary.finishSegment(job.afterTs(), job.throughTs(), 0, gcHorizonTs));
             }
             if (history != null && endedRows.getRowCount() > 0) {
-                segments.add(history.finishSegment(job.afterTs(), job.throughTs(), endedRows.getMaxEndTs()));
+                segments.add(
+                        history.finishSegment(job.afterTs(), job.throughTs(), endedRows.getMaxEndTs(), gcHorizonTs));
                 history.keepFiles();
             }
             if (liveRows.getKeyCount() > 0) {

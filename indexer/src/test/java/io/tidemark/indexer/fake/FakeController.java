@@ -12,6 +12,8 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ManifestEdit;
@@ -43,6 +45,7 @@ public final class FakeController implements ControllerClient, ClusterView {
 
     public volatile long gcHorizonTs;
     public volatile boolean isIndexingPaused;
+    public volatile ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
     public final Set<Long> droppedCollectionIds = ConcurrentHashMap.newKeySet();
 
     private final FakeLog log;
@@ -191,6 +194,16 @@ public final class FakeController implements ControllerClient, ClusterView {
     @Override
     public List<Assignment> getAssignments() {
         return List.copyOf(assignments.values());
+    }
+
+    @Override
+    public ErasurePlan getErasurePlan() {
+        return erasurePlan;
+    }
+
+    @Override
+    public CompletableFuture<ErasureStatus> getPurge(long purgeTs) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -16,7 +16,7 @@ import java.util.List;
  * is a cache and is not fsynced. An old one is still right, because the log never changes.
  */
 final class DeltaCheckpoint {
-    private static final String FILE_NAME = "checkpoint";
+    static final String FILE_NAME = "checkpoint";
     private static final int FORMAT_VERSION = 1;
 
     private final int partition;

@@ -143,7 +143,9 @@ final class Replica {
         }
         PartitionManifest manifest = view.getManifest(partition);
         boolean advancesIndex = manifest.getFlushedTs() > index.getFlushedTs()
-                && (index.countDeltaOperations() > 0 || manifest.getFlushedTs() > index.getAppliedTs());
+                && (index.countDeltaOperations() > 0
+                        || manifest.getFlushedTs() > index.getAppliedTs()
+                        || index.getFlushedTs() < view.getErasurePlan().getFlushTs());
         if (manifest.getVersion() == installedVersion && !advancesIndex) {
             return;
         }
@@ -195,6 +197,14 @@ final class Replica {
         } finally {
             previousRunDirectory = null;
         }
+    }
+
+    /** Returns true if no later download or run can hold data that an erasure removed before {@code manifest}. */
+    boolean hasInstalled(PartitionManifest manifest) {
+        return installedVersion >= manifest.getVersion()
+                && index.getFlushedTs()
+                        >= Math.min(
+                                manifest.getFlushedTs(), view.getErasurePlan().getFlushTs());
     }
 
     boolean isRestoring() {

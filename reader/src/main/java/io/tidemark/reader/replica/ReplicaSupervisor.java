@@ -1,5 +1,6 @@
 package io.tidemark.reader.replica;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -40,6 +41,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration ERASURE_CHECK_INTERVAL = Duration.ofMillis(500);
+    /** A restarted node may be unassigned until its first heartbeat; it keeps its cache for this long. */
+    private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofSeconds(10);
+
     private static final int INSTALL_THREAD_COUNT = 4;
     /** The heap that a reader needs for each operation in its heads: about 2 KiB, in a tenth of the heap. */
     private static final int HEAP_BYTES_PER_HEAD_OPERATION = 20 << 10;
@@ -77,6 +82,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
             Executors.newCachedThreadPool(BackgroundThreads.createSearchFactory("reader-large-write-"));
 
     private final RestartPacer restartPacer;
+    private final CacheErasureTracker erasureTracker;
+    private final EventLoop erasureLoop = new EventLoop("reader-erasure");
+    private final Stopwatch uptime = Stopwatch.createStarted();
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("reader-supervisor").unstarted(this::runLoop);
@@ -105,6 +113,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.restartPacer = new RestartPacer(Files.exists(directory), new CpuBudget()::runStep);
         this.feeds = new LogFeeds(log, view, bulkPool, restartPacer, progressListener);
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
+        this.erasureTracker = new CacheErasureTracker(
+                directory, view, replicas, () -> Assignments.getPartitions(view, config.name(), role));
         this.runDirectory = directory.resolve("runs");
         this.previousRunDirectory = directory.resolve("previous-runs");
         IOUtils.rm(previousRunDirectory);
@@ -140,10 +150,15 @@ public final class ReplicaSupervisor implements AutoCloseable {
         restartPacer.stopPacing();
     }
 
+    public void fillReport(NodeReport.Builder report) {
+        report.putCleanedTs(role.getWireName(), erasureTracker.getCleanedTs());
+    }
+
     public void start() {
         // A thread that is started on demand would inherit the priority of a background thread.
         sealExecutor.prestartAllCoreThreads();
         thread.start();
+        erasureLoop.repeatTask(erasureTracker, TimeUnit.MICROSECONDS.convert(ERASURE_CHECK_INTERVAL));
         long pauseMillis = Scrubber.PAUSE.toMillis();
         var _ = scrubExecutor.scheduleWithFixedDelay(
                 new Scrubber(replicas), pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
@@ -189,12 +204,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 addReplica(partition);
             }
         }
-        // A restarted node may be unassigned until its first heartbeat; it keeps its cache for that time.
-        if (hasStaleDirectories && (!assigned.isEmpty() || replicaSequence > 0)) {
+        boolean isAssignmentKnown = replicaSequence > 0 || uptime.elapsed().compareTo(ASSIGNMENT_TIMEOUT) > 0;
+        if (hasStaleDirectories && isAssignmentKnown) {
             deleteStaleDirectories();
         }
         if (hasPreviousRuns
-                && replicaSequence > 0
+                && isAssignmentKnown
                 && replicas.getReplicas().stream().noneMatch(Replica::isRestoring)) {
             hasPreviousRuns = false;
             IOUtils.rm(previousRunDirectory);
@@ -253,5 +268,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
             var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
         }
         unmapExecutor.shutdown();
+        erasureLoop.close();
     }
 }

@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: "Garbage collection is over 6 hours behind; look for a forgotten pin."
 
+      - alert: TidemarkErasureOverdue
+        expr: max by (job) (tidemark_erasure_overdue) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Deleted data may be older than max_erasure_delay; the status names the cause."
+
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -81,10 +81,13 @@ class ClusterTest(unittest.TestCase):
         ids = [f"{index:02}" for index in range(25)]
         vector = array.array("f", [1, 2])
         self.client.write("pages", upserts=[{"id": name, "text": "", "vector": vector} for name in ids])
-        pin = self.client.create_pin()
+        pin = self.client.create_pin(hold_changes=True)
+        self.assertTrue(pin["hold_changes"])
         hits = self.client.iterate_hits("pages", mode="vector", vector=[1, 0], exact=True, limit=10)
         first_hit = next(hits)
         self.client.write("pages", deletes=ids)
+        purge = self.client.get_purge(self.client.start_purge("pages")["purge_ts"])
+        self.assertIn(pin["pin_id"], [blocker["name"] for blocker in purge["blockers"]])
 
         self.assertEqual([hit["id"] for hit in [first_hit, *hits]], ids)
         pages = self.client.scan_pages(

@@ -118,9 +118,11 @@ class Client:
         path = _format_path(collection, "/changes?" + urlencode({"after_ts": after_ts, "limit": limit}))
         return cast(models.ChangesResponse, self._transport.execute_call("GET", path))
 
-    def create_pin(self, *, ttl_ms: int = _DEFAULT_PIN_TTL_MS, snapshot_ts: int | None = None) -> models.Pin:
-        """A retry may leave a second pin, which ends with its TTL."""
-        body = {"ttl_ms": ttl_ms, "snapshot_ts": snapshot_ts}
+    def create_pin(
+        self, *, ttl_ms: int = _DEFAULT_PIN_TTL_MS, snapshot_ts: int | None = None, hold_changes: bool | None = None
+    ) -> models.Pin:
+        """`hold_changes` also keeps the later changes. A retry may leave a second pin, which ends with its TTL."""
+        body = {"ttl_ms": ttl_ms, "snapshot_ts": snapshot_ts, "hold_changes": hold_changes}
         return cast(models.Pin, self._transport.execute_call("POST", "/v1/pins", body))
 
     def renew_pin(self, pin_id: str, *, ttl_ms: int = _DEFAULT_PIN_TTL_MS) -> models.Pin:
@@ -129,6 +131,13 @@ class Client:
 
     def release_pin(self, pin_id: str) -> None:
         self._transport.execute_call("DELETE", "/v1/pins/" + quote(pin_id, safe=""))
+
+    def start_purge(self, collection: str) -> models.Purge:
+        """Starts to erase everything deleted from a live or dropped collection; poll it with `get_purge`."""
+        return cast(models.Purge, self._transport.execute_call("POST", "/v1/admin/purges", {"collection": collection}))
+
+    def get_purge(self, purge_ts: int) -> models.PurgeStatus:
+        return cast(models.PurgeStatus, self._transport.execute_call("GET", f"/v1/admin/purges/{purge_ts:d}"))
 
     def get_status(self) -> dict[str, Any]:
         return cast(dict[str, Any], self._transport.execute_call("GET", "/v1/status"))

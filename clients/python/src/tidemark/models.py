@@ -203,3 +203,21 @@ class Pin(TypedDict):
     pin_id: str
     snapshot_ts: int
     expires_ts: int
+    hold_changes: bool
+
+
+class Purge(TypedDict):
+    purge_ts: int
+    collection_known: bool
+
+
+class PurgeBlocker(TypedDict):
+    kind: str
+    name: str
+    message: str
+
+
+class PurgeStatus(TypedDict):
+    purge_ts: int
+    complete: bool
+    blockers: list[PurgeBlocker]

@@ -33,6 +33,7 @@ public final class Main {
             ExportCommand.class,
             SearchCommand.class,
             StatusCommand.class,
+            PurgeCommand.class,
             DrainCommand.class,
             SetReplicasCommand.class,
             SetLogShardsCommand.class,

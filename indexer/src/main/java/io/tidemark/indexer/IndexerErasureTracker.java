@@ -2,6 +2,7 @@ package io.tidemark.indexer;
 
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ErasurePlans;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.NodeReport;
 import java.util.HashSet;
 import java.util.Set;

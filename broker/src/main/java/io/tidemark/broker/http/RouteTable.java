@@ -9,7 +9,8 @@ import java.util.Map;
 
 /** Finds the endpoints of a path. */
 final class RouteTable {
-    private static final List<String> PARAMETER_PREFIXES = List.of("/v1/collections/", "/v1/pins/");
+    private static final List<String> PARAMETER_PREFIXES =
+            List.of("/v1/collections/", "/v1/pins/", "/v1/admin/purges/");
 
     record TimedRoute(Endpoint endpoint, AccessPolicy policy, Timer timer) {}
 

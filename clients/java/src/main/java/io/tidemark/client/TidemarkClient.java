@@ -31,7 +31,8 @@ public final class TidemarkClient implements AutoCloseable {
 
     private record WriteResponse(long commitTs) {}
 
-    private record PinRequest(long ttlMs, @Nullable Long snapshotTs) {}
+    private record PinRequest(
+            long ttlMs, @Nullable Long snapshotTs, @Nullable Boolean holdChanges) {}
 
     private record ReplicaCounts(
             @Nullable Integer keyword, @Nullable Integer vector) {}
@@ -155,18 +156,28 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Pins a snapshot that has every acknowledged write. A retry may leave a second pin, which ends with its TTL. */
     public Pin createPin(Duration ttl) {
-        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), null), Pin.class);
+        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), null, null), Pin.class);
     }
 
     /** Pins the snapshot at {@code snapshotTs}, which must still be retained. */
     public Pin createPin(Duration ttl, long snapshotTs) {
-        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), snapshotTs), Pin.class);
+        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), snapshotTs, null), Pin.class);
+    }
+
+    /** As {@link #createPin(Duration)}, but also keeps the changes after the snapshot, up to {@code max_pinned_log_mib}. */
+    public Pin createPinHoldingChanges(Duration ttl) {
+        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), null, true), Pin.class);
+    }
+
+    /** Pins the snapshot at {@code snapshotTs} and the changes after it, which must both still be retained. */
+    public Pin createPinHoldingChanges(Duration ttl, long snapshotTs) {
+        return executeRepeatable("POST", "/v1/pins", new PinRequest(ttl.toMillis(), snapshotTs, true), Pin.class);
     }
 
     /** Makes the pin expire {@code ttl} from now. */
     public Pin renewPin(String pinId, Duration ttl) {
         return executeRepeatable(
-                "PUT", "/v1/pins/" + encodeSegment(pinId), new PinRequest(ttl.toMillis(), null), Pin.class);
+                "PUT", "/v1/pins/" + encodeSegment(pinId), new PinRequest(ttl.toMillis(), null, null), Pin.class);
     }
 
     public void releasePin(String pinId) {
@@ -175,6 +186,15 @@ public final class TidemarkClient implements AutoCloseable {
 
     public List<Pin> listPins() {
         return executeRepeatable("GET", "/v1/pins", null, PinList.class).pins();
+    }
+
+    /** Starts to erase everything deleted from a live or dropped collection. A retry may start a second purge. */
+    public Purge startPurge(String collection) {
+        return executeRepeatable("POST", "/v1/admin/purges", Map.of("collection", collection), Purge.class);
+    }
+
+    public PurgeStatus getPurge(long purgeTs) {
+        return executeRepeatable("GET", "/v1/admin/purges/" + purgeTs, null, PurgeStatus.class);
     }
 
     /** Pauses or resumes flushes and merges. */

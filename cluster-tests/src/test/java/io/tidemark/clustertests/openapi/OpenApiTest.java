@@ -97,12 +97,18 @@ class OpenApiTest {
         callOperation("get_collection", "a", "");
         callOperation("batch", "", "{'path': '/v1/collections/a/get'}\n{'ids': []}\n");
         callOperation("drop_collection", "b", "");
-        String pinId = callOperation("create_pin", "", "{'ttl_ms': 60000}")
+        String pinId = callOperation("create_pin", "", "{'ttl_ms': 60000, 'hold_changes': true}")
                 .get("pin_id")
                 .asString();
         callOperation("renew_pin", pinId, "{}");
         callOperation("list_pins", "", "");
         callOperation("release_pin", pinId, "");
+        callOperation(
+                "get_purge",
+                callOperation("start_purge", "", "{'collection': 'b'}")
+                        .get("purge_ts")
+                        .asString(),
+                "");
         JsonNode status = callOperation("status", "", "");
         String reader = status.at("/partitions/0/keyword_readers/0").asString();
         callOperation("set_indexing", "", "{'paused': false}");

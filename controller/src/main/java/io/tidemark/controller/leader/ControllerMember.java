@@ -203,6 +203,7 @@ public final class ControllerMember {
                         TimeUnit.MICROSECONDS.convert(config.settings().snapshotRetention()))
                 .setLogRetentionMicros(
                         TimeUnit.MICROSECONDS.convert(config.settings().logRetention()))
+                .setMaxPinnedLogBytes(config.settings().maxPinnedLogBytes())
                 .addAllNewLogShards(current.newLogShards);
         if (state == null) {
             byte[] cursorKey = new byte[CURSOR_KEY_BYTES];

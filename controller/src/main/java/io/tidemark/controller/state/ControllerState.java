@@ -94,7 +94,7 @@ public final class ControllerState {
         }
         expireState(entry, ts, changes);
         if (entry.hasErasureDecisions()) {
-            erasures.applyDecisions(entry.getErasureDecisions(), ts, cutLog.listShards());
+            erasures.applyDecisions(entry.getErasureDecisions(), ts, retention.getGcHorizonTs(), cutLog.listShards());
             erasures.removeDrainedNodes(topology, placement);
         }
         erasures.advanceErasures(retention.getGcHorizonTs(), manifests, ts, changes);
@@ -142,7 +142,8 @@ public final class ControllerState {
 
     /** Safe on a stale member too: garbage and orphans never become referenced again. */
     public Garbage listGarbage(Request.GetGarbage request) {
-        long throughTs = Math.max(retention.getGcHorizonTs(), latestCut.getTs() - REPLACED_OBJECT_LIFETIME_MICROS);
+        long throughTs =
+                Math.max(retention.getUnpinnedHorizonTs(), latestCut.getTs() - REPLACED_OBJECT_LIFETIME_MICROS);
         Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs));
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));
@@ -168,7 +169,7 @@ public final class ControllerState {
     public ErasureProgress assessErasures(List<ClusterStatus.Node> nodes, Settings settings) {
         ErasureBlockers blockers = new ErasureBlockers(
                 erasures, retention, manifests, ledger, cutLog.listShards(), topology, nodes, settings, getLatestTs());
-        return new ErasureProgress(erasures, blockers, settings, getLatestTs(), manifests.computeMinimumFlushedTs());
+        return new ErasureProgress(blockers);
     }
 
     public long getLatestTs() {

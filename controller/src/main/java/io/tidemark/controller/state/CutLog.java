@@ -29,7 +29,10 @@ final class CutLog {
     private final NavigableMap<Long, ByteString> cutsByTs = new TreeMap<>();
 
     private long truncatedTs;
+    /** Without the cut that is being applied, whose size is {@link #appendedBytes}. */
     private long logSizeBytes;
+
+    private long appendedBytes;
 
     CutLog(StateSnapshot snapshot) {
         BitSet partitions = new BitSet();
@@ -85,7 +88,7 @@ final class CutLog {
         Cut.Builder cut = Cut.newBuilder().setPreviousTs(previousTs).setTs(ts);
         if (!ranges.isEmpty()) {
             cut.setLogOffsetBytes(logSizeBytes);
-            logSizeBytes += Math.max(MIN_CUT_BYTES, sizeBytes);
+            appendedBytes = Math.max(MIN_CUT_BYTES, sizeBytes);
         }
         long commitTs = ts - recordCount;
         for (ShardRange.Builder range : ranges) {
@@ -117,6 +120,7 @@ final class CutLog {
     void retainCut(Cut cut) {
         if (cut.getRangesCount() > 0) {
             cutsByTs.put(cut.getTs(), cut.toByteString());
+            logSizeBytes += appendedBytes;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.controller.state;
 
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.ErasureStatus.Blocker;
 import io.tidemark.api.proto.ErasureStatus.Blocker.Kind;
@@ -9,6 +10,7 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.proto.Erasure;
+import io.tidemark.node.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,7 +80,7 @@ record ErasureBlockers(
                         Kind.PIN,
                         pin.getPinId(),
                         "The pin " + pin.getPinId()
-                                + " holds deleted data; let it expire, or release it with DELETE /v1/pins/"
+                                + " keeps what was deleted after its snapshot; let it expire, or release it with DELETE /v1/pins/"
                                 + pin.getPinId()));
             }
         }

@@ -8,6 +8,7 @@ import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.Erasure;
 import io.tidemark.controller.proto.ErasureDecisions;
+import io.tidemark.node.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,32 +27,43 @@ public final class ErasureProgress {
     private final long latestTs;
     private final long minimumFlushedTs;
 
-    ErasureProgress(
-            Erasures erasures, ErasureBlockers blockers, Settings settings, long latestTs, long minimumFlushedTs) {
-        this.erasures = erasures;
+    ErasureProgress(ErasureBlockers blockers) {
         this.blockers = blockers;
-        this.settings = settings;
-        this.latestTs = latestTs;
-        this.minimumFlushedTs = minimumFlushedTs;
+        erasures = blockers.erasures();
+        settings = blockers.settings();
+        latestTs = blockers.latestTs();
+        minimumFlushedTs = blockers.manifests().computeMinimumFlushedTs();
     }
 
     /**
      * A deletion waits for the next erasure, then for the retentions, then for the merges. The first and the last each get
      * half of the time that the retentions leave of {@code max_erasure_delay}.
      */
-    static Duration computeScheduleInterval(Settings settings) {
-        Duration retention = Comparators.max(settings.snapshotRetention(), settings.logRetention());
-        Duration available = settings.maxErasureDelay().minus(retention);
+    private Duration computeScheduleInterval() {
+        Duration available = settings.maxErasureDelay().minus(getLongestRetention());
         Duration reserved = Comparators.min(FIXED_STEP_DURATION, available.dividedBy(2));
         return Comparators.max(MIN_SCHEDULE_INTERVAL, available.minus(reserved).dividedBy(2));
+    }
+
+    private Duration getLongestRetention() {
+        return Comparators.max(settings.snapshotRetention(), settings.logRetention());
     }
 
     /** Sets the entry's {@code erasure_decisions}, unless there is nothing to decide. */
     public void addDecisions(Entry.Builder entry) {
         ErasureDecisions.Builder decisions = ErasureDecisions.newBuilder()
-                .setStartsScheduledErasure(hasElapsed(computeScheduleInterval(settings), erasures.getScheduledTs()));
+                .setStartsScheduledErasure(hasElapsed(computeScheduleInterval(), erasures.getScheduledTs()));
+        // Most pins end within this time, and a split costs another rewrite.
+        Duration splitDelay =
+                getLongestRetention().plus(computeScheduleInterval().dividedBy(4));
         for (Erasure erasure : erasures.listPending()) {
             if (erasure.getCleanupTs() == 0) {
+                if (!erasure.getIsPurge()
+                        && !erasure.getIsSplit()
+                        && erasure.getTs() > blockers.retention().getGcHorizonTs()
+                        && hasElapsed(splitDelay, erasure.getTs())) {
+                    decisions.setSplitThroughTs(erasure.getTs());
+                }
                 continue;
             }
             List<ErasureStatus.Blocker> remaining = blockers.listBlockers(erasure);

@@ -19,6 +19,7 @@ import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -148,7 +149,7 @@ final class Erasures {
     }
 
     /** Must follow the commands of the cut. */
-    void applyDecisions(ErasureDecisions decisions, long ts, List<LogShard> shards) {
+    void applyDecisions(ErasureDecisions decisions, long ts, long gcHorizonTs, List<LogShard> shards) {
         Set<Long> purgeTimestamps = Set.copyOf(decisions.getCompletedPurgeTimestampsList());
         completedPurgeTimestamps.addAll(decisions.getCompletedPurgeTimestampsList());
         erasedThroughTs = Math.max(erasedThroughTs, decisions.getErasedThroughTs());
@@ -158,14 +159,40 @@ final class Erasures {
         if (decisions.getRequiresFlush()) {
             requireFlush(ts);
         }
+        if (decisions.getSplitThroughTs() > gcHorizonTs) {
+            splitErasures(decisions.getSplitThroughTs(), gcHorizonTs);
+        }
         if (decisions.getStartsScheduledErasure()) {
             startScheduledErasure(ts, shards);
         }
     }
 
+    /** Adds an erasure at the pinned GC horizon, because a pin must not keep what was deleted before its snapshot. */
+    private void splitErasures(long throughTs, long gcHorizonTs) {
+        long coveredTs = erasedThroughTs;
+        for (Erasure erasure : listScheduled()) {
+            if (erasure.getTs() <= gcHorizonTs) {
+                coveredTs = erasure.getTs();
+            } else if (erasure.getTs() <= throughTs) {
+                pending.set(
+                        pending.indexOf(erasure),
+                        erasure.toBuilder().setIsSplit(true).build());
+                if (coveredTs < gcHorizonTs) {
+                    pending.add(erasure.toBuilder().setTs(gcHorizonTs).build());
+                    coveredTs = gcHorizonTs;
+                    plannedThroughTs = Math.min(plannedThroughTs, gcHorizonTs - 1);
+                }
+            }
+        }
+        pending.sort(Comparator.comparingLong(Erasure::getTs));
+    }
+
+    private List<Erasure> listScheduled() {
+        return pending.stream().filter(erasure -> !erasure.getIsPurge()).toList();
+    }
+
     private void startScheduledErasure(long ts, List<LogShard> shards) {
-        List<Erasure> scheduled =
-                pending.stream().filter(erasure -> !erasure.getIsPurge()).toList();
+        List<Erasure> scheduled = listScheduled();
         if (scheduled.size() >= MAX_ERASURE_COUNT) {
             // The new erasure covers everything that this one does.
             pending.remove(scheduled.getLast());

@@ -18,6 +18,7 @@ final class Retention {
 
     private final Map<String, Pin> pins = new TreeMap<>();
     private long gcHorizonTs;
+    private long unpinnedHorizonTs;
     private long resumedTs;
     private long skippedMicros;
 
@@ -94,6 +95,7 @@ final class Retention {
     void advanceGcHorizon(long ts, long snapshotRetentionMicros) {
         pins.values().removeIf(pin -> pin.getExpiresTs() <= ts);
         long limitTs = computeRetentionLimit(ts, snapshotRetentionMicros);
+        unpinnedHorizonTs = limitTs;
         for (Pin pin : pins.values()) {
             limitTs = Math.min(limitTs, pin.getSnapshotTs());
         }
@@ -121,6 +123,11 @@ final class Retention {
 
     long getGcHorizonTs() {
         return gcHorizonTs;
+    }
+
+    /** Returns what the GC horizon would be without pins. */
+    long getUnpinnedHorizonTs() {
+        return Math.max(gcHorizonTs, unpinnedHorizonTs);
     }
 
     List<Pin> listPins() {

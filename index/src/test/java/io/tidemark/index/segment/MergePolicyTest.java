@@ -2,6 +2,8 @@ package io.tidemark.index.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.ArrayList;
@@ -9,8 +11,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MergePolicyTest {
+    private static final int FLUSHES_PER_DAY = 8640;
+
     @Test
     void boundsSegmentCountAndWriteAmplification() {
         int flushSize = 2500;
@@ -77,6 +83,85 @@ class MergePolicyTest {
                 .contains(new MergePolicy.Merge(history.subList(3, 7), false));
         assertThat(MergePolicy.selectMerge(history, new Retention(4, _ -> false)))
                 .isEmpty();
+    }
+
+    @Test
+    void erasureMergesOnlySegmentsThatCanHoldDeletedData() {
+        SegmentInfo oldest = createSegment(5, 1_000_000, 0).toBuilder()
+                .setMinEndTs(11)
+                .setGcHorizonTs(3)
+                .build();
+        SegmentInfo straddling =
+                oldest.toBuilder().setAfterTs(5).setThroughTs(12).build();
+        SegmentInfo later = oldest.toBuilder().setAfterTs(12).setThroughTs(15).build();
+        SegmentInfo history =
+                oldest.toBuilder().setMinEndTs(10).setExpiresTs(14).build();
+        SegmentInfo ofEarlierRelease = createSegment(5, 1_000_000, 0);
+
+        assertThat(selectErasureMerge(0, oldest, later)).isEmpty();
+        assertThat(selectErasureMerge(3, oldest, later)).isEmpty();
+        assertThat(selectErasureMerge(4, oldest, later)).contains(new MergePolicy.Merge(List.of(oldest), true));
+        assertThat(selectErasureMerge(0, later, straddling, oldest))
+                .contains(new MergePolicy.Merge(List.of(oldest, straddling), true));
+        assertThat(selectErasureMerge(0, oldest, history)).contains(new MergePolicy.Merge(List.of(history), false));
+        assertThat(selectErasureMerge(0, ofEarlierRelease)).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 400, 2500})
+    void twoErasuresADayAddAtMostTwoRewritesOfAPartition(int editsPerFlush) {
+        int documentCount = 15_000_000;
+        long withoutErasure = countDailyMergedRows(documentCount, editsPerFlush, Integer.MAX_VALUE);
+        long withErasure = countDailyMergedRows(documentCount, editsPerFlush, FLUSHES_PER_DAY / 2);
+        assertThat(withErasure).isBetween(2L * documentCount, withoutErasure + 2L * documentCount);
+    }
+
+    /** Simulates ten days in which every edit replaces another document of the oldest segment. */
+    private static long countDailyMergedRows(int documentCount, int editsPerFlush, int flushesPerErasure) {
+        int dayCount = 10;
+        List<SegmentInfo> segments = new ArrayList<>(List.of(createLiveSegment(0, 1, documentCount)));
+        long mergedRowCount = 0;
+        for (int flush = 2; flush <= dayCount * FLUSHES_PER_DAY; flush++) {
+            segments.add(createLiveSegment(flush - 1, flush, editsPerFlush));
+            Optional<MergePolicy.Merge> merge = MergePolicy.selectErasureMerge(
+                            PartitionManifest.newBuilder()
+                                    .setFlushedTs(flush)
+                                    .addAllSegments(segments)
+                                    .build(),
+                            ErasurePlan.Target.newBuilder()
+                                    .setErasureTs(flush - flush % flushesPerErasure)
+                                    .build())
+                    .or(() -> MergePolicy.selectMerge(segments, Retention.KEEP_ALL));
+            if (merge.isPresent()) {
+                List<SegmentInfo> inputs = merge.get().inputs();
+                int rowCount = Math.min(
+                        documentCount,
+                        inputs.stream().mapToInt(SegmentInfo::getRowCount).sum());
+                mergedRowCount += rowCount;
+                segments.removeAll(inputs);
+                segments.add(createLiveSegment(inputs.getFirst().getAfterTs(), flush, rowCount));
+            }
+        }
+        return mergedRowCount / dayCount;
+    }
+
+    private static SegmentInfo createLiveSegment(long afterTs, long throughTs, int rowCount) {
+        return createSegment(throughTs, rowCount, 0).toBuilder()
+                .setAfterTs(afterTs)
+                .setMinEndTs(RowTable.NOT_ENDED)
+                .build();
+    }
+
+    private static Optional<MergePolicy.Merge> selectErasureMerge(long droppedTs, SegmentInfo... segments) {
+        return MergePolicy.selectErasureMerge(
+                PartitionManifest.newBuilder()
+                        .setFlushedTs(15)
+                        .addAllSegments(List.of(segments))
+                        .build(),
+                ErasurePlan.Target.newBuilder()
+                        .setErasureTs(10)
+                        .setDroppedTs(droppedTs)
+                        .build());
     }
 
     private static SegmentInfo createSegment(long throughTs, int rowCount, long expiresTs) {

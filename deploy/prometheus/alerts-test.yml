@@ -45,8 +45,9 @@ tests:
       - { series: "tidemark_indexing_paused", values: 1x90 }
       - { series: "tidemark_gc_failing_steps", values: 1x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 30000x90 }
+      - { series: "tidemark_erasure_overdue", values: 1x90 }
       - { series: "tidemark_certificate_expiry_timestamp_seconds", values: 86400x90 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{ labels: "{}", value: 13 }]
+        exp_samples: [{ labels: "{}", value: 14 }]

@@ -21,11 +21,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +79,7 @@ final class Coordinator {
             LogClient log,
             SegmentBuilder builder,
             long maxBufferBytes,
-            Supplier<CompletableFuture<?>> orphanScanner) {
+            GarbageCollector garbageCollector) {
         this.nodeName = config.name();
         this.view = controller.getView();
         this.log = log;
@@ -89,10 +87,9 @@ final class Coordinator {
         this.maxBufferBytes = maxBufferBytes;
         this.backlogMicros =
                 TimeUnit.MICROSECONDS.convert(config.settings().flushInterval().plus(BACKLOG_LAG));
-        this.committer = new EditCommitter(nodeName, controller, loop, this::finishTask, () -> {
-            var _ = orphanScanner.get();
-        });
-        this.erasureTracker = new IndexerErasureTracker(view, orphanScanner);
+        this.committer =
+                new EditCommitter(nodeName, controller, loop, this::finishTask, garbageCollector::requestOrphanScan);
+        this.erasureTracker = new IndexerErasureTracker(view, garbageCollector::requestOrphanScan);
         controller.addReportContributor(erasureTracker::fillReport);
         this.schedule =
                 new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());

@@ -21,8 +21,7 @@ public final class Indexer implements AutoCloseable {
                 controller.getView(),
                 store,
                 garbageCollector::discardObjects);
-        coordinator =
-                new Coordinator(config, controller, log, builder, maxBufferBytes, garbageCollector::requestOrphanScan);
+        coordinator = new Coordinator(config, controller, log, builder, maxBufferBytes, garbageCollector);
     }
 
     public static Indexer start(NodeContext context, ControllerClient controller, LogClient log, ObjectStore store) {

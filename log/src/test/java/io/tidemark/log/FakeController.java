@@ -189,9 +189,7 @@ final class FakeController implements ControllerClient, ClusterView {
     }
 
     @Override
-    public void addReportContributor(Consumer<NodeReport.Builder> contributor) {
-        throw new UnsupportedOperationException();
-    }
+    public void addReportContributor(Consumer<NodeReport.Builder> contributor) {}
 
     @Override
     public CompletableFuture<ClusterStatus> getStatus() {

@@ -142,8 +142,10 @@ public final class ControllerState {
 
     /** Safe on a stale member too: garbage and orphans never become referenced again. */
     public Garbage listGarbage(Request.GetGarbage request) {
-        long throughTs =
-                Math.max(retention.getUnpinnedHorizonTs(), latestCut.getTs() - REPLACED_OBJECT_LIFETIME_MICROS);
+        // A pin must not delay the erasure of what was deleted before its snapshot.
+        long releasedTs = Math.max(
+                retention.getGcHorizonTs(), Math.min(retention.getUnpinnedHorizonTs(), erasures.getLatestCleanupTs()));
+        long throughTs = Math.max(releasedTs, latestCut.getTs() - REPLACED_OBJECT_LIFETIME_MICROS);
         Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs));
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));

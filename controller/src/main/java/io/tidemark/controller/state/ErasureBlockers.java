@@ -54,6 +54,7 @@ record ErasureBlockers(
         }
         if (erasure.getIsPurge()) {
             addAbsentNodes(blockers);
+            addUnfinishedUploads(blockers);
         }
         return blockers;
     }
@@ -116,6 +117,16 @@ record ErasureBlockers(
                         .anyMatch(role -> CACHE_ROLES.contains(role)
                                 && report.getCleanedTsOrDefault(role, 0) < erasure.getCleanupTs()))
                 .forEach(report -> blockers.add(createNodeBlocker(report, "replaced segment files")));
+    }
+
+    /** An indexer's {@code cleaned_ts} does not depend on this step, which needs a permission for the whole bucket. */
+    private void addUnfinishedUploads(List<Blocker> blockers) {
+        streamLiveReports()
+                .map(report -> report.getGarbageCollectionFailuresOrDefault("unfinished_uploads", ""))
+                .filter(failure -> !failure.isEmpty())
+                .findFirst()
+                .ifPresent(failure -> blockers.add(createBlocker(
+                        Kind.OBJECT_STORE, "", "The indexers cannot abort unfinished uploads: " + failure)));
     }
 
     private void addAbsentNodes(List<Blocker> blockers) {

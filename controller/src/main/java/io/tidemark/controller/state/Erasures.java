@@ -1,6 +1,7 @@
 package io.tidemark.controller.state;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -97,6 +98,10 @@ final class Erasures {
 
     long getFlushTs() {
         return plan.getFlushTs();
+    }
+
+    long getLatestCleanupTs() {
+        return Iterables.getLast(plan.getCleanupTimestampsList(), 0L);
     }
 
     ErasurePlan getPlan() {

@@ -90,6 +90,12 @@ class ErasuresTest {
         executeCommand(Command.newBuilder()
                 .setConfirmDeletion(ConfirmDeletion.newBuilder().addObjectKeys("a1-old.rows"))
                 .build());
+        reader.putCleanedTs("keyword-reader", state.getLatestTs());
+        logNode.putGarbageCollectionFailures("unfinished_uploads", "AccessDenied");
+        assertThat(listBlockers(purgeTs)).containsExactly("OBJECT_STORE ");
+
+        logNode.clearGarbageCollectionFailures();
+        reader.clearCleanedTs();
         isReaderAlive = false;
         assertThat(listBlockers(purgeTs)).containsExactly("ABSENT_NODE reader");
 

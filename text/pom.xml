@@ -17,7 +17,6 @@
     <dependency>
       <groupId>org.apache.lucene</groupId>
       <artifactId>lucene-analysis-common</artifactId>
-      <version>10.6.0</version>
     </dependency>
     <dependency>
       <groupId>com.google.protobuf</groupId>

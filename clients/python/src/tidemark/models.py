@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NotRequired, TypedDict
 
 AttributeValue = str | int | bool | list[str]
-Analyzer = Literal["standard", "english"]
+Analyzer = Literal["multilingual", "multilingual_english", "standard", "english"]
 Filter = Mapping[str, Any]
 
 

@@ -61,7 +61,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--analyzer",
             paramLabel = "NAME",
-            description = "Of a new collection: standard (default) or english.")
+            description = "Of a new collection: multilingual (default), multilingual_english, standard or english.")
     private @Nullable Analyzer analyzer;
 
     @Option(

@@ -17,7 +17,7 @@ public final class Embedding {
     /** Returns {@link #DIMENSION_COUNT} components in [-127, 127]; all are 0 if {@code utf8} has no token. */
     public static byte[] embedText(ByteString utf8) {
         DistinctTokenHashes tokens = new DistinctTokenHashes(utf8.size());
-        Analyzer.tokenizeText(utf8, tokens);
+        Analyzer.tokenizeStandard(utf8, tokens);
         int[] setBitCounts = new int[DIMENSION_COUNT];
         for (int start = 0; start < tokens.count; start += MAX_BYTE_COUNTER) {
             countSetBits(tokens.hashes, start, Math.min(tokens.count, start + MAX_BYTE_COUNTER), setBitCounts);

@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** Applies Lucene's Porter stemmer, which is public only as a token filter, to one token at a time. Not thread-safe. */
 final class EnglishStemmer {
@@ -24,6 +26,7 @@ final class EnglishStemmer {
         }
     });
     private final CharTermAttribute term = filter.addAttribute(CharTermAttribute.class);
+    private final BytesRefBuilder output = new BytesRefBuilder();
 
     private EnglishStemmer() {}
 
@@ -31,16 +34,31 @@ final class EnglishStemmer {
         return INSTANCES.get();
     }
 
+    /** Returns a consumer that passes the stem of each token to {@code consumer}. */
+    TokenConsumer wrapConsumer(TokenConsumer consumer) {
+        return (buffer, offset, length) -> {
+            BytesRef stem = stemToken(buffer, offset, length);
+            consumer.acceptToken(stem.bytes, 0, stem.length);
+        };
+    }
+
+    /** The result starts at offset 0, and is valid until the next call. */
+    BytesRef stemToken(byte[] buffer, int offset, int length) {
+        output.copyBytes(buffer, offset, length);
+        output.setLength(stemInPlace(output.bytes(), length));
+        return output.get();
+    }
+
     /**
      * Overwrites a token of only ASCII letters with its stem, and returns the new length. A stem is never longer than
      * its token and has the same first letter.
      */
-    int stemInPlace(byte[] buffer, int offset, int length) {
+    int stemInPlace(byte[] buffer, int length) {
         char[] letters = term.resizeBuffer(length);
         int letterCount = 0;
         int unchangedCount = 0;
         for (int i = 0, runLength = 0; i < length; i++) {
-            byte letter = buffer[offset + i];
+            byte letter = buffer[i];
             if (letter < 'a' || letter > 'z') {
                 return length;
             }
@@ -61,7 +79,7 @@ final class EnglishStemmer {
         char[] stem = term.buffer();
         int omittedCount = length - letterCount;
         for (int i = unchangedCount; i < term.length(); i++) {
-            buffer[offset + omittedCount + i] = (byte) stem[i];
+            buffer[omittedCount + i] = (byte) stem[i];
         }
         return omittedCount + term.length();
     }

@@ -52,7 +52,7 @@ public final class PhraseMatcher {
             return true;
         }
         Scan scan = new Scan();
-        Analyzer.tokenizeText(utf8, scan);
+        Analyzer.splitText(analyzer, utf8, scan);
         return !scan.reachedNodes.intersects(excludedNodes)
                 && requiredNodes.stream().allMatch(scan.reachedNodes::get);
     }
@@ -86,15 +86,18 @@ public final class PhraseMatcher {
         return node.childrenByToken.getOrDefault(token, root);
     }
 
-    private final class Scan implements TokenConsumer {
+    private final class Scan implements RangeTokenConsumer {
         private final BitSet reachedNodes = new BitSet();
         private Node current = root;
 
         @Override
-        public void acceptToken(byte[] buffer, int offset, int length) {
+        public void acceptToken(TokenRole role, byte[] buffer, int offset, int length, int start, int end) {
             int token = table.findStem(analyzer, buffer, offset, length);
-            current = token < 0 ? root : followToken(current, token);
-            for (Node node = current; !reachedNodes.get(node.id); node = node.suffix) {
+            // A variant has no position, so it can only be a whole phrase.
+            boolean hasPosition = role.hasPosition();
+            Node next = token < 0 ? root : followToken(hasPosition ? current : root, token);
+            current = hasPosition ? next : current;
+            for (Node node = next; !reachedNodes.get(node.id); node = node.suffix) {
                 reachedNodes.set(node.id);
             }
         }

@@ -5,9 +5,10 @@ import io.tidemark.api.proto.AnalyzerKind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.util.BytesRef;
 
 /** An immutable map from a query's distinct tokens to their indexes. A lookup allocates nothing. */
-public final class TokenTable {
+final class TokenTable {
     /** The token hash is public, so a fixed mapping would let a text put all its tokens in one probe sequence. */
     private static final long SLOT_MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
 
@@ -18,7 +19,7 @@ public final class TokenTable {
     private final boolean[] hasFirstByte = new boolean[256];
 
     /** {@code distinctTokens} must not contain an empty token. */
-    public TokenTable(List<ByteString> distinctTokens) {
+    TokenTable(List<ByteString> distinctTokens) {
         tokens = distinctTokens.stream().map(ByteString::toByteArray).toArray(byte[][]::new);
         slots = new int[Integer.highestOneBit(tokens.length + 1) * 8];
         for (int index = 0; index < tokens.length; index++) {
@@ -28,15 +29,17 @@ public final class TokenTable {
     }
 
     /** Returns the index of a token, or -1. */
-    public int findToken(byte[] buffer, int offset, int length) {
+    int findToken(byte[] buffer, int offset, int length) {
         return hasFirstByte[buffer[offset] & 0xFF] ? slots[findSlot(buffer, offset, length)] - 1 : -1;
     }
 
-    /** Returns the index of a standard token's stem, or -1. It stems in place, and only tokens that can match. */
+    /** Returns the index of an unstemmed token's indexed form, or -1. It stems only tokens that can match. */
     int findStem(AnalyzerKind analyzer, byte[] buffer, int offset, int length) {
-        return hasFirstByte[buffer[offset] & 0xFF]
-                ? findToken(buffer, offset, Analyzer.stemInPlace(analyzer, buffer, offset, length))
-                : -1;
+        if (!Analyzer.hasStemming(analyzer) || !hasFirstByte[buffer[offset] & 0xFF]) {
+            return findToken(buffer, offset, length);
+        }
+        BytesRef stem = EnglishStemmer.getThreadInstance().stemToken(buffer, offset, length);
+        return findToken(stem.bytes, 0, stem.length);
     }
 
     /** Multiply-shift hashing; {@code slotCount} is a power of two above 1. */

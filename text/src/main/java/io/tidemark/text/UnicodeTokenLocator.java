@@ -1,7 +1,8 @@
 package io.tidemark.text;
 
-import com.google.common.base.Utf8;
 import java.util.Arrays;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * Maps the tokens of non-ASCII text back to the original. The text is normalized in its smallest independent segments,
@@ -10,15 +11,20 @@ import java.util.Arrays;
 final class UnicodeTokenLocator {
     private static final int FIRST_NON_ASCII = 0x80;
 
+    private final UnaryOperator<String> normalizer;
+    private final ToIntFunction<String> byteCounter;
     private final StringBuilder normalized;
-    /** For each segment, its first byte in the UTF-8 form of {@code normalized}; then the total. */
+    /** For each segment, its first byte in the tokenizer's buffer; then the total. */
     private final int[] byteOffsets;
     /** For each segment, its first code point in the original text; then the total. */
     private final int[] codePointOffsets;
 
     private int segmentCount;
 
-    private UnicodeTokenLocator(String text) {
+    /** {@code byteCounter} returns the bytes that a normalized segment takes in the tokenizer's buffer. */
+    UnicodeTokenLocator(String text, UnaryOperator<String> normalizer, ToIntFunction<String> byteCounter) {
+        this.normalizer = normalizer;
+        this.byteCounter = byteCounter;
         normalized = new StringBuilder(text.length());
         byteOffsets = new int[text.length() + 1];
         codePointOffsets = new int[text.length() + 1];
@@ -34,16 +40,19 @@ final class UnicodeTokenLocator {
         }
     }
 
-    static void locateTokens(String text, LocatedTokenConsumer consumer) {
-        UnicodeTokenLocator locator = new UnicodeTokenLocator(text);
-        UnicodeTokenizer.splitNormalizedText(
-                locator.normalized.toString(),
-                (buffer, offset, length) -> consumer.acceptToken(
-                        buffer,
-                        offset,
-                        length,
-                        locator.codePointOffsets[locator.findSegment(offset)],
-                        locator.codePointOffsets[locator.findSegment(offset + length - 1) + 1]));
+    String getNormalizedText() {
+        return normalized.toString();
+    }
+
+    /** Returns a consumer of byte ranges that passes code point ranges to {@code consumer}. */
+    RangeTokenConsumer wrapConsumer(RangeTokenConsumer consumer) {
+        return (role, buffer, offset, length, start, end) -> consumer.acceptToken(
+                role,
+                buffer,
+                offset,
+                length,
+                codePointOffsets[findSegment(start)],
+                codePointOffsets[findSegment(end - 1) + 1]);
     }
 
     private void appendSegment(String text, int start, int end) {
@@ -51,9 +60,9 @@ final class UnicodeTokenLocator {
         if (end - start == 1 && text.charAt(start) < FIRST_NON_ASCII) {
             normalized.append(Character.toLowerCase(text.charAt(start)));
         } else {
-            String segment = UnicodeTokenizer.normalizeText(text.substring(start, end));
+            String segment = normalizer.apply(text.substring(start, end));
             normalized.append(segment);
-            byteCount = Utf8.encodedLength(segment);
+            byteCount = byteCounter.applyAsInt(segment);
         }
         int endCodePoint = codePointOffsets[segmentCount] + text.codePointCount(start, end);
         // A segment of only ignorable characters is skipped, so that byteOffsets increases strictly.

@@ -2,17 +2,18 @@ package io.tidemark.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 
-/** The general form of {@link Analyzer}. It is a separate class so that ICU loads with the first non-ASCII text. */
+/** The standard analyzer for text that is not ASCII. */
 final class UnicodeTokenizer {
     private static final Normalizer2 NFKC_CASEFOLD = Normalizer2.getNFKCCasefoldInstance();
     private static final Normalizer2 NFD = Normalizer2.getNFDInstance();
-    private static final UnicodeSet TOKEN_CHARACTERS = new UnicodeSet("[[:L:][:N:][:M:]]").freeze();
-    private static final UnicodeSet MARKS = new UnicodeSet("[:M:]").freeze();
+    static final UnicodeSet TOKEN_CHARACTERS = new UnicodeSet("[[:L:][:N:][:M:]]").freeze();
+    static final UnicodeSet MARKS = new UnicodeSet("[:M:]").freeze();
     private static final int PROLONGED_SOUND_MARK = 0x30FC;
 
     private enum CharacterClass {
@@ -27,7 +28,13 @@ final class UnicodeTokenizer {
         splitNormalizedText(normalizeText(text), consumer);
     }
 
-    static String normalizeText(String text) {
+    static void locateTokens(String text, RangeTokenConsumer consumer) {
+        UnicodeTokenLocator locator =
+                new UnicodeTokenLocator(text, UnicodeTokenizer::normalizeText, Utf8::encodedLength);
+        splitNormalizedText(locator.getNormalizedText(), Analyzer.adaptToWords(locator.wrapConsumer(consumer)));
+    }
+
+    private static String normalizeText(String text) {
         // NFD is linear here, because the marks of its input are already in order.
         return LinearNormalizer.NFC.normalizeText(
                 stripLatinAccents(NFD.normalize(LinearNormalizer.NFKC_CASEFOLD.normalizeText(text))));
@@ -46,7 +53,7 @@ final class UnicodeTokenizer {
     }
 
     /** The offsets that {@code consumer} receives are byte offsets into the UTF-8 form of {@code normalized}. */
-    static void splitNormalizedText(String normalized, TokenConsumer consumer) {
+    private static void splitNormalizedText(String normalized, TokenConsumer consumer) {
         byte[] buffer = normalized.getBytes(UTF_8);
         CharacterClass runClass = CharacterClass.SEPARATOR;
         int runStart = 0;
@@ -106,11 +113,17 @@ final class UnicodeTokenizer {
     }
 
     private static void emitRun(CharacterClass runClass, byte[] buffer, int start, int end, TokenConsumer consumer) {
-        if (runClass == CharacterClass.SEPARATOR) {
-            return;
+        if (runClass == CharacterClass.SPACED) {
+            consumer.acceptToken(buffer, start, end - start);
+        } else if (runClass == CharacterClass.UNSPACED) {
+            splitPairs(buffer, start, end, consumer);
         }
+    }
+
+    /** Passes each pair of adjacent code points of a run to {@code consumer}, or the run if it has only one. */
+    static void splitPairs(byte[] buffer, int start, int end, TokenConsumer consumer) {
         int second = skipCodePoint(buffer, start);
-        if (runClass == CharacterClass.SPACED || second == end) {
+        if (second == end) {
             consumer.acceptToken(buffer, start, end - start);
             return;
         }
@@ -123,7 +136,7 @@ final class UnicodeTokenizer {
     }
 
     /** The number of leading one bits of a UTF-8 lead byte is the length of its sequence. */
-    private static int skipCodePoint(byte[] buffer, int offset) {
+    static int skipCodePoint(byte[] buffer, int offset) {
         return offset + Math.max(1, Integer.numberOfLeadingZeros(~(buffer[offset] << 24)));
     }
 }

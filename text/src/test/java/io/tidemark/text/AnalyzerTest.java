@@ -81,23 +81,24 @@ class AnalyzerTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            Running, fast        | run:0-7 fast:9-13
-            😀 Cafe\u0301s Straße | cafe:2-8 strass:9-15
+            Running, fast        | running:0-7 fast:9-13
+            😀 Cafe\u0301s Straße | cafes:2-8 strasse:9-15
             ½ 東京都              | 1:0-1 2:0-1 東京:2-4 京都:3-5
             \u00ADco\u00ADop ﬁn | coop:1-6 fin:7-9
             """)
     void locatesTokensInCodePointsOfTheOriginal(String text, String expectedRanges) {
         List<String> ranges = new ArrayList<>();
         Analyzer.locateTokens(
-                AnalyzerKind.ENGLISH,
+                AnalyzerKind.STANDARD,
                 ByteString.copyFromUtf8(text),
-                (buffer, offset, length, start, end) ->
+                (_, buffer, offset, length, start, end) ->
                         ranges.add(new String(buffer, offset, length, UTF_8) + ":" + start + "-" + end));
         assertThat(ranges).containsExactly(expectedRanges.split(" ", -1));
     }
 
-    @Test
-    void locatesTheSameTokensThatItIndexes() {
+    @ParameterizedTest
+    @CsvSource({"STANDARD", "MULTILINGUAL"})
+    void locatesTheSameTokensThatItIndexes(AnalyzerKind analyzer) {
         Random random = new Random(2);
         int[] blockStarts = {
             0x20, 0x40, 0x80, 0xC0, 0x300, 0x340, 0x900, 0x9C0, 0xBC0, 0xE00, 0xE30, 0xF70, 0x1100, 0x1160, 0x11A0,
@@ -110,19 +111,19 @@ class AnalyzerTest {
                             random.nextInt(4) == 0 ? 'a' : blockStarts[block] + random.nextInt(64)));
             List<String> tokens = new ArrayList<>();
             Analyzer.locateTokens(
-                    AnalyzerKind.STANDARD,
-                    ByteString.copyFromUtf8(text.toString()),
-                    (buffer, offset, length, start, end) -> {
+                    analyzer, ByteString.copyFromUtf8(text.toString()), (_, buffer, offset, length, start, end) -> {
                         tokens.add(new String(buffer, offset, length, UTF_8));
                         assertThat(end).isBetween(start + 1, text.codePointCount(0, text.length()));
                     });
-            assertThat(tokens).isEqualTo(listTokens(text.toString()));
+            assertThat(tokens)
+                    .map(ByteString::copyFromUtf8)
+                    .isEqualTo(Analyzer.listTokens(analyzer, ByteString.copyFromUtf8(text.toString())));
         }
     }
 
     private static List<String> listTokens(String text) {
         List<String> tokens = new ArrayList<>();
-        Analyzer.tokenizeText(
+        Analyzer.tokenizeStandard(
                 ByteString.copyFromUtf8(text),
                 (buffer, offset, length) -> tokens.add(new String(buffer, offset, length, UTF_8)));
         return tokens;

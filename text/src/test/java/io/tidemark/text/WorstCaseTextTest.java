@@ -46,10 +46,10 @@ class WorstCaseTextTest {
     void tokenizesLocatesAndEmbedsWorstCaseText(String text) {
         ByteString utf8 = ByteString.copyFromUtf8(text);
         for (AnalyzerKind analyzer : EnumSet.complementOf(EnumSet.of(AnalyzerKind.UNRECOGNIZED))) {
-            long[] byteCounts = new long[2];
-            Analyzer.tokenizeText(analyzer, utf8, (_, _, length) -> byteCounts[0] += length);
-            Analyzer.locateTokens(analyzer, utf8, (_, _, length, _, _) -> byteCounts[1] += length);
-            assertThat(byteCounts[0]).isBetween(1L, 12L * utf8.size()).isEqualTo(byteCounts[1]);
+            long[] tokenCounts = new long[2];
+            Analyzer.tokenizeText(analyzer, utf8, (_, _, _) -> tokenCounts[0]++);
+            Analyzer.locateTokens(analyzer, utf8, (_, _, _, _, _, _) -> tokenCounts[1]++);
+            assertThat(tokenCounts[0]).isBetween(1L, 2L * utf8.size()).isEqualTo(tokenCounts[1]);
         }
         assertThat(Embedding.embedText(utf8)).isNotEqualTo(new byte[Embedding.DIMENSION_COUNT]);
     }

@@ -63,7 +63,7 @@ final class CollectionRun {
         this.random = random;
         this.texts = texts;
         this.settings = settings;
-        history = new History(Objects.requireNonNullElse(settings.analyzer(), Analyzer.STANDARD));
+        history = new History(Objects.requireNonNullElse(settings.analyzer(), Analyzer.MULTILINGUAL));
     }
 
     History recordHistory(Load load, Duration duration) throws InterruptedException, ExecutionException {

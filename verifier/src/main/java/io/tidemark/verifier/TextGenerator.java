@@ -12,8 +12,10 @@ final class TextGenerator {
             List.of("connect", "refund", "relat", "hop", "general", "operat", "condition", "fail", "pon", "agre");
     private static final List<String> SUFFIXES =
             List.of("", "s", "ed", "ing", "e", "y", "ies", "ion", "ional", "ization", "ness", "ement", "ively");
-    private static final List<String> UNICODE_WORDS =
-            List.of("Café", "Straße", "ＡＢＣ", "can’t", "😀", "手机壳", "パスワード", "e\u0301tude", "ﬁnal", "𐐀𐐁");
+    private static final List<String> SPECIAL_WORDS = List.of("""
+            Café cafe Straße ＡＢＣ can’t cant it's 😀 手机壳 SIM卡 卡 パスワード e\u0301tude ﬁnal 𐐀𐐁 Wi-Fi wifi Müller Mueller \
+            Łódź Bağlantı ёлка Ελλάς إلغاء الطلب طلب ١٢٣ 환불을 환불 น้ำ हिन्दी Kettlo™ m² C++ C# .NET 2.10.1 2.1.10 (202) \
+            555-0143 2025550143 1,000 1000 192.0.2.7 billing.teams@example.com""".split(" "));
     private static final List<String> SEPARATORS = List.of(", ", ". ", "_", "\n", " - ", " \"");
 
     private TextGenerator() {}
@@ -25,7 +27,9 @@ final class TextGenerator {
     private static String generateText(SplittableRandom random) {
         StringBuilder text = new StringBuilder();
         for (int count = (int) Math.pow(120, random.nextDouble()) - 1; count > 0; count--) {
-            String word = formatWord((int) Math.pow(WORD_COUNT, random.nextDouble()));
+            String word = random.nextInt(8) == 0
+                    ? SPECIAL_WORDS.get(random.nextInt(SPECIAL_WORDS.size()))
+                    : formatWord((int) Math.pow(WORD_COUNT, random.nextDouble()));
             text.append(random.nextInt(20) == 0 ? word.toUpperCase(Locale.ROOT) : word);
             if (count > 1) {
                 text.append(random.nextInt(10) == 0 ? SEPARATORS.get(random.nextInt(SEPARATORS.size())) : " ");
@@ -38,6 +42,6 @@ final class TextGenerator {
         if (rank % 3 == 0) {
             return ROOTS.get(rank / 3 % ROOTS.size()) + SUFFIXES.get(rank / 3 % SUFFIXES.size());
         }
-        return rank % 29 == 0 ? UNICODE_WORDS.get(rank / 29 % UNICODE_WORDS.size()) : "w" + rank;
+        return "w" + rank;
     }
 }

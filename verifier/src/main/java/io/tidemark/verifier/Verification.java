@@ -17,7 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /**
- * Runs traffic on two collections that span all partitions, one with default settings and one with the english analyzer
+ * Runs traffic on two collections that span all partitions, one with default settings and one with stemming
  * and client vectors. Beside them, a one-partition collection is dropped and re-created with other settings again and
  * again. It touches no other collection.
  *
@@ -30,10 +30,11 @@ public record Verification(
     private static final CollectionRun.Load SHORT_LIVED_LOAD = new CollectionRun.Load(2, 1, THINK_TIME);
     private static final CollectionRun.Load CUSTOMIZED_LOAD = new CollectionRun.Load(2, 2, THINK_TIME);
     // The dimension counts are not multiples of a SIMD width.
-    private static final CollectionSettings CUSTOMIZED_SETTINGS = new CollectionSettings(null, Analyzer.ENGLISH, 19);
+    private static final CollectionSettings CUSTOMIZED_SETTINGS =
+            new CollectionSettings(null, Analyzer.MULTILINGUAL_ENGLISH, 19);
     private static final List<CollectionSettings> SHORT_LIVED_SETTINGS = List.of(
             new CollectionSettings(1, Analyzer.ENGLISH, null),
-            new CollectionSettings(1, null, 70),
+            new CollectionSettings(1, Analyzer.STANDARD, 70),
             new CollectionSettings(1, null, null));
 
     /** @param output receives every request and response as NDJSON; must be thread-safe */

@@ -6,6 +6,7 @@ import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.Timing;
 import io.tidemark.benchmarks.workload.NdjsonReader;
 import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.Analyzer;
 import io.tidemark.client.ChangesResponse;
 import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
@@ -74,7 +75,7 @@ public final class ReferenceMirror implements ReplayListener {
     }
 
     public ReferenceCollection getCollection(String collection) {
-        return collections.computeIfAbsent(collection, _ -> new ReferenceCollection());
+        return collections.computeIfAbsent(collection, _ -> new ReferenceCollection(Analyzer.STANDARD));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.tidemark.benchmarks.partition;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.benchmarks.workload.Tenant;
 import io.tidemark.broker.json.ReadParser;
 import io.tidemark.broker.search.SearchRequest;
@@ -145,8 +147,11 @@ public final class PartitionCommand implements Callable<Integer> {
     }
 
     private static SearchRequest generateQuery(Tenant tenant, SplittableRandom random) {
-        return ReadParser.parseSearch(
-                Json.MAPPER.writeValueAsBytes(tenant.generateQuery(random).toRequest()));
+        return ReadParser.parseSearch(Json.MAPPER.writeValueAsBytes(
+                        tenant.generateQuery(random).toRequest()))
+                .bindCollection(Collection.newBuilder()
+                        .setAnalyzer(AnalyzerKind.STANDARD)
+                        .build());
     }
 
     /** Records the median CPU time of the whole process, client included. The first repetition is the warm-up. */

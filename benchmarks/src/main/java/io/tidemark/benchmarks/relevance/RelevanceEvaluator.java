@@ -57,7 +57,8 @@ public record RelevanceEvaluator(TidemarkClient client, String collection, DataS
 
     /** Takes the contents from the file, and only the commit timestamps from the cluster. */
     private ReferenceCollection buildReference() {
-        ReferenceCollection reference = new ReferenceCollection();
+        ReferenceCollection reference =
+                new ReferenceCollection(client.getCollection(collection).analyzer());
         for (List<Document> batch : dataSet.documents().stream()
                 .gather(Gatherers.windowFixed(GET_BATCH_SIZE))
                 .toList()) {

@@ -8,7 +8,7 @@ import java.util.function.ToDoubleFunction;
 
 /** nDCG@10 by group and ranker, and the outcome of the exact sample. */
 public record RelevanceReport(Map<String, Row> ndcg, int checkedAnswerCount, List<String> violations) {
-    private static final double MAX_KEYWORD_DEFICIT = 0.01;
+    private static final double MAX_DEFICIT = 0.01;
 
     public record Row(int queryCount, double lucene, double keyword, double vector, double hybrid) {
         static Row computeMean(List<Row> rows) {
@@ -25,11 +25,11 @@ public record RelevanceReport(Map<String, Row> ndcg, int checkedAnswerCount, Lis
         }
 
         boolean trailsLucene() {
-            return keyword < lucene - MAX_KEYWORD_DEFICIT;
+            return Math.min(keyword, hybrid) < lucene - MAX_DEFICIT;
         }
     }
 
-    /** Returns whether every exact answer was right and the keyword lane is within 0.01 of Lucene in every group. */
+    /** Returns whether every exact answer was right and no keyword or hybrid figure trails Lucene by over 0.01. */
     @JsonProperty
     public boolean isPassed() {
         return violations.isEmpty() && ndcg.values().stream().noneMatch(Row::trailsLucene);
@@ -40,14 +40,14 @@ public record RelevanceReport(Map<String, Row> ndcg, int checkedAnswerCount, Lis
                 "| Set | Queries | Lucene BM25 | Keyword | Vector | Hybrid |\n|---|---:|---:|---:|---:|---:|\n");
         ndcg.forEach((group, row) -> table.append(String.format(
                 Locale.ROOT,
-                "| %s | %,d | %.4f | %.4f%s | %.4f | %.4f |\n",
+                "| %s | %,d | %.4f | %.4f | %.4f | %.4f%s |\n",
                 group,
                 row.queryCount(),
                 row.lucene(),
                 row.keyword(),
-                row.trailsLucene() ? " (miss)" : "",
                 row.vector(),
-                row.hybrid())));
+                row.hybrid(),
+                row.trailsLucene() ? " (miss)" : "")));
         return table + "\n" + violations.size() + " violations in " + checkedAnswerCount + " exact answers";
     }
 }

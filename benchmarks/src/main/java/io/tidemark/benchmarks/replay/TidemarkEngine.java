@@ -1,6 +1,8 @@
 package io.tidemark.benchmarks.replay;
 
 import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.SearchResponse;
 import io.tidemark.client.TidemarkClient;
@@ -12,17 +14,20 @@ public record TidemarkEngine(TidemarkClient client, int documentsPerPartition) i
     /** The sizing rule of {@code docs/benchmarking.md}. */
     public static final int DEFAULT_DOCUMENTS_PER_PARTITION = 500_000;
 
+    /** The compared products and earlier releases index the standard tokens. */
+    public static final CollectionSettings SETTINGS = CollectionSettings.DEFAULT.withAnalyzer(Analyzer.STANDARD);
+
     @Override
     public void createCollection(Workload.CollectionLine collection) {
         long partitionCount = Math.max(1, Math.ceilDiv(collection.expectedDocumentCount(), documentsPerPartition));
         try {
-            client.createCollection(collection.collection(), Math.toIntExact(partitionCount));
+            client.createCollection(collection.collection(), SETTINGS.withPartitions(Math.toIntExact(partitionCount)));
         } catch (TidemarkClientException e) {
             if (partitionCount == 1 || !e.getCode().equals("invalid_request")) {
                 throw e;
             }
             // The cluster has fewer partitions than the rule asks for.
-            client.createCollection(collection.collection());
+            client.createCollection(collection.collection(), SETTINGS);
         }
         if (client.getCollection(collection.collection()).documentCount() > 0) {
             throw new IllegalStateException("collection " + collection.collection()

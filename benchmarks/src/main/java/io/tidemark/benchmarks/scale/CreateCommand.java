@@ -46,7 +46,8 @@ final class CreateCommand implements Runnable {
                                 Math.ceilDiv(line.expectedDocumentCount(), documentsPerPartition),
                                 1,
                                 clusterPartitionCount);
-                        executor.submitTask(() -> client.createCollection(line.collection(), partitionCount));
+                        executor.submitTask(() -> client.createCollection(
+                                line.collection(), TidemarkEngine.SETTINGS.withPartitions(partitionCount)));
                     }
                 }
             }

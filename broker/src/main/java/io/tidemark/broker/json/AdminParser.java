@@ -17,12 +17,16 @@ public final class AdminParser {
     public static CreateCollection parseCollectionSettings(
             String collectionName, byte[] body, int clusterPartitionCount) {
         return JsonInput.parseOptionalBody(body, input -> {
-            CreateCollection.Builder settings = CreateCollection.newBuilder().setName(collectionName);
+            CreateCollection.Builder settings = CreateCollection.newBuilder()
+                    .setName(collectionName)
+                    .setAnalyzer(AnalyzerKind.MULTILINGUAL)
+                    .setIsAnalyzerOmitted(true);
             for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
                 switch (name) {
                     case "partitions" ->
                         settings.setPartitionCount(input.readOptionalInteger(1, clusterPartitionCount, 0));
-                    case "analyzer" -> settings.setAnalyzer(readAnalyzer(input));
+                    case "analyzer" ->
+                        settings.setIsAnalyzerOmitted(input.isNull()).setAnalyzer(readAnalyzer(input));
                     case "vector_dimensions" ->
                         settings.setVectorDimensionCount(
                                 input.readOptionalInteger(1, Limits.MAX_VECTOR_DIMENSION_COUNT, 0));
@@ -97,10 +101,12 @@ public final class AdminParser {
     }
 
     private static AnalyzerKind readAnalyzer(JsonInput input) {
-        return switch (input.isNull() ? "standard" : input.readShortString()) {
+        return switch (input.isNull() ? "multilingual" : input.readShortString()) {
+            case "multilingual" -> AnalyzerKind.MULTILINGUAL;
+            case "multilingual_english" -> AnalyzerKind.MULTILINGUAL_ENGLISH;
             case "standard" -> AnalyzerKind.STANDARD;
             case "english" -> AnalyzerKind.ENGLISH;
-            default -> throw input.refuseType("standard or english");
+            default -> throw input.refuseType("multilingual, multilingual_english, standard or english");
         };
     }
 

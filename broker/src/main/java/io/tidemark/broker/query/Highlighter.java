@@ -3,27 +3,34 @@ package io.tidemark.broker.query;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Statistics;
-import io.tidemark.text.Analyzer;
 import io.tidemark.text.Bm25Formula;
-import io.tidemark.text.TokenTable;
+import io.tidemark.text.TermMatcher;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Finds a query's matches in a text, and returns the snippets that show the most of its rare terms. */
 public final class Highlighter {
     /** Integer weights make a sliding window's sum independent of the order of its updates. */
     private static final double WEIGHT_PER_IDF = 16;
 
-    private final ParsedQuery query;
+    /** A match is packed in a long as its start, end and term. Each is at most 2^20, the limit of a text. */
+    private static final int FIELD_BITS = 21;
+
+    /** The term that a token counts as if it only starts with the prefix. */
+    private final int prefixTerm;
+
     private final HighlightOptions options;
-    private final TokenTable table;
+    private final TermMatcher matcher;
     private final int[] termWeights;
 
     /** All terms weigh the same if {@code statistics} has no document frequencies. */
     public Highlighter(ParsedQuery query, Statistics statistics, HighlightOptions options) {
-        this.query = query;
+        this.prefixTerm = query.conditions() != null && query.hasPrefix()
+                ? query.conditions().getPrefixClause().getTermIndexes(0)
+                : 0;
         this.options = options;
-        this.table = new TokenTable(query.terms());
+        this.matcher = query.createTermMatcher();
         this.termWeights = new int[query.terms().size()];
         Arrays.fill(termWeights, 1);
         for (int term = 0; term < statistics.getDocumentFrequenciesCount(); term++) {
@@ -34,21 +41,37 @@ public final class Highlighter {
 
     /** Returns disjoint snippets in text order, each with at least one match. */
     public List<Snippet> listSnippets(ByteString utf8) {
-        ImmutableIntArray.Builder starts = ImmutableIntArray.builder();
-        ImmutableIntArray.Builder ends = ImmutableIntArray.builder();
-        ImmutableIntArray.Builder terms = ImmutableIntArray.builder();
-        int prefixTerm = query.conditions() == null ? 0 : query.conditions().getPrefixTermIndex();
-        Analyzer.locateTokens(query.analyzer(), utf8, (buffer, offset, length, start, end) -> {
-            int term = table.findToken(buffer, offset, length);
-            if (term >= 0 || query.satisfiesPrefix(term, buffer, offset, length)) {
-                starts.add(start);
-                ends.add(end);
-                terms.add(term >= 0 ? term : prefixTerm);
+        LongStream.Builder builder = LongStream.builder();
+        matcher.visitTokens(utf8, (term, satisfiesPrefix, start, end) -> {
+            if (term >= 0 || satisfiesPrefix) {
+                builder.add(((((long) start << FIELD_BITS) | end) << FIELD_BITS) | (term >= 0 ? term : prefixTerm));
             }
         });
-        SnippetSelector.Matches matches = new SnippetSelector.Matches(starts.build(), ends.build(), terms.build());
-        return matches.starts().isEmpty()
+        long[] matches = builder.build().sorted().toArray();
+        return matches.length == 0
                 ? List.of()
-                : new SnippetSelector(utf8.toStringUtf8(), matches, termWeights, options).selectSnippets();
+                : new SnippetSelector(utf8.toStringUtf8(), unpackMatches(matches), termWeights, options)
+                        .selectSnippets();
+    }
+
+    /** A match inside another, such as a word of a matching compound, gets the range of the outer one. */
+    private static SnippetSelector.Matches unpackMatches(long[] sortedMatches) {
+        int mask = (1 << FIELD_BITS) - 1;
+        ImmutableIntArray.Builder starts = ImmutableIntArray.builder(sortedMatches.length);
+        ImmutableIntArray.Builder ends = ImmutableIntArray.builder(sortedMatches.length);
+        ImmutableIntArray.Builder terms = ImmutableIntArray.builder(sortedMatches.length);
+        int start = 0;
+        int end = 0;
+        for (long match : sortedMatches) {
+            int matchEnd = (int) (match >>> FIELD_BITS) & mask;
+            if (matchEnd > end) {
+                start = (int) (match >>> (2 * FIELD_BITS));
+                end = matchEnd;
+            }
+            starts.add(start);
+            ends.add(end);
+            terms.add((int) match & mask);
+        }
+        return new SnippetSelector.Matches(starts.build(), ends.build(), terms.build());
     }
 }

@@ -2,10 +2,8 @@ package io.tidemark.broker.query;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Statistics;
-import io.tidemark.text.Analyzer;
 import io.tidemark.text.Bm25Formula;
-import io.tidemark.text.TokenConsumer;
-import io.tidemark.text.TokenTable;
+import io.tidemark.text.TermMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -19,18 +17,18 @@ public final class KeywordExplainer {
 
     private final ParsedQuery query;
     private final Statistics statistics;
-    private final TokenTable table;
+    private final TermMatcher matcher;
 
     /** {@code statistics} has a document frequency for each term of {@code query}. */
     public KeywordExplainer(ParsedQuery query, Statistics statistics) {
         this.query = query;
         this.statistics = statistics;
-        this.table = new TokenTable(query.terms());
+        this.matcher = query.createTermMatcher();
     }
 
     public Explanation explainScore(ByteString text) {
         TermCounter counter = new TermCounter();
-        Analyzer.tokenizeText(query.analyzer(), text, counter);
+        matcher.visitTokens(text, counter);
         double lengthNorm =
                 Bm25Formula.computeLengthNorm(counter.tokenCount, Bm25Formula.computeAverageLength(statistics));
         List<TermScore> terms = new ArrayList<>();
@@ -48,19 +46,18 @@ public final class KeywordExplainer {
                 counter.tokenCount, terms, query.hasPrefix() ? OptionalDouble.of(prefixScore) : OptionalDouble.empty());
     }
 
-    private final class TermCounter implements TokenConsumer {
+    private final class TermCounter implements TermMatcher.Visitor {
         private final int[] frequencies = new int[query.terms().size()];
         private int tokenCount;
         private boolean satisfiesPrefix;
 
         @Override
-        public void acceptToken(byte[] buffer, int offset, int length) {
+        public void visitToken(int term, boolean satisfiesPrefix, int start, int end) {
             tokenCount++;
-            int term = table.findToken(buffer, offset, length);
             if (term >= 0) {
                 frequencies[term]++;
             }
-            satisfiesPrefix |= query.satisfiesPrefix(term, buffer, offset, length);
+            this.satisfiesPrefix |= satisfiesPrefix;
         }
     }
 }

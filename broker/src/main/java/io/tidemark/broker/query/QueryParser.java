@@ -9,11 +9,13 @@ import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Phrase;
 import io.tidemark.text.Analyzer;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.tidemark.text.TokenRole;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Splits a query into ordinary, quoted and excluded text, as docs/search.md specifies. Every text is a valid query. */
 public final class QueryParser {
@@ -21,49 +23,70 @@ public final class QueryParser {
     private static final CharMatcher QUOTES = CharMatcher.anyOf("\"“”");
 
     private final QuerySyntax syntax;
+    private final AnalyzerKind analyzer;
     private final CharMatcher quotes;
-    private final List<ByteString> scoringTokens = new ArrayList<>();
+    private final QueryTerms terms = new QueryTerms();
     private final Set<Phrase> requiredPhrases = new LinkedHashSet<>();
     private final Set<Phrase> excludedPhrases = new LinkedHashSet<>();
     private final StringBuilder embeddedText = new StringBuilder();
-    private int tokenCount;
-    private boolean isLastTokenOrdinary;
+    /** The indexed form of each distinct word, including the excluded ones. */
+    private final Map<ByteString, ByteString> stemsByWord = new HashMap<>();
+    /** The last word before stemming; empty if it is quoted or excluded. */
+    private ByteString lastOrdinaryWord = ByteString.EMPTY;
 
-    private QueryParser(QuerySyntax syntax) {
+    private enum PieceKind {
+        ORDINARY,
+        QUOTED,
+        EXCLUDED
+    }
+
+    private QueryParser(QuerySyntax syntax, AnalyzerKind analyzer) {
         this.syntax = syntax;
+        this.analyzer = analyzer;
         this.quotes = syntax.hasPhrases() ? QUOTES : CharMatcher.none();
     }
 
-    /** Returns the query in standard tokens, or throws {@code invalid_request} if it has too many. */
+    /** Returns the query in the default analyzer's tokens, or throws {@code invalid_request} if it has too many. */
     public static ParsedQuery parseQuery(ByteString text, QuerySyntax syntax) {
-        QueryParser parser = new QueryParser(syntax);
+        return parseQuery(text, syntax, AnalyzerKind.MULTILINGUAL);
+    }
+
+    static ParsedQuery parseQuery(ByteString text, QuerySyntax syntax, AnalyzerKind analyzer) {
+        QueryParser parser = new QueryParser(syntax, analyzer);
         if (!syntax.equals(QuerySyntax.PLAIN)) {
             return parser.parseConditions(text);
         }
-        return new ParsedQuery(text, text, AnalyzerKind.STANDARD, parser.listTerms(parser.listTokens(text)), null);
+        parser.addTokens(text, PieceKind.ORDINARY);
+        return new ParsedQuery(text, text, syntax, analyzer, parser.terms.finishTerms(), null);
     }
 
     private ParsedQuery parseConditions(ByteString utf8) {
         String text = utf8.toStringUtf8();
         splitText(text);
-        List<ByteString> terms = listTerms(scoringTokens);
-        TextConditions.Builder builder = TextConditions.newBuilder()
+        List<ByteString> scoringTerms = terms.finishTerms();
+        TextConditions.Builder conditions = TextConditions.newBuilder()
                 .setMatch(syntax.match())
                 .addAllRequiredPhrases(requiredPhrases)
                 .addAllExcludedPhrases(excludedPhrases);
-        if (syntax.hasPrefix() && isLastTokenOrdinary && !WHITESPACE.matches(text.charAt(text.length() - 1))) {
-            ByteString prefix = scoringTokens.getLast();
-            builder.setPrefix(prefix)
-                    .setPrefixTermIndex(terms.indexOf(prefix))
-                    .setIsPrefixTermRequired(Collections.frequency(scoringTokens, prefix) > 1);
+        int wordCount = terms.countWords();
+        if (syntax.hasPrefix() && !lastOrdinaryWord.isEmpty() && !WHITESPACE.matches(text.charAt(text.length() - 1))) {
+            wordCount--;
+            conditions.setPrefix(lastOrdinaryWord).setPrefixClause(terms.createClause(wordCount));
         }
-        TextConditions conditions = builder.build();
+        if (syntax.match() == TextConditions.Match.ALL) {
+            IntStream.range(0, wordCount)
+                    .mapToObj(terms::createClause)
+                    .distinct()
+                    .forEach(conditions::addRequiredClauses);
+        }
+        boolean hasConditions = !conditions.build().equals(TextConditions.getDefaultInstance());
         return new ParsedQuery(
                 utf8,
                 ByteString.copyFromUtf8(embeddedText.toString()),
-                AnalyzerKind.STANDARD,
-                terms,
-                conditions.equals(TextConditions.getDefaultInstance()) ? null : conditions);
+                syntax,
+                analyzer,
+                scoringTerms,
+                hasConditions ? conditions.setAnalyzer(analyzer).build() : null);
     }
 
     private void splitText(String text) {
@@ -77,56 +100,56 @@ public final class QueryParser {
                 index++;
                 continue;
             }
-            addOrdinaryText(text.substring(ordinaryStart, index));
+            addPiece(text.substring(ordinaryStart, index), PieceKind.ORDINARY);
             int start = isExcluded ? index + 1 : index;
             boolean isQuoted = start < text.length() && quotes.matches(text.charAt(start));
             start += isQuoted ? 1 : 0;
             int end = (isQuoted ? quotes : exclusionEnds).indexIn(text, start);
             end = end < 0 ? text.length() : end;
-            addPhrase(text.substring(start, end), isExcluded);
+            addPiece(text.substring(start, end), isExcluded ? PieceKind.EXCLUDED : PieceKind.QUOTED);
             index = isQuoted ? Math.min(text.length(), end + 1) : end;
             ordinaryStart = index;
         }
-        addOrdinaryText(text.substring(ordinaryStart));
+        addPiece(text.substring(ordinaryStart), PieceKind.ORDINARY);
     }
 
-    private void addOrdinaryText(String text) {
-        isLastTokenOrdinary |= scoringTokens.addAll(listTokens(ByteString.copyFromUtf8(text)));
-        embeddedText.append(text).append(' ');
-    }
-
-    private void addPhrase(String text, boolean isExcluded) {
-        List<ByteString> tokens = listTokens(ByteString.copyFromUtf8(text));
-        if (tokens.isEmpty()) {
-            return;
-        }
-        isLastTokenOrdinary = false;
-        (isExcluded ? excludedPhrases : requiredPhrases)
-                .add(Phrase.newBuilder().addAllTokens(tokens).build());
-        if (!isExcluded) {
-            scoringTokens.addAll(tokens);
+    private void addPiece(String text, PieceKind kind) {
+        addTokens(ByteString.copyFromUtf8(text), kind);
+        if (kind != PieceKind.EXCLUDED) {
             embeddedText.append(text).append(' ');
         }
     }
 
-    /** Counts every token, and keeps only those within the limit. */
-    private List<ByteString> listTokens(ByteString text) {
-        List<ByteString> tokens = new ArrayList<>();
-        Analyzer.tokenizeText(text, (buffer, offset, length) -> {
-            if (++tokenCount <= Limits.MAX_QUERY_TOKEN_COUNT) {
-                tokens.add(ByteString.copyFrom(buffer, offset, length));
+    private void addTokens(ByteString text, PieceKind kind) {
+        Phrase.Builder phrase = Phrase.newBuilder();
+        terms.startPiece();
+        Analyzer.splitText(analyzer, text, (role, buffer, offset, length, start, end) -> {
+            ByteString unstemmed = ByteString.copyFrom(buffer, offset, length);
+            ByteString token = role == TokenRole.WORD ? stemWord(unstemmed) : Analyzer.stemToken(analyzer, unstemmed);
+            if (role == TokenRole.WORD) {
+                lastOrdinaryWord = kind == PieceKind.ORDINARY ? unstemmed : ByteString.EMPTY;
+            }
+            if (kind != PieceKind.ORDINARY && role.hasPosition()) {
+                phrase.addTokens(token);
+            }
+            if (kind != PieceKind.EXCLUDED && role == TokenRole.WORD) {
+                terms.addWord(token, start, end);
+            } else if (kind != PieceKind.EXCLUDED && !role.hasPosition()) {
+                terms.addVariant(role, token, start, end);
             }
         });
-        return tokens;
+        if (phrase.getTokensCount() > 0) {
+            (kind == PieceKind.EXCLUDED ? excludedPhrases : requiredPhrases).add(phrase.build());
+        }
     }
 
-    private List<ByteString> listTerms(List<ByteString> tokens) {
-        if (tokenCount > Limits.MAX_QUERY_TOKEN_COUNT) {
+    private ByteString stemWord(ByteString word) {
+        ByteString stem = stemsByWord.computeIfAbsent(word, _ -> Analyzer.stemToken(analyzer, word));
+        if (stemsByWord.size() > Limits.MAX_QUERY_TOKEN_COUNT) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST,
-                    "'query' has " + tokenCount + " tokens, but the limit is " + Limits.MAX_QUERY_TOKEN_COUNT
-                            + "; shorten it");
+                    "'query' exceeds the limit of " + Limits.MAX_QUERY_TOKEN_COUNT + " distinct tokens; shorten it");
         }
-        return List.copyOf(new LinkedHashSet<>(tokens));
+        return stem;
     }
 }

@@ -47,7 +47,7 @@ public record SearchRequest(
     }
 
     /** Checks this search against the collection's settings, and returns it in the collection's tokens. */
-    SearchRequest bindCollection(Collection collection) {
+    public SearchRequest bindCollection(Collection collection) {
         if (!vector.isEmpty()) {
             ClientVectors.checkLength("vector", vector, collection);
         } else if (collection.getVectorDimensionCount() > 0 && mode != SearchMode.KEYWORD) {

@@ -1,8 +1,10 @@
 package io.tidemark.broker.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Limits;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Match;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,11 +27,11 @@ class QueryParserTest {
             a "b c" d          | a b c d | b c |      | d
             “B c” -d.e -"f g"  | b c     | b c | d e,f g |
             a "b c             | a b c   | b c |      |
-            a-b "" - -! ba!    | a b ba  |     |      | ba
+            a-b "" - -! ba!    | a b ba ab |   |      | ba
             -a"b c"-d          | b c d   | b c | a    | d
             "a -b" "a  -b"     | a b     | a b |      |
             `a `               | a       |     |      |
-            a\u3000-東京都      | a       |     | 東京 京都 |
+            a\u3000-東京都      | a       |     | 東 東京 京 京都 都 |
             -a                 |         |     | a    |
             """)
     void splitsPhrasesExclusionsAndThePrefix(
@@ -65,8 +68,36 @@ class QueryParserTest {
         assertThat(joinPhrases(conditions.getRequiredPhrasesList())).isEqualTo("run fast");
         assertThat(joinPhrases(conditions.getExcludedPhrasesList())).isEqualTo("jump");
         assertThat(conditions.getPrefix().toStringUtf8()).isEqualTo("running");
-        assertThat(conditions.getPrefixTermIndex()).isEqualTo(1);
-        assertThat(conditions.getIsPrefixTermRequired()).isTrue();
+        assertThat(conditions.getPrefixClause().getTermIndexesList()).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Wi-Fi café "a"      | wi fi cafe a café wifi | wi wifi,fi wifi,cafe café,a
+            a b c d Wi-Fi café  | a b c d wi fi cafe wifi | a,b,c,d,wi wifi,fi wifi
+            a -b-c 東京 a        | a 東京                  | a,東京
+            """)
+    void requiresEachWordOrOneOfItsVariants(String text, String terms, String clauses) {
+        ParsedQuery query = parseQuery(text, new QuerySyntax(Match.ALL, true, true, true));
+
+        assertThat(joinTokens(query.terms())).isEqualTo(terms);
+        assertThat(getConditions(query).getRequiredClausesList())
+                .map(clause -> joinTokens(clause.getTermIndexesList().stream()
+                        .map(query.terms()::get)
+                        .toList()))
+                .containsExactly(clauses.split(",", -1));
+    }
+
+    @Test
+    void limitsDistinctWordsAndDropsExcessVariants() {
+        List<String> words = IntStream.range(0, Limits.MAX_QUERY_TOKEN_COUNT)
+                .mapToObj(index -> "w" + index)
+                .toList();
+        String text = String.join(".", words) + " " + String.join(".", words.reversed());
+
+        assertThat(parseQuery(text, FULL).terms()).hasSize(2 * Limits.MAX_QUERY_TOKEN_COUNT);
+        assertThatThrownBy(() -> parseQuery(text + " -other", FULL))
+                .hasMessageContaining(Limits.MAX_QUERY_TOKEN_COUNT + " distinct tokens");
     }
 
     @Test
@@ -83,12 +114,17 @@ class QueryParserTest {
             AnalyzerKind analyzer = AnalyzerKind.forNumber(random.nextInt(2));
             ParsedQuery query = parseQuery(text, syntax).applyAnalyzer(analyzer);
 
-            assertThat(query.terms()).as(text).isEqualTo(Analyzer.listDistinctTokens(analyzer, query.embeddedText()));
+            assertThat(query.terms())
+                    .as(text)
+                    .isEqualTo(Analyzer.listTokens(analyzer, query.embeddedText()).stream()
+                            .distinct()
+                            .toList());
             assertThat(getConditions(query).getRequiredPhrasesList())
                     .allMatch(phrase ->
                             phrase.getTokensCount() > 0 && query.terms().containsAll(phrase.getTokensList()));
             if (query.hasPrefix()) {
-                assertThat(query.terms().get(getConditions(query).getPrefixTermIndex()))
+                assertThat(query.terms()
+                                .get(getConditions(query).getPrefixClause().getTermIndexes(0)))
                         .isEqualTo(Analyzer.stemToken(
                                 analyzer, getConditions(query).getPrefix()));
             }

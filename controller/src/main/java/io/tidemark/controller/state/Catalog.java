@@ -58,7 +58,7 @@ final class Catalog {
         Collection existing = collectionsByName.get(command.getName());
         if (existing != null) {
             if (existing.getPartitionCount() != partitionCount
-                    || existing.getAnalyzerValue() != command.getAnalyzerValue()
+                    || (!command.getIsAnalyzerOmitted() && existing.getAnalyzerValue() != command.getAnalyzerValue())
                     || existing.getVectorDimensionCount() != command.getVectorDimensionCount()) {
                 throw new TidemarkException(
                         ErrorCode.COLLECTION_EXISTS,

@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.index.filter.RowSet;
 import io.tidemark.index.io.Columns;
 import io.tidemark.text.Bm25Formula;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one block that match a query with conditions. The index has no positions, so a row that has all tokens of
- * a phrase is <i>unverified</i> until {@link #verifyRow} reads its text. Not thread-safe.
+ * a phrase is <i>unverified</i> until {@link #verifyRow} reads its text. So is a row that may satisfy the prefix
+ * clause only before stemming. Not thread-safe.
  */
 final class BlockMatches {
     final BlockTerms terms;
@@ -18,40 +20,79 @@ final class BlockMatches {
     final FixedBitSet rows;
     /** The rows that have a query term, whether they match or not. */
     final FixedBitSet termRows;
-    /** The rows for which the prefix clause holds, whether they match or not. */
+    /** The rows for which the prefix clause holds or is unverified, whether they match or not. */
     final FixedBitSet prefixRows;
 
-    private final FixedBitSet unverifiedRows;
-    private final IntPredicate sourceRowVerifier;
+    private final Match match;
+    private final TextCheck phraseCheck;
+    private final TextCheck prefixCheck;
+
+    /** A condition that postings cannot decide for {@code unverifiedRows}. */
+    record TextCheck(FixedBitSet unverifiedRows, IntPredicate sourceRowVerifier) {}
 
     BlockMatches(
             BlockTerms terms,
             FixedBitSet rows,
             FixedBitSet termRows,
             FixedBitSet prefixRows,
-            FixedBitSet unverifiedRows,
-            IntPredicate sourceRowVerifier) {
+            Match match,
+            TextCheck phraseCheck,
+            TextCheck prefixCheck) {
         this.terms = terms;
         this.rows = rows;
         this.termRows = termRows;
         this.prefixRows = prefixRows;
-        this.unverifiedRows = unverifiedRows;
-        this.sourceRowVerifier = sourceRowVerifier;
+        this.match = match;
+        this.phraseCheck = phraseCheck;
+        this.prefixCheck = prefixCheck;
     }
 
     boolean hasUnverifiedRows() {
-        return !unverifiedRows.scanIsEmpty();
+        return !phraseCheck.unverifiedRows().scanIsEmpty()
+                || !prefixCheck.unverifiedRows().scanIsEmpty();
     }
 
     /** Returns true if the row matches. Otherwise it is removed from {@link #rows}. */
     boolean verifyRow(int row) {
-        if (unverifiedRows.getAndClear(row) && !sourceRowVerifier.test(terms.block.toSourceRow(row))) {
+        verifyPrefix(row);
+        if (rows.get(row) && failsCheck(phraseCheck, row)) {
             rows.clear(row);
         }
         return rows.get(row);
     }
 
+    private void verifyPrefix(int row) {
+        if (failsCheck(prefixCheck, row)) {
+            prefixRows.clear(row);
+            if (match == Match.ALL || (match == Match.ANY && !termRows.get(row))) {
+                rows.clear(row);
+            }
+        }
+    }
+
+    /** Reads the row's text only if it is still unverified. */
+    private boolean failsCheck(TextCheck check, int row) {
+        return check.unverifiedRows().getAndClear(row)
+                && !check.sourceRowVerifier().test(terms.block.toSourceRow(row));
+    }
+
+    /** Returns the rows without a query term that, once verified, may match with {@code prefixScore}. */
+    FixedBitSet findRowsWithoutTerms(double prefixScore) {
+        FixedBitSet candidates = prefixRows.clone();
+        if (prefixScore == 0) {
+            candidates.flip(0, candidates.length());
+            if (match == Match.FILTER) {
+                candidates.or(prefixCheck.unverifiedRows());
+            }
+        }
+        candidates.and(rows);
+        candidates.andNot(termRows);
+        return candidates;
+    }
+
     void verifyAllRows() {
+        FixedBitSet unverifiedRows = phraseCheck.unverifiedRows().clone();
+        unverifiedRows.or(prefixCheck.unverifiedRows());
         RowSet.visitBits(unverifiedRows, row -> {
             verifyRow(row);
             return true;
@@ -59,6 +100,7 @@ final class BlockMatches {
     }
 
     double getPrefixScore(int row) {
+        verifyPrefix(row);
         return prefixRows.get(row) ? Bm25Formula.PREFIX_SCORE : 0;
     }
 

@@ -103,11 +103,13 @@ final class CandidateScorer {
             }
         }
         int vectorKey = block.terms().block.getTermVectorKey(row);
-        long key = ~(((long) blockIndex << Integer.SIZE) | vectorKey);
+        // Rows with the same stems can differ in the prefix clause.
+        double prefixScore = block.selection().getPrefixScore(row);
+        long key = ~(((2L * blockIndex + (prefixScore > 0 ? 1 : 0)) << Integer.SIZE) | vectorKey);
         int slot = (vectorKey + blockIndex) & (SCORE_CACHE_SIZE - 1);
         if (cachedKeys[slot] != key) {
             cachedKeys[slot] = key;
-            cachedScores[slot] = bm25.scoreRow(block.terms(), row, block.getPrefixScore(row));
+            cachedScores[slot] = bm25.scoreRow(block.terms(), row, prefixScore);
         }
         return cachedScores[slot];
     }

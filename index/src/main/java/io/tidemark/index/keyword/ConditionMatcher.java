@@ -7,12 +7,15 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.text.PhraseMatcher;
+import io.tidemark.text.PrefixMatcher;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,8 @@ final class ConditionMatcher {
     private final TextConditions conditions;
     private final int termCount;
     private final @Nullable PrefixExpansion prefix;
+    private final PrefixMatcher prefixMatcher;
+    private final TermBatch candidateStems;
     private final PhraseMatcher phraseMatcher;
     private final BooleanSupplier isAbandoned;
 
@@ -35,11 +40,8 @@ final class ConditionMatcher {
         this.conditions = conditions;
         this.termCount = termCount;
         prefix = conditions.getPrefix().isEmpty() ? null : new PrefixExpansion(conditions.getPrefix());
-        checkArgument(
-                prefix == null || (conditions.getPrefixTermIndex() >= 0 && conditions.getPrefixTermIndex() < termCount),
-                "prefix_term_index is %s, but the request has %s terms",
-                conditions.getPrefixTermIndex(),
-                termCount);
+        prefixMatcher = new PrefixMatcher(conditions);
+        candidateStems = TermBatch.copyOf(prefixMatcher.listCandidateStems());
         Map<ByteString, Integer> tokenIndexes = new LinkedHashMap<>();
         requiredPhrases = indexTokens(conditions.getRequiredPhrasesList(), tokenIndexes);
         excludedPhrases = indexTokens(conditions.getExcludedPhrasesList(), tokenIndexes);
@@ -65,12 +67,16 @@ final class ConditionMatcher {
             addTermRows(terms, term, termRows);
         }
         FixedBitSet prefixRows = new FixedBitSet(terms.rowCount);
+        FixedBitSet candidatePrefixRows = new FixedBitSet(terms.rowCount);
         if (conditions.getMatch() == TextConditions.Match.ALL) {
-            retainRowsWithAllTerms(terms, rows);
+            retainRowsWithAllClauses(terms, rows);
         }
         if (prefix != null && !rows.scanIsEmpty()) {
-            addTermRows(terms, conditions.getPrefixTermIndex(), prefixRows);
+            addClauseRows(terms, conditions.getPrefixClause(), prefixRows);
             prefix.addRows(terms.block, prefixRows);
+            addCandidateStemRows(terms, candidatePrefixRows);
+            candidatePrefixRows.andNot(prefixRows);
+            prefixRows.or(candidatePrefixRows);
             if (conditions.getMatch() == TextConditions.Match.ALL) {
                 rows.and(prefixRows);
             }
@@ -83,30 +89,48 @@ final class ConditionMatcher {
         FixedBitSet unverifiedRows = applyPhrases(terms, rows);
         filter.retainMatches(terms, rows);
         unverifiedRows.and(rows);
+        candidatePrefixRows.and(rows);
         return new BlockMatches(
                 terms,
                 rows,
                 termRows,
                 prefixRows,
-                unverifiedRows,
-                sourceRow -> verifyText(textReader.apply(sourceRow)));
+                conditions.getMatch(),
+                new BlockMatches.TextCheck(unverifiedRows, createVerifier(textReader, phraseMatcher::matchesText)),
+                new BlockMatches.TextCheck(
+                        candidatePrefixRows, createVerifier(textReader, prefixMatcher::matchesText)));
     }
 
-    private boolean verifyText(ByteString text) {
-        if (isAbandoned.getAsBoolean()) {
-            throw new TidemarkException(
-                    ErrorCode.DEADLINE_EXCEEDED,
-                    "The search exceeded timeout_ms while it checked phrases; add a rarer word or a filter");
+    private IntPredicate createVerifier(IntFunction<ByteString> textReader, Predicate<ByteString> condition) {
+        return sourceRow -> {
+            if (isAbandoned.getAsBoolean()) {
+                throw new TidemarkException(
+                        ErrorCode.DEADLINE_EXCEEDED,
+                        "The search exceeded timeout_ms while it checked phrases or a prefix; add a rarer word or a filter");
+            }
+            return condition.test(textReader.apply(sourceRow));
+        };
+    }
+
+    private void retainRowsWithAllClauses(BlockTerms terms, FixedBitSet rows) {
+        FixedBitSet clauseRows = new FixedBitSet(rows.length());
+        for (int i = 0; i < conditions.getRequiredClausesCount() && !rows.scanIsEmpty(); i++) {
+            clauseRows.clear();
+            addClauseRows(terms, conditions.getRequiredClauses(i), clauseRows);
+            rows.and(clauseRows);
         }
-        return phraseMatcher.matchesText(text);
     }
 
-    private void retainRowsWithAllTerms(BlockTerms terms, FixedBitSet rows) {
-        boolean isReplaced = prefix != null && !conditions.getIsPrefixTermRequired();
-        int[] required = IntStream.range(0, termCount)
-                .filter(term -> !isReplaced || term != conditions.getPrefixTermIndex())
-                .toArray();
-        retainRowsWithTerms(terms, required, rows);
+    private void addCandidateStemRows(BlockTerms queryTerms, FixedBitSet bits) {
+        BlockTerms stems = queryTerms.createForOtherTerms(candidateStems.count);
+        TermLookup.findTerms(candidateStems, List.of(stems));
+        for (int stem = 0; stem < candidateStems.count; stem++) {
+            addTermRows(stems, stem, bits);
+        }
+    }
+
+    private static void addClauseRows(BlockTerms terms, TextConditions.Clause clause, FixedBitSet bits) {
+        clause.getTermIndexesList().forEach(term -> addTermRows(terms, term, bits));
     }
 
     /** Removes the rows that postings rule out, and returns those whose text must decide. */
@@ -132,7 +156,8 @@ final class ConditionMatcher {
         return unverifiedRows;
     }
 
-    private static void retainRowsWithTerms(BlockTerms terms, int[] requiredTerms, FixedBitSet rows) {
+    private static void retainRowsWithTerms(BlockTerms terms, int[] phrase, FixedBitSet rows) {
+        int[] requiredTerms = Arrays.stream(phrase).distinct().toArray();
         FixedBitSet termRows = new FixedBitSet(rows.length());
         for (int i = 0; i < requiredTerms.length && !rows.scanIsEmpty(); i++) {
             termRows.clear();

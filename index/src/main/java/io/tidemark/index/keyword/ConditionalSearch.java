@@ -113,20 +113,16 @@ final class ConditionalSearch {
         if (score < topHits.getMinimumScore() || score > afterScore) {
             return;
         }
-        FixedBitSet candidates = block.rows.clone();
-        candidates.andNot(block.termRows);
-        if (hasPrefix) {
-            candidates.and(block.prefixRows);
-        } else {
-            candidates.andNot(block.prefixRows);
-        }
+        FixedBitSet candidates = block.findRowsWithoutTerms(score);
         Rows rows = block.terms.block.rows;
         block.visitById(candidates, score == afterScore ? request.getAfter().getId() : null, row -> {
             int sourceRow = block.terms.block.toSourceRow(row);
             if (!topHits.isCompetitive(score, rows, sourceRow)) {
                 return false;
             }
-            return !block.verifyRow(row) || topHits.offerHit(score, rows, sourceRow);
+            return !block.verifyRow(row)
+                    || block.getPrefixScore(row) != score
+                    || topHits.offerHit(score, rows, sourceRow);
         });
     }
 }

@@ -42,7 +42,7 @@ public final class KeywordComponent implements IndexComponent<KeywordIndex> {
 
     @Override
     @SuppressWarnings("restricted")
-    public KeywordIndex openSegment(Rows rows, MemorySegment body) {
+    public KeywordIndex openSegment(Rows rows, MemorySegment body) throws IOException {
         // The caller keeps the file mapped while it is in use, so no access needs to load the arena's state.
         SegmentIndex index =
                 new SegmentIndex(rows, MemorySegment.ofAddress(body.address()).reinterpret(body.byteSize()));

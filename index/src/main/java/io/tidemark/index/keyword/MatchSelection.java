@@ -46,4 +46,9 @@ final class MatchSelection implements RowSelection {
     public @Nullable FixedBitSet getPrefixRows() {
         return prefixRows;
     }
+
+    @Override
+    public double getPrefixScore(int row) {
+        return matches.getPrefixScore(row);
+    }
 }

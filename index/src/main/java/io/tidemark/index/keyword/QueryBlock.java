@@ -14,6 +14,7 @@ record QueryBlock(BlockTerms terms, RowSelection selection, double matchingShare
         return rowCount * matchingShare;
     }
 
+    /** Returns an upper bound, because the row may be unverified. */
     double getPrefixScore(int row) {
         FixedBitSet prefixRows = selection.getPrefixRows();
         return prefixRows != null && prefixRows.get(row) ? Bm25Formula.PREFIX_SCORE : 0;

@@ -21,8 +21,12 @@ sealed interface RowSelection permits SourceFilter, MatchSelection {
         return true;
     }
 
-    /** Returns the selected rows that get the prefix score, or null if there are none. */
+    /** Returns the selected rows that may get the prefix score, or null if there are none. */
     default @Nullable FixedBitSet getPrefixRows() {
         return null;
+    }
+
+    default double getPrefixScore(int row) {
+        return 0;
     }
 }

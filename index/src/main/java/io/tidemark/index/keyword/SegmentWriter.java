@@ -2,6 +2,7 @@ package io.tidemark.index.keyword;
 
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
+import io.tidemark.text.UnicodeVersion;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ final class SegmentWriter {
             writeRange(startRow, rowCount);
             startRow += rowCount;
         }
+        output.writeInt(UnicodeVersion.CURRENT.major());
+        output.writeInt(UnicodeVersion.CURRENT.minor());
     }
 
     /** Writes one block, or several if the rows are long. */

@@ -31,7 +31,7 @@ public interface IndexComponent<I> {
      * Opens a verified body, which is off-heap and 64-byte aligned. It stays valid while the result is in use. Rows
      * can already be ended.
      */
-    I openSegment(Rows rows, MemorySegment body);
+    I openSegment(Rows rows, MemorySegment body) throws IOException;
 
     /** Does the work for the collection's ended rows that its next query would otherwise do. Thread-safe. */
     default void processEndedRows(I index, long collectionId) {}

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -201,7 +202,12 @@ class ConditionalSearchTest {
             long commitTs, long collectionId, String id, AnalyzerKind analyzer, String text, Attributes attributes) {
         ByteString idBytes = ByteString.copyFromUtf8(id);
         documents.add(new NaiveConditionalSearch.Document(
-                collectionId, idBytes, commitTs, listTokens(analyzer, text), attributes));
+                collectionId,
+                idBytes,
+                commitTs,
+                listTokens(analyzer, text),
+                listTokens(AnalyzerKind.STANDARD, text),
+                attributes));
         return new Mutation(
                 commitTs,
                 collectionId,
@@ -228,13 +234,17 @@ class ConditionalSearchTest {
                     .addExcludedPhrasesBuilder()
                     .addAllTokens(listTokens(analyzer, generateText(random, 1 + random.nextInt(3), 12)));
         }
+        IntStream.range(0, Set.copyOf(tokens).size())
+                .forEach(term -> conditions.addRequiredClausesBuilder().addTermIndexes(term));
         if (random.nextBoolean()) {
             String word = generateText(random, 1, vocabularySize);
             String prefix = word.substring(0, 1 + random.nextInt(word.length()));
             ByteString term = listTokens(analyzer, prefix).getFirst();
-            conditions.setPrefix(ByteString.copyFromUtf8(prefix)).setIsPrefixTermRequired(tokens.contains(term));
+            conditions.setPrefix(ByteString.copyFromUtf8(prefix));
             tokens.add(term);
-            conditions.setPrefixTermIndex(tokens.stream().distinct().toList().indexOf(term));
+            conditions
+                    .getPrefixClauseBuilder()
+                    .addTermIndexes(tokens.stream().distinct().toList().indexOf(term));
         }
         KeywordRequest.Builder request = KeywordRequest.newBuilder()
                 .addAllTerms(tokens.stream().distinct().toList())

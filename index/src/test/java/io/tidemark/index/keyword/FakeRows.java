@@ -32,7 +32,7 @@ final class FakeRows implements Rows {
     private final int[] endLog;
     private final Map<RowRange, int[]> endLogs = new ConcurrentHashMap<>();
 
-    private FakeRows(List<Version> versions, boolean isHead) {
+    FakeRows(List<Version> versions, boolean isHead) {
         this.versions = versions;
         this.isHead = isHead;
         endLog = IntStream.range(0, versions.size())

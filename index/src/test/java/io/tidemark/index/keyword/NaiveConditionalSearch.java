@@ -26,7 +26,13 @@ import java.util.stream.Stream;
 
 /** The brute-force answer to one request with conditions, a sort, a count or facets. */
 final class NaiveConditionalSearch {
-    record Document(long collectionId, ByteString id, long commitTs, List<ByteString> tokens, Attributes attributes) {
+    record Document(
+            long collectionId,
+            ByteString id,
+            long commitTs,
+            List<ByteString> tokens,
+            List<ByteString> unstemmedTokens,
+            Attributes attributes) {
         Stream<Value> listValues(String field) {
             return attributes.getEntriesList().stream()
                     .filter(attribute -> attribute.getName().equals(field))
@@ -142,13 +148,15 @@ final class NaiveConditionalSearch {
     }
 
     private boolean hasTerms(Document document) {
-        List<ByteString> terms = new ArrayList<>(request.getTermsList());
+        List<ByteString> terms = request.getTermsList()
+                .subList(
+                        0,
+                        conditions.getPrefix().isEmpty()
+                                ? request.getTermsCount()
+                                : conditions.getRequiredClausesCount());
         List<Boolean> clauses = new ArrayList<>();
         if (!conditions.getPrefix().isEmpty()) {
             clauses.add(hasPrefix(document));
-            if (!conditions.getIsPrefixTermRequired()) {
-                terms.remove(conditions.getPrefixTermIndex());
-            }
         }
         terms.forEach(term -> clauses.add(document.tokens().contains(term)));
         return switch (conditions.getMatch()) {
@@ -160,8 +168,11 @@ final class NaiveConditionalSearch {
 
     private boolean hasPrefix(Document document) {
         return !conditions.getPrefix().isEmpty()
-                && (document.tokens().contains(request.getTerms(conditions.getPrefixTermIndex()))
-                        || document.tokens().stream().anyMatch(token -> token.startsWith(conditions.getPrefix())));
+                && (document.tokens()
+                                .contains(request.getTerms(
+                                        conditions.getPrefixClause().getTermIndexes(0)))
+                        || Stream.concat(document.tokens().stream(), document.unstemmedTokens().stream())
+                                .anyMatch(token -> token.startsWith(conditions.getPrefix())));
     }
 
     private float scoreDocument(Document document, double[] idfs, double averageLength) {

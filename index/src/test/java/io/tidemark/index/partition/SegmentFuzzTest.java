@@ -109,7 +109,9 @@ class SegmentFuzzTest {
             try {
                 readCount += readSegment(damaged.build(), new Random(seed)) ? 1 : 0;
             } catch (IOException refusal) {
-                assertThat(refusal).as("seed %d", seed).hasMessageMatching("(?s).*(is corrupt|has format version).*");
+                assertThat(refusal)
+                        .as("seed %d", seed)
+                        .hasMessageMatching("(?s).*(is corrupt|has format version|Unicode).*");
             } catch (OutOfMemoryError error) {
                 throw new AssertionError("Seed " + seed + " exhausted the heap", error);
             }

@@ -15,6 +15,10 @@ final class DocumentConditions {
     private final VersionTable.Snapshot snapshot;
     private final BitSet filterMatches = new BitSet();
     private final BitSet prefixTokenIds = new BitSet();
+    /** The tokens that may start with the prefix before stemming, which replaces at most two letters. */
+    private final BitSet possibleStemIds = new BitSet();
+
+    private final ReferenceQuery query;
     private final int[][] requiredPhrases;
     private final int[][] excludedPhrases;
 
@@ -24,6 +28,7 @@ final class DocumentConditions {
             ReferenceQuery query,
             @Nullable Filter filter) {
         this.snapshot = snapshot;
+        this.query = query;
         for (int index = 0; index < snapshot.liveRows().length; index++) {
             if (filter == null
                     || ReferenceFilter.matchesFilter(
@@ -34,6 +39,11 @@ final class DocumentConditions {
         if (query.prefix() != null) {
             tokenIds.forEach((token, id) -> prefixTokenIds.set(id, query.matchesPrefix(token)));
         }
+        String prefix = query.prefix();
+        if (prefix != null && ReferenceTokenizer.hasStemming(query.analyzer())) {
+            tokenIds.forEach((token, id) ->
+                    possibleStemIds.set(id, prefix.regionMatches(0, token, 0, Math.max(1, token.length() - 2))));
+        }
         requiredPhrases = encodePhrases(query.requiredPhrases(), tokenIds);
         excludedPhrases = encodePhrases(query.excludedPhrases(), tokenIds);
     }
@@ -43,9 +53,19 @@ final class DocumentConditions {
     }
 
     boolean satisfiesPrefix(int index) {
-        return !prefixTokenIds.isEmpty()
+        return hasAnyToken(index, prefixTokenIds)
+                || (hasAnyToken(index, possibleStemIds)
+                        && ReferenceTokenizer.analyzeText(
+                                        query.analyzer(),
+                                        snapshot.getLiveVersion(index).text())
+                                .stream()
+                                .anyMatch(query::matchesPrefix));
+    }
+
+    private boolean hasAnyToken(int index, BitSet ids) {
+        return !ids.isEmpty()
                 && Arrays.stream(snapshot.tokenIds(), snapshot.getTokenStart(index), snapshot.getTokenEnd(index))
-                        .anyMatch(prefixTokenIds::get);
+                        .anyMatch(ids::get);
     }
 
     boolean satisfiesPhrases(int index) {
@@ -63,7 +83,8 @@ final class DocumentConditions {
     }
 
     private boolean containsPhrase(int index, int[] phrase) {
-        return IntStream.rangeClosed(snapshot.getTokenStart(index), snapshot.getTokenEnd(index) - phrase.length)
+        int end = phrase.length == 1 ? snapshot.getTokenEnd(index) : snapshot.getPositionEnd(index);
+        return IntStream.rangeClosed(snapshot.getTokenStart(index), end - phrase.length)
                 .anyMatch(start ->
                         Arrays.equals(snapshot.tokenIds(), start, start + phrase.length, phrase, 0, phrase.length));
     }

@@ -3,8 +3,10 @@ package io.tidemark.verifier.reference;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.Highlight;
 import io.tidemark.client.HighlightOptions;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
 /**
@@ -59,15 +61,25 @@ record HighlightChecker(ReferenceQuery query, Analyzer analyzer, HighlightOption
                 || isClipped(snippet.matches().getFirst())) {
             return true;
         }
-        return ASCII_TOKEN
-                .matcher(text)
-                .results()
-                .filter(token -> token.start() >= snippet.start()
-                        && token.end() <= snippet.end()
-                        && hasQueryToken(token.group()))
-                .map(token -> new Highlight.Match(token.start(), token.end()))
-                .toList()
-                .equals(snippet.matches());
+        BitSet marked = new BitSet();
+        snippet.matches().forEach(match -> marked.set(match.start(), match.end()));
+        BitSet expected = new BitSet();
+        if (ReferenceTokenizer.isMultilingual(analyzer)) {
+            ReferenceTokenizer.analyzeText(analyzer, text).stream()
+                    .filter(this::isQueryToken)
+                    .forEach(token -> expected.set(token.start(), token.end()));
+        } else {
+            ASCII_TOKEN
+                    .matcher(text)
+                    .results()
+                    .filter(token -> hasQueryToken(token.group()))
+                    .forEach(token -> expected.set(token.start(), token.end()));
+        }
+        // Overlapping matches that together cross a bound of the snippet may be marked in part.
+        IntPredicate isInsideSnippet = index -> expected.previousClearBit(index) + 1 >= snippet.start()
+                && expected.nextClearBit(index) <= snippet.end();
+        return marked.stream().allMatch(expected::get)
+                && expected.stream().filter(isInsideSnippet).allMatch(marked::get);
     }
 
     /** A match that is longer than a snippet is cut off. */
@@ -76,7 +88,10 @@ record HighlightChecker(ReferenceQuery query, Analyzer analyzer, HighlightOption
     }
 
     private boolean hasQueryToken(String text) {
-        return ReferenceTokenizer.analyzeTokens(analyzer, ReferenceTokenizer.tokenizeText(text)).stream()
-                .anyMatch(token -> query.terms().contains(token) || query.matchesPrefix(token));
+        return ReferenceTokenizer.analyzeText(analyzer, text).stream().anyMatch(this::isQueryToken);
+    }
+
+    private boolean isQueryToken(ReferenceToken token) {
+        return query.terms().contains(token.term()) || query.matchesPrefix(token);
     }
 }

@@ -15,8 +15,8 @@ final class KeywordScorer implements LaneScorer {
     private final MatchMode matchMode;
     private final DocumentConditions conditions;
     private final List<String> terms;
-    /** The terms that a document must have for match "all". The prefix clause stands in for the last token. */
-    private final int requiredTermCount;
+    /** For match "all", a document needs a term index of each. The prefix clause stands in for the last word. */
+    private final List<int[]> requiredClauses;
     /** Every token id above the query's highest shares the last element, so the scan has no unpredictable branch. */
     private final int[] termIndexByTokenId;
 
@@ -36,11 +36,11 @@ final class KeywordScorer implements LaneScorer {
         this.query = query;
         this.matchMode = matchMode;
         this.conditions = conditions;
-        terms = query.terms().stream().distinct().toList();
-        requiredTermCount = (int) query.terms().stream()
-                .limit(query.terms().size() - (query.prefix() == null ? 0L : 1L))
-                .distinct()
-                .count();
+        terms = query.terms();
+        requiredClauses = query.clauses().stream()
+                .limit(matchMode == MatchMode.ALL ? query.clauses().size() - (query.prefix() == null ? 0L : 1L) : 0)
+                .map(clause -> clause.stream().mapToInt(terms::indexOf).toArray())
+                .toList();
         int[] termIds =
                 terms.stream().mapToInt(term -> tokenIds.getOrDefault(term, -1)).toArray();
         termIndexByTokenId = new int[Arrays.stream(termIds).max().orElse(-1) + 2];
@@ -78,7 +78,8 @@ final class KeywordScorer implements LaneScorer {
         }
         countTerms(index);
         if (matchMode == MatchMode.ALL
-                && (Arrays.stream(frequencies, 0, requiredTermCount).anyMatch(frequency -> frequency == 0)
+                && (requiredClauses.stream()
+                                .anyMatch(clause -> Arrays.stream(clause).allMatch(term -> frequencies[term] == 0))
                         || (query.prefix() != null && !hasPrefix))) {
             return Float.NaN;
         }

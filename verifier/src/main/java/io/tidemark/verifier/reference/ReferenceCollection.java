@@ -43,7 +43,7 @@ public final class ReferenceCollection {
     private final Analyzer analyzer;
 
     public ReferenceCollection() {
-        this(Analyzer.STANDARD);
+        this(Analyzer.MULTILINGUAL);
     }
 
     public ReferenceCollection(Analyzer analyzer) {
@@ -90,11 +90,12 @@ public final class ReferenceCollection {
     }
 
     private void applyUpsert(long commitTs, Document document) {
-        List<String> tokens = ReferenceTokenizer.tokenizeText(document.text());
-        int[] ids = ReferenceTokenizer.analyzeTokens(analyzer, tokens).stream()
-                .mapToInt(token -> tokenIds.computeIfAbsent(token, _ -> tokenCount.getAndIncrement()))
+        List<ReferenceToken> tokens = ReferenceTokenizer.analyzeText(analyzer, document.text());
+        int positionCount = ReferenceToken.listPositionalTerms(tokens).size();
+        int[] ids = tokens.stream()
+                .mapToInt(token -> tokenIds.computeIfAbsent(token.term(), _ -> tokenCount.getAndIncrement()))
                 .toArray();
-        byte[] vector = ReferenceEmbedding.embedTokens(tokens);
+        byte[] vector = ReferenceEmbedding.embedTokens(ReferenceTokenizer.tokenizeText(document.text()));
         // Equal values share one object, which saves memory and keeps filter scans in the cache.
         Map<String, Object> attributes = document.attributes().entrySet().stream()
                 .collect(Collectors.toUnmodifiableMap(
@@ -102,7 +103,7 @@ public final class ReferenceCollection {
         DocumentVersion version = new DocumentVersion(
                 document.id(), commitTs, document.text(), attributes, document.version(), document.vector());
         synchronized (this) {
-            insertOperation(document.id(), commitTs, table.appendVersion(version, ids, vector));
+            insertOperation(document.id(), commitTs, table.appendVersion(version, ids, positionCount, vector));
         }
     }
 

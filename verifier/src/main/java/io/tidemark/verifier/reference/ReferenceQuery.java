@@ -1,26 +1,38 @@
 package io.tidemark.verifier.reference;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.SearchRequest;
+import io.tidemark.verifier.reference.ReferenceToken.Kind;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The meaning of a request's query text.
  *
  * @param standardTokens the unstemmed tokens that are not excluded, which the built-in embedding uses
- * @param terms the same tokens as the collection indexes them
- * @param prefix the last of {@code standardTokens}, if it is a prefix clause
+ * @param terms the distinct tokens that score, in the order of their sum
+ * @param clauses for each word that is not excluded, the terms that stand for it
+ * @param prefix the last word before stemming, if it is a prefix clause
  */
 record ReferenceQuery(
+        Analyzer analyzer,
         List<String> standardTokens,
         List<String> terms,
+        List<List<String>> clauses,
         List<List<String>> requiredPhrases,
         List<List<String>> excludedPhrases,
         @Nullable String prefix) {
+    private static final int MAX_SHORT_QUERY_WORD_COUNT = 6;
+    private static final int MAX_VARIANT_COUNT = 8192;
     private static final String QUOTED = "[\"“”][^\"“”]*+[\"“”]?";
     private static final String HYPHEN = "(?<![^\\p{IsWhite_Space}])-";
     private static final Pattern TRAILING_WHITESPACE = Pattern.compile("\\p{IsWhite_Space}\\z");
@@ -31,37 +43,79 @@ record ReferenceQuery(
         EXCLUDED
     }
 
-    private record Piece(Role role, List<String> tokens) {}
+    private record Piece(Role role, String text, List<ReferenceToken> tokens) {
+        Stream<List<String>> streamClauses(Set<String> terms) {
+            List<ReferenceToken> variants = tokens.stream()
+                    .filter(token -> token.isVariant() && terms.contains(token.term()))
+                    .toList();
+            return tokens.stream()
+                    .filter(token -> token.kind() == Kind.WORD)
+                    .map(word -> Stream.concat(
+                                    Stream.of(word), variants.stream().filter(word::overlapsToken))
+                            .map(ReferenceToken::term)
+                            .toList());
+        }
+    }
 
     static ReferenceQuery parseQuery(SearchRequest request, Analyzer analyzer) {
-        List<Piece> pieces = splitPieces(request);
-        List<String> tokens = pieces.stream()
-                .filter(piece -> piece.role() != Role.EXCLUDED)
-                .flatMap(piece -> piece.tokens().stream())
-                .toList();
+        List<Piece> pieces = splitPieces(request, analyzer);
+        List<Piece> scoringPieces =
+                pieces.stream().filter(piece -> piece.role() != Role.EXCLUDED).toList();
+        List<String> terms = listTerms(
+                scoringPieces.stream().flatMap(piece -> piece.tokens().stream()).toList());
+        Set<String> termSet = Set.copyOf(terms);
+        pieces.removeIf(piece -> piece.tokens().isEmpty());
         boolean hasPrefix = request.prefix()
                 && !pieces.isEmpty()
                 && pieces.getLast().role() == Role.ORDINARY
                 && !TRAILING_WHITESPACE.matcher(request.query()).find();
         return new ReferenceQuery(
-                tokens,
-                ReferenceTokenizer.analyzeTokens(analyzer, tokens),
-                listPhrases(pieces, Role.REQUIRED, analyzer),
-                listPhrases(pieces, Role.EXCLUDED, analyzer),
-                hasPrefix ? tokens.getLast() : null);
+                analyzer,
+                scoringPieces.stream()
+                        .flatMap(piece -> ReferenceTokenizer.tokenizeText(piece.text()).stream())
+                        .toList(),
+                terms,
+                scoringPieces.stream()
+                        .flatMap(piece -> piece.streamClauses(termSet))
+                        .toList(),
+                listPhrases(pieces, Role.REQUIRED),
+                listPhrases(pieces, Role.EXCLUDED),
+                hasPrefix ? listWords(pieces.getLast().tokens()).getLast().unstemmed() : null);
+    }
+
+    private static List<ReferenceToken> listWords(List<ReferenceToken> tokens) {
+        return tokens.stream().filter(token -> token.kind() == Kind.WORD).toList();
+    }
+
+    private static List<String> listTerms(List<ReferenceToken> tokens) {
+        List<String> words =
+                listWords(tokens).stream().map(ReferenceToken::term).distinct().toList();
+        Stream<String> variants = tokens.stream()
+                .filter(token ->
+                        words.size() <= MAX_SHORT_QUERY_WORD_COUNT ? token.isVariant() : token.kind() == Kind.VARIANT)
+                .map(ReferenceToken::term)
+                .sorted(Comparator.comparing(term -> term.getBytes(UTF_8), Arrays::compareUnsigned));
+        return Stream.concat(words.stream(), variants)
+                .distinct()
+                .limit((long) words.size() + MAX_VARIANT_COUNT)
+                .toList();
     }
 
     boolean hasPhrases() {
         return !requiredPhrases.isEmpty() || !excludedPhrases.isEmpty();
     }
 
-    /** Returns whether a document with the indexed token {@code token} satisfies the prefix clause. */
-    boolean matchesPrefix(String token) {
-        return prefix != null && (token.startsWith(prefix) || token.equals(terms.getLast()));
+    /** Returns whether a document with the indexed token {@code term} satisfies the prefix clause. */
+    boolean matchesPrefix(String term) {
+        return prefix != null && (term.startsWith(prefix) || clauses.getLast().contains(term));
     }
 
-    /** Returns the pieces that have tokens. Quotes and hyphens are separators, so they can stay in a piece's text. */
-    private static List<Piece> splitPieces(SearchRequest request) {
+    boolean matchesPrefix(ReferenceToken token) {
+        return prefix != null && (token.unstemmed().startsWith(prefix) || matchesPrefix(token.term()));
+    }
+
+    /** Quotes and hyphens at the ends of a piece change no token, so they can stay in its text. */
+    private static List<Piece> splitPieces(SearchRequest request, Analyzer analyzer) {
         String query = request.query();
         List<String> operators = new ArrayList<>();
         if (request.exclusions()) {
@@ -75,25 +129,23 @@ record ReferenceQuery(
         Matcher matcher = Pattern.compile(String.join("|", operators)).matcher(query);
         int start = 0;
         while (!operators.isEmpty() && matcher.find()) {
-            addPiece(pieces, Role.ORDINARY, query.substring(start, matcher.start()));
-            addPiece(pieces, matcher.group().startsWith("-") ? Role.EXCLUDED : Role.REQUIRED, matcher.group());
+            addPiece(pieces, analyzer, Role.ORDINARY, query.substring(start, matcher.start()));
+            addPiece(
+                    pieces, analyzer, matcher.group().startsWith("-") ? Role.EXCLUDED : Role.REQUIRED, matcher.group());
             start = matcher.end();
         }
-        addPiece(pieces, Role.ORDINARY, query.substring(start));
+        addPiece(pieces, analyzer, Role.ORDINARY, query.substring(start));
         return pieces;
     }
 
-    private static void addPiece(List<Piece> pieces, Role role, String text) {
-        List<String> tokens = ReferenceTokenizer.tokenizeText(text);
-        if (!tokens.isEmpty()) {
-            pieces.add(new Piece(role, tokens));
-        }
+    private static void addPiece(List<Piece> pieces, Analyzer analyzer, Role role, String text) {
+        pieces.add(new Piece(role, text, ReferenceTokenizer.analyzeText(analyzer, text)));
     }
 
-    private static List<List<String>> listPhrases(List<Piece> pieces, Role role, Analyzer analyzer) {
+    private static List<List<String>> listPhrases(List<Piece> pieces, Role role) {
         return pieces.stream()
                 .filter(piece -> piece.role() == role)
-                .map(piece -> ReferenceTokenizer.analyzeTokens(analyzer, piece.tokens()))
+                .map(piece -> ReferenceToken.listPositionalTerms(piece.tokens()))
                 .toList();
     }
 }

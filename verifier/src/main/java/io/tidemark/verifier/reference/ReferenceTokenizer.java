@@ -7,6 +7,7 @@ import com.ibm.icu.text.Normalizer2;
 import io.tidemark.client.Analyzer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The tokenization rules, one pass a rule. */
 public final class ReferenceTokenizer {
@@ -20,7 +21,7 @@ public final class ReferenceTokenizer {
 
     private ReferenceTokenizer() {}
 
-    /** Returns the tokens of {@code text} in order, with repetitions. */
+    /** Returns the standard tokens of {@code text} in order, with repetitions. */
     public static List<String> tokenizeText(String text) {
         String folded = Normalizer2.getNFKCCasefoldInstance().normalize(text);
         int[] codePoints = stripLatinAccents(folded).codePoints().toArray();
@@ -39,11 +40,24 @@ public final class ReferenceTokenizer {
         return tokens;
     }
 
-    /** Converts the tokens of {@link #tokenizeText} to those that a collection with {@code analyzer} indexes. */
-    static List<String> analyzeTokens(Analyzer analyzer, List<String> tokens) {
-        return analyzer == Analyzer.ENGLISH
-                ? tokens.stream().map(ReferenceStemmer::stemToken).toList()
-                : tokens;
+    /** Returns the tokens that a collection with {@code analyzer} indexes: those with a position, then the variants. */
+    static List<ReferenceToken> analyzeText(Analyzer analyzer, String text) {
+        Stream<ReferenceToken> tokens = isMultilingual(analyzer)
+                ? ReferenceMultilingualTokenizer.tokenizeText(text).stream()
+                : tokenizeText(text).stream().map(token -> new ReferenceToken(ReferenceToken.Kind.WORD, token, 0, 0));
+        return (hasStemming(analyzer) ? tokens.map(ReferenceToken::applyStemmer) : tokens).toList();
+    }
+
+    public static List<String> listIndexedTokens(Analyzer analyzer, String text) {
+        return analyzeText(analyzer, text).stream().map(ReferenceToken::term).toList();
+    }
+
+    static boolean isMultilingual(Analyzer analyzer) {
+        return analyzer == Analyzer.MULTILINGUAL || analyzer == Analyzer.MULTILINGUAL_ENGLISH;
+    }
+
+    static boolean hasStemming(Analyzer analyzer) {
+        return analyzer == Analyzer.ENGLISH || analyzer == Analyzer.MULTILINGUAL_ENGLISH;
     }
 
     private static String stripLatinAccents(String text) {

@@ -15,6 +15,7 @@ final class VersionTable {
             DocumentVersion[] versions,
             int[] tokenOffsets,
             int[] tokenIds,
+            int[] positionCounts,
             byte[] vectors,
             int[] squaredNorms) {
         DocumentVersion getLiveVersion(int index) {
@@ -32,6 +33,11 @@ final class VersionTable {
             return tokenOffsets[liveRows[index]];
         }
 
+        /** Returns the end of the tokens that have a position. The variants follow them. */
+        int getPositionEnd(int index) {
+            return getTokenStart(index) + positionCounts[liveRows[index]];
+        }
+
         int getTokenEnd(int index) {
             return tokenOffsets[liveRows[index] + 1];
         }
@@ -43,17 +49,19 @@ final class VersionTable {
     private long[] endTimestamps = new long[0];
     private int[] tokenOffsets = new int[1];
     private int[] tokenIds = new int[0];
+    private int[] positionCounts = new int[0];
     private byte[] vectors = new byte[0];
     private int[] squaredNorms = new int[0];
 
     /** Returns the new row, which is live until {@link #setEndTs} says otherwise. */
-    int appendVersion(DocumentVersion version, int[] versionTokenIds, byte[] vector) {
+    int appendVersion(DocumentVersion version, int[] versionTokenIds, int positionCount, byte[] vector) {
         if (rowCount == versions.length) {
             int capacity = rowCount + rowCount / 2 + 4;
             versions = Arrays.copyOf(versions, capacity);
             commitTimestamps = Arrays.copyOf(commitTimestamps, capacity);
             endTimestamps = Arrays.copyOf(endTimestamps, capacity);
             tokenOffsets = Arrays.copyOf(tokenOffsets, capacity + 1);
+            positionCounts = Arrays.copyOf(positionCounts, capacity);
             vectors = Arrays.copyOf(vectors, Math.multiplyExact(capacity, vector.length));
             squaredNorms = Arrays.copyOf(squaredNorms, capacity);
         }
@@ -66,6 +74,7 @@ final class VersionTable {
         endTimestamps[rowCount] = Long.MAX_VALUE;
         System.arraycopy(versionTokenIds, 0, tokenIds, tokenOffsets[rowCount], versionTokenIds.length);
         tokenOffsets[rowCount + 1] = tokenEnd;
+        positionCounts[rowCount] = positionCount;
         System.arraycopy(vector, 0, vectors, rowCount * vector.length, vector.length);
         squaredNorms[rowCount] = ReferenceEmbedding.computeDotProduct(vector, vector, 0);
         return rowCount++;
@@ -83,6 +92,6 @@ final class VersionTable {
         int[] liveRows = IntStream.range(0, rowCount)
                 .filter(row -> commitTimestamps[row] <= snapshotTs && snapshotTs < endTimestamps[row])
                 .toArray();
-        return new Snapshot(liveRows, versions, tokenOffsets, tokenIds, vectors, squaredNorms);
+        return new Snapshot(liveRows, versions, tokenOffsets, tokenIds, positionCounts, vectors, squaredNorms);
     }
 }

@@ -1,0 +1,200 @@
+package io.tidemark.clustertests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.Document;
+import io.tidemark.client.Highlight;
+import io.tidemark.client.HighlightOptions;
+import io.tidemark.client.Hit;
+import io.tidemark.client.MatchMode;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.WriteRequest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a user's query finds under each analyzer, on real processes. A document's id is its index. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TextMatchingTest {
+    private LocalCluster cluster;
+    private TidemarkClient client;
+    private int collectionCount;
+    private String collection = "";
+    private long commitTs;
+
+    @BeforeAll
+    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 2, 1, 3, Map.of()));
+        client = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+    }
+
+    @AfterAll
+    void stopCluster() throws Exception {
+        client.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            zolta lodz        | [Żółta] [łódź]
+            Soren             | Hej [Søren]
+            Mueller           | Frau [Müller]
+            Müller            | Frau [Mueller]
+            dang nhap         | Không [đăng] [nhập] được
+            đăng nhập         | Khong [dang] [nhap] duoc
+            BAĞLANTI          | [Bağlantı] hatası
+            ΛΟΓΑΡΙΑΣΜΟΣ       | Ο [λογαριασμός] μου
+            счет              | Мой [счёт]
+            שלום              | [שָׁלוֹם]
+            الغاء طلب 12345   | [إلغاء] [الطلب] [١٢٣٤٥]
+            ميخواهم           | [می\u200Cخواهم]
+            kettlo            | My [Kettlo]™ leaks
+            SIM卡             | 我的[SIM][卡]坏了
+            ぱすわーど         | [パスワード]を忘れた
+            환불 책            | [책]을 [환불]해 주세요
+            cant              | I [can’t] sign in
+            can't             | I [cant] sign in
+            wifi              | [Wi-Fi]/Bluetooth drops
+            wi-fi             | No [WiFi]
+            2025550143        | Call +1 ([202) 555-0143] 24 hours a day
+            (202) 555-0143    | Call [2025550143]
+            1299              | Charged $[1,299].00
+            ab12cd            | Part [AB-12-CD]
+            """)
+    void matchesAndHighlightsAnotherSpelling(String query, String markedText) {
+        writeCollection(CollectionSettings.DEFAULT, markedText.replaceAll("[\\[\\]]", ""), "Unrelated");
+
+        List<Hit> hits =
+                searchHits(createRequest(query).withMatch(MatchMode.ALL).withHighlight(new HighlightOptions(1, 100)));
+
+        assertThat(hits)
+                .flatMap(Hit::highlights)
+                .map(TextMatchingTest::markMatches)
+                .containsExactly(markedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2.10.1             | Uses 2.1.10              | Uses kettle-2.10.1.jar
+            192.0.2.11         | From 192.0.11.2          | From http://192.0.2.11:80
+            a.team@example.com | Mail a-team@example.com  | Mail a.team@example.com
+            C#                 | A C++ or C client        | The C# client
+            .NET               | The net amount           | The .NET client
+            bán                | bạn ban bàn              | bán ban bàn
+            """)
+    void ranksTheExactTextAboveALookAlike(String query, String lookAlike, String exact) {
+        writeCollection(CollectionSettings.DEFAULT, lookAlike, exact);
+
+        assertThat(searchHits(createRequest(query)).getFirst().id()).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "my cafe wi-fi drops" | My café Wi-Fi drops | My café drops Wi-Fi
+            "SIM卡"               | 我的SIM卡坏了        | 卡和SIM
+            router -wifi          | Wired router        | Wi-Fi router
+            client -C++           | C client            | C++ client
+            15                    | 15 kg               | 1.5 kg
+            10.11.12.134          | 10.11.12.134        | 10.111.21.34
+            काम                   | काम                 | कम
+            """)
+    void excludesTextThatOnlyResemblesTheQuery(String query, String matching, String other) {
+        writeCollection(CollectionSettings.DEFAULT, matching, other);
+
+        assertThat(searchHits(createRequest(query)
+                        .withMatch(MatchMode.ALL)
+                        .withPhrases(true)
+                        .withExclusions(true)))
+                .map(Hit::id)
+                .containsExactly("0");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Analyzer.class)
+    void matchesEveryPrefixOfAText(Analyzer analyzer) {
+        String text = "cancellations possibility running can’t Wi-Fi 2.10.1 手机壳";
+        writeCollection(CollectionSettings.DEFAULT.withAnalyzer(analyzer), text, "run");
+
+        for (int length = 1; length <= text.length(); length++) {
+            assertThat(searchHits(createRequest(text.substring(0, length))
+                            .withMatch(MatchMode.ALL)
+                            .withPrefix(true)))
+                    .as(text.substring(0, length))
+                    .map(Hit::id)
+                    .containsExactly("0");
+        }
+        assertThat(searchHits(createRequest("runn").withPrefix(true)))
+                .map(Hit::id)
+                .containsExactly("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ENGLISH", "MULTILINGUAL_ENGLISH"})
+    void indexesSearchesAndHighlightsWorstCaseTexts(Analyzer analyzer) {
+        String marks = "a" + "\u0301".repeat(262_144) + "\u0316".repeat(262_143);
+        writeCollection(CollectionSettings.DEFAULT.withAnalyzer(analyzer), marks, "y".repeat(1_000_000) + "ing");
+
+        assertThat(searchHits(
+                        createRequest("a" + "\u0301\u0316".repeat(10_000)).withHighlight(new HighlightOptions(1, 100))))
+                .map(Hit::id)
+                .containsExactly("0");
+    }
+
+    @Test
+    void anOmittedAnalyzerIsMultilingualOrTheExistingOne() {
+        writeCollection(CollectionSettings.DEFAULT, "text");
+        assertThat(client.getCollection(collection).analyzer()).isEqualTo(Analyzer.MULTILINGUAL);
+        CollectionSettings standard = CollectionSettings.DEFAULT.withAnalyzer(Analyzer.STANDARD);
+        assertThatThrownBy(() -> client.createCollection(collection, standard))
+                .hasMessageContaining("analyzer=multilingual");
+
+        writeCollection(standard, "text");
+        client.createCollection(collection);
+        assertThat(client.getCollection(collection).analyzer()).isEqualTo(Analyzer.STANDARD);
+    }
+
+    private void writeCollection(CollectionSettings settings, String... texts) {
+        collection = "texts-" + collectionCount++;
+        client.createCollection(collection, settings);
+        List<Document> documents = IntStream.range(0, texts.length)
+                .mapToObj(index -> new Document(String.valueOf(index), texts[index]))
+                .toList();
+        commitTs = client.write(collection, WriteRequest.ofUpserts(documents).withTimeoutMs(30_000));
+    }
+
+    private SearchRequest createRequest(String query) {
+        return SearchRequest.of(query)
+                .withMode(SearchMode.KEYWORD)
+                .withMinTs(commitTs)
+                .withTimeoutMs(30_000);
+    }
+
+    private List<Hit> searchHits(SearchRequest request) {
+        return client.search(collection, request).hits();
+    }
+
+    private static String markMatches(Highlight snippet) {
+        StringBuilder marked = new StringBuilder(snippet.text());
+        for (Highlight.Match match : snippet.matches().reversed()) {
+            marked.insert(snippet.getCharIndex(match.end()), ']').insert(snippet.getCharIndex(match.start()), '[');
+        }
+        return marked.toString();
+    }
+}

@@ -1,0 +1,17 @@
+package io.tidemark.text;
+
+/** What a token means in a query and in a phrase. A document indexes the tokens of all roles alike. */
+public enum TokenRole {
+    /** Scores, is required by match "all", and has a position in a phrase. */
+    WORD,
+    /** One character of a Chinese, Japanese or Korean run. It has a position in a phrase, but is no query term. */
+    CHARACTER,
+    /** Another spelling of one or more words. It scores, and stands in for those words under match "all". */
+    VARIANT,
+    /** A variant that only short queries use, because in a sentence it would overweight an ordinary word. */
+    MINOR_VARIANT;
+
+    public boolean hasPosition() {
+        return this == WORD || this == CHARACTER;
+    }
+}

@@ -1,0 +1,79 @@
+package io.tidemark.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.AnalyzerKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MultilingualAnalyzerTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Refund for order 7001, w12. | refund for order 7001 w12 |
+            Łódź Đà Nẵng œuf       | lodz da nang oeuf    | łódź đà nẵng œuf
+            Müller Søren Straße    | muller soren strasse | mueller soeren
+            Bağlantı İPTAL ödəniş  | baglanti iptal odenis | bağlantı i\u0307ptal oedəniş
+            Ελλάς ёлка мой         | ελλασ елка мой       | ελλάσ ёлка
+            שָׁלוֹם                   | שלום                 | שָׁלוֹם
+            مرحـــبا شكراً ١٢۳      | مرحبا شكرا 123       | مرحـــبا شكراً ١٢۳
+            الفاتورة کتاب          | الفاتوره كتاب        | الفاتورة فاتوره کتاب
+            مي\u200Cروم            | مي روم               | ميروم
+            हिन्दी ज\u093Cरूर       | हिन्दी जरूर           | ज\u093Cरूर
+            น้ำ                    | น้ ้ํ ํา              |
+            ﾊﾟｽ SIM卡 환불을        | ぱ ぱす す sim 卡 환 환불 불 불을 을 |
+            Kettlo™ Brewo® CO₂ 1½  | kettlo brewo co 2 1 1 2 | co2 1-1
+            1\uFE0F\u20E3 can’t won´t it's | 1 cant wont it s | 1\u20E3 its
+            C C++ F# .NET ASP.NET  | c c++ f# net asp net | .net aspnet
+            Wi‑Fi U.S.A.           | wi fi u s a          | wifi us sa usa u.s.a
+            v1.5 or 1/5            | v1 5 or 1 5          | v1.5 1/5
+            192.0.2.7              | 192 0 2 7            | 192.0 0.2 2.7 192.0.2.7
+            $1,299.00              | 1 299 00             | 299.00 1299
+            (202) 555-0143         | 202 555 0143         | 555-0143 5550143 202555 2025550143
+            """)
+    void emitsPositionalTokensAndVariants(String text, String expectedPositional, @Nullable String expectedVariants) {
+        List<String> positional = new ArrayList<>();
+        List<String> variants = new ArrayList<>();
+        Analyzer.splitText(
+                AnalyzerKind.MULTILINGUAL,
+                ByteString.copyFromUtf8(text),
+                (role, buffer, offset, length, _, _) ->
+                        (role.hasPosition() ? positional : variants).add(new String(buffer, offset, length, UTF_8)));
+
+        assertThat(positional).containsExactly(expectedPositional.split(" ", -1));
+        assertThat(variants)
+                .containsExactlyInAnyOrder(expectedVariants == null ? new String[0] : expectedVariants.split(" ", -1));
+    }
+
+    @Test
+    void stemsWordsAndVariantsFromTheUnstemmedText() {
+        assertThat(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL_ENGLISH, ByteString.copyFromUtf8("Signed-ins cafés")))
+                .map(ByteString::toStringUtf8)
+                .containsExactly("sign", "in", "signedin", "cafe", "cafés");
+    }
+
+    @Test
+    void asciiPathEqualsUnicodePath() {
+        String alphabet = "nNtTc0123456789   '.-#+(),/@\n";
+        Random random = new Random(1);
+        for (int round = 0; round < 20_000; round++) {
+            StringBuilder text = new StringBuilder();
+            random.ints(random.nextInt(200), 0, alphabet.length())
+                    .forEach(index -> text.append(alphabet.charAt(index)));
+            assertThat(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(text.toString())))
+                    .as("%s", text)
+                    .isEqualTo(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(text + "😀")));
+        }
+    }
+
+    @Test
+    void hasTheUnicodeVersionOfReleasedData() {
+        assertThat(UnicodeVersion.CURRENT).isEqualTo(UnicodeVersion.UNRECORDED);
+    }
+}

@@ -1,0 +1,104 @@
+package io.tidemark.verifier.reference;
+
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+
+/** The multilingual analyzer's rules for single characters, as sets and tables. */
+final class ReferenceFolding {
+    static final UnicodeSet MARKS = new UnicodeSet("[[:M:]\\u0640]").freeze();
+
+    private static final UnicodeSet TRADEMARK_SIGNS = new UnicodeSet("[™℠\\U0001F16A-\\U0001F16C]").freeze();
+    private static final UnicodeSet OTHER_SIGNS =
+            new UnicodeSet("[[[[:No:][:So:][:Sc:]]&[:CWKCF:]-[:Alphabetic:]-[:Radical:]]ªº]").freeze();
+    private static final Pattern ARABIC_NON_JOINER = Pattern.compile("([\\u0600-\\u06FF])\\u200C");
+    private static final UnicodeSet LATIN = new UnicodeSet("[:sc=Latn:]").freeze();
+    private static final UnicodeSet OPTIONALLY_MARKED =
+            new UnicodeSet("[[:sc=Latn:][:sc=Grek:][:sc=Cyrl:][:sc=Hebr:][:sc=Arab:][:sc=Syrc:]]").freeze();
+
+    /** In each string, the first character replaces the others. */
+    private static final Map<String, String> REPLACEMENTS = Stream.of(
+                    "'‘’ʻʼ`\u05F3\u05F4",
+                    "-\u2010\u2012\u2013\u2212\u05BE·",
+                    "eə",
+                    "гґғ",
+                    "кқ",
+                    "нң",
+                    "уүұ",
+                    "оө",
+                    "аә",
+                    "хһҳ",
+                    "\u0627\u0671",
+                    "\u064A\u0649\u06CC\u06D2",
+                    "\u0643\u06A9",
+                    "\u0647\u0629\u06BE\u06C1\u06C3\u06D5",
+                    "\u0902\u0901")
+            .flatMap(group -> group.chars()
+                    .skip(1)
+                    .mapToObj(variant -> Map.entry(Character.toString(variant), group.substring(0, 1))))
+            .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+
+    private ReferenceFolding() {}
+
+    static String normalizeText(String text) {
+        StringBuilder separated = new StringBuilder();
+        ARABIC_NON_JOINER
+                .matcher(text.replace('´', '\''))
+                .replaceAll("$1-")
+                .codePoints()
+                .forEach(codePoint -> {
+                    if (TRADEMARK_SIGNS.contains(codePoint)) {
+                        separated.append(' ');
+                    } else if (OTHER_SIGNS.contains(codePoint)) {
+                        separated.append('-').appendCodePoint(codePoint).append('-');
+                    } else {
+                        separated.appendCodePoint(codePoint);
+                    }
+                });
+        return Normalizer2.getNFKCCasefoldInstance().normalize(separated);
+    }
+
+    /** Folds normalized text that does not start between a letter and its mark. */
+    static String foldText(String normalized) {
+        StringBuilder folded = new StringBuilder();
+        boolean keepsMarks = false;
+        for (int codePoint : normalized.codePoints().toArray()) {
+            String character = Character.toString(codePoint);
+            keepsMarks &= codePoint != 0x0640;
+            if (!MARKS.contains(codePoint)) {
+                String base = foldBase(character);
+                folded.append(base);
+                keepsMarks = UCharacter.isLetter(base.codePointAt(0)) && !OPTIONALLY_MARKED.contains(codePoint);
+            } else if (keepsMarks && codePoint != 0x093C && codePoint != 0x0A3C) {
+                folded.append(REPLACEMENTS.getOrDefault(character, character));
+            }
+        }
+        return folded.toString();
+    }
+
+    private static String foldBase(String character) {
+        int codePoint = character.codePointAt(0);
+        if (UCharacter.isDigit(codePoint)) {
+            return String.valueOf(UCharacter.digit(codePoint, 10));
+        }
+        if (codePoint >= 0x30A1 && codePoint <= 0x30F6) {
+            return Character.toString(codePoint - 0x60);
+        }
+        String base = OPTIONALLY_MARKED.contains(codePoint) && !"йў".contains(character)
+                ? Character.toString(
+                        Normalizer2.getNFDInstance().normalize(character).codePointAt(0))
+                : character;
+        if (REPLACEMENTS.containsKey(base) || !LATIN.contains(codePoint)) {
+            return REPLACEMENTS.getOrDefault(base, base);
+        }
+        char[] ascii = new char[8];
+        int length = ASCIIFoldingFilter.foldToASCII(base.toCharArray(), 0, ascii, 0, base.length());
+        return String.valueOf(ascii, 0, length).toLowerCase(Locale.ROOT);
+    }
+}

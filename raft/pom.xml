@@ -36,6 +36,11 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../api/src/main/proto</importPath>
+          </importPaths>
+        </configuration>
       </plugin>
     </plugins>
   </build>

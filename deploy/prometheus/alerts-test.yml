@@ -17,6 +17,8 @@ tests:
       - { series: 'tidemark_request_errors_total{operation="search", code="invalid_request"}', values: 0+500x90 }
       - { series: 'tidemark_request_errors_total{operation="get", code="internal"}', values: 1x90 }
       - { series: 'tidemark_node_up{node="a", instance="1"}', values: 1x90 }
+      - { series: 'tidemark_raft_live_members{group="log-0"}', values: 3x90 }
+      - { series: "tidemark_nodes_without_raft_group", values: 0+0x90 }
       - { series: "tidemark_under_replicated_partitions", values: 0+0x90 }
       - { series: 'tidemark_partition_delta_rows{partition="3"}', values: 50000x90 }
       - { series: "tidemark_indexing_paused", values: 0+0x90 }
@@ -40,6 +42,8 @@ tests:
       - { series: 'tidemark_request_errors_total{operation="search", code="overloaded"}', values: 0+20x90 }
       - { series: 'tidemark_request_errors_total{operation="get", code="internal"}', values: _x75 1x15 }
       - { series: 'tidemark_node_up{node="a", instance="1"}', values: 0+0x90 }
+      - { series: 'tidemark_raft_live_members{group="log-0"}', values: 2x90 }
+      - { series: "tidemark_nodes_without_raft_group", values: 1x90 }
       - { series: "tidemark_under_replicated_partitions", values: 2x90 }
       - { series: 'tidemark_partition_delta_rows{partition="3"}', values: 20000000x90 }
       - { series: "tidemark_indexing_paused", values: 1x90 }
@@ -50,4 +54,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{ labels: "{}", value: 14 }]
+        exp_samples: [{ labels: "{}", value: 16 }]

@@ -58,6 +58,23 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} ({{ $labels.roles }}) is down."
 
+      - alert: TidemarkRaftGroupDegraded
+        expr: max by (job, group) (tidemark_raft_live_members) < 3
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Raft group {{ $labels.group }} has {{ $value }} of 3 live members, and needs 2."
+
+      - alert: TidemarkRaftTopologyIncomplete
+        expr: |
+          max by (job) (tidemark_nodes_without_raft_group) > 0
+          or max by (job) (tidemark_raft_replacing) > 0
+          or max by (job) (tidemark_missing_log_shards) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "A controller or log node has no Raft group, a replacement has not ended, or a log shard is missing."
+
       - alert: TidemarkUnderReplicated
         expr: max by (job) (tidemark_under_replicated_partitions) > 0
         for: 15m

@@ -37,6 +37,7 @@ public final class Main {
             DrainCommand.class,
             SetReplicasCommand.class,
             SetLogShardsCommand.class,
+            ReplaceMemberCommand.class,
             ExcludeMemberCommand.class,
             BenchCommand.class,
             VerifyCommand.class);

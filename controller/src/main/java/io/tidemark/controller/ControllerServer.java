@@ -1,6 +1,7 @@
 package io.tidemark.controller;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.controller.leader.ControllerMember;
 import io.tidemark.controller.leader.MemberEnvironment;
 import io.tidemark.controller.proto.Entry;
@@ -28,7 +29,6 @@ import org.slf4j.LoggerFactory;
 /** Runs this node's member of the controller group. */
 public final class ControllerServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerServer.class);
-    private static final String GROUP_NAME = "controller";
     /** Bounds the replay after a restart; about 80 s of cuts under load. */
     private static final int SNAPSHOT_INTERVAL_ENTRY_COUNT = 4096;
 
@@ -55,14 +55,20 @@ public final class ControllerServer implements AutoCloseable {
     /** Returns without waiting for a leader. */
     public static ControllerServer start(NodeContext context, RaftHost raftHost) throws IOException {
         ControllerServer server = new ControllerServer(context.getConfig());
+        RaftMember raft;
         try {
-            server.raft =
-                    raftHost.startMember(GROUP_NAME, context.getConfig().controllers(), server.new StateMachine());
+            raft = raftHost.startMember(
+                    Memberships.createMembership(
+                            Memberships.CONTROLLER_GROUP_NAME,
+                            Memberships.UNCONFIRMED_VERSION,
+                            context.getConfig().controllers()),
+                    server.new StateMachine());
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;
         }
-        context.addService(new WatchService(server::dispatchAction));
+        server.raft = raft;
+        context.addService(new WatchService(server::dispatchAction, raft::getMembership));
         server.loop.submitTask(server::runTimers);
         return server;
     }
@@ -130,6 +136,10 @@ public final class ControllerServer implements AutoCloseable {
         private void runTransition(Runnable transition) {
             synchronized (member) {
                 transition.run();
+                RaftMember current = raft;
+                if (current != null) {
+                    current.updateMembership(member.getControllerMembership());
+                }
             }
             if (isLeader()) {
                 loop.submitTask(ControllerServer.this::runTimers);

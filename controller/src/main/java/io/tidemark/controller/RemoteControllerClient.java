@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -45,6 +46,7 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     private static final String CLOSED_MESSAGE = "The node is shutting down";
 
     private final NodeContext context;
+    private final ControllerAddresses addresses;
     private final EventLoop loop = new EventLoop("controller-client");
     /** Separate from {@code loop}, so that a slow contributor cannot delay cuts. */
     private final EventLoop reporter = new EventLoop("controller-heartbeat");
@@ -59,7 +61,8 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     private NodeReport latestReport;
     private boolean isClosed;
 
-    private RemoteControllerClient(NodeContext context) {
+    private RemoteControllerClient(NodeContext context) throws IOException {
+        this.addresses = new ControllerAddresses(context.getConfig());
         this.context = context;
         this.latestReport = NodeReport.newBuilder()
                 .setNode(context.getConfig().toNodeInfo())
@@ -74,9 +77,7 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
         client.reporter.repeatTask(client::sendHeartbeats, ClientProtocol.HEARTBEAT_INTERVAL_MICROS);
         try {
             while (!client.firstView.await(CONNECT_WARNING_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
-                LOG.warn(
-                        "Waiting for a leader among the controllers {}",
-                        context.getConfig().controllers());
+                LOG.warn("Waiting for a leader among the controllers {}", client.listControllers());
             }
         } catch (InterruptedException e) {
             client.close();
@@ -186,7 +187,13 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
 
     private void maintainCalls() {
         protocol.expireRequests();
-        for (String address : context.getConfig().controllers()) {
+        Set<String> controllers = listControllers();
+        callsByAddress.forEach((address, call) -> {
+            if (!controllers.contains(address)) {
+                call.closeCall("it is not a member");
+            }
+        });
+        for (String address : controllers) {
             WatchCall call = callsByAddress.get(address);
             if (!isClosed && (call == null || call.isClosed())) {
                 call = WatchCall.openCall(context, address, loop, protocol);
@@ -196,7 +203,12 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
         }
     }
 
+    private Set<String> listControllers() {
+        return addresses.listAddresses(protocol.getControllerMembership(), firstView.getCount() == 0);
+    }
+
     private void sendHeartbeats() {
+        addresses.storeMembership(protocol.getControllerMembership());
         NodeReport.Builder report =
                 NodeReport.newBuilder().setNode(context.getConfig().toNodeInfo());
         reportContributors.forEach(contributor -> contributor.accept(report));

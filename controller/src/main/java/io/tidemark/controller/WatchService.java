@@ -3,19 +3,25 @@ package io.tidemark.controller;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.controller.leader.ControllerMember;
 import io.tidemark.controller.leader.Session;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.ControllerGrpc;
 import io.tidemark.controller.proto.ServerMessage;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Adapts gRPC streams to the sessions of a {@link ControllerMember}. */
 final class WatchService extends ControllerGrpc.ControllerImplBase {
     /** Runs an action later, with the member's lock held. */
     private final Consumer<Consumer<ControllerMember>> dispatcher;
 
-    WatchService(Consumer<Consumer<ControllerMember>> dispatcher) {
+    private final Supplier<GroupMembership> membership;
+
+    WatchService(Consumer<Consumer<ControllerMember>> dispatcher, Supplier<GroupMembership> membership) {
+        this.membership = membership;
         this.dispatcher = dispatcher;
     }
 
@@ -24,11 +30,12 @@ final class WatchService extends ControllerGrpc.ControllerImplBase {
         return new GrpcSession((ServerCallStreamObserver<ServerMessage>) responses);
     }
 
-    /** {@code isClosed} and the outbound stream are guarded by the member's lock. */
+    /** The fields and the outbound stream are guarded by the member's lock. */
     private final class GrpcSession implements Session, StreamObserver<ClientMessage> {
         private final ServerCallStreamObserver<ServerMessage> responses;
         private final SendBudget budget;
         private boolean isClosed;
+        private long announcedVersion = Memberships.UNCONFIRMED_VERSION;
 
         GrpcSession(ServerCallStreamObserver<ServerMessage> responses) {
             this.responses = responses;
@@ -39,6 +46,22 @@ final class WatchService extends ControllerGrpc.ControllerImplBase {
 
         @Override
         public void sendMessage(ServerMessage message) {
+            announceMembership();
+            writeMessage(message);
+        }
+
+        /** Followers and replaced members announce it too, for a node whose command line does not name the leader. */
+        private void announceMembership() {
+            GroupMembership latest = membership.get();
+            if (latest.getVersion() > announcedVersion) {
+                announcedVersion = latest.getVersion();
+                writeMessage(ServerMessage.newBuilder()
+                        .setControllerMembership(latest)
+                        .build());
+            }
+        }
+
+        private void writeMessage(ServerMessage message) {
             if (isClosed) {
                 return;
             }
@@ -53,6 +76,7 @@ final class WatchService extends ControllerGrpc.ControllerImplBase {
         public void onNext(ClientMessage message) {
             dispatcher.accept(member -> {
                 if (!isClosed) {
+                    announceMembership();
                     member.handleMessage(this, message);
                 }
             });

@@ -160,8 +160,8 @@ class ControllerClusterTest {
         NodeContext context = createContext(Role.CONTROLLER, port);
         RaftHost host = new RatisHost(context, raftFailures::add);
         AtomicReference<RaftMember> raft = new AtomicReference<>();
-        ControllerServer server = ControllerServer.start(context, (groupName, addresses, stateMachine) -> {
-            raft.set(host.startMember(groupName, addresses, stateMachine));
+        ControllerServer server = ControllerServer.start(context, (membership, stateMachine) -> {
+            raft.set(host.startMember(membership, stateMachine));
             return raft.get();
         });
         members.put(port, new Member(context, server, raft.get()));

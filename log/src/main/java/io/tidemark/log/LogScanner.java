@@ -134,7 +134,7 @@ final class LogScanner implements AutoCloseable {
     }
 
     private ShardReader openReader(int shardId) {
-        return new ShardReader(LogFormat.getShard(view, shardId), filter, environment);
+        return new ShardReader(() -> LogFormat.getShard(view, shardId), filter, environment);
     }
 
     @Override

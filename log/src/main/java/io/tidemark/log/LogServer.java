@@ -1,12 +1,16 @@
 package io.tidemark.log;
 
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.log.ShardRpcService.HostedShard;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.RaftHost;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -26,6 +30,9 @@ public final class LogServer implements AutoCloseable {
     private final RaftHost raftHost;
     private final ControllerClient controller;
     private final Map<Integer, HostedShard> shards = new ConcurrentHashMap<>();
+    /** The shards whose files this node has deleted after its removal. Confined to {@code maintainer}. */
+    private final Set<Integer> removedShardIds = new HashSet<>();
+
     private final PauseDetector pauseDetector = new PauseDetector(System.nanoTime());
     private final ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("log-reporter").daemon().factory());
@@ -45,7 +52,7 @@ public final class LogServer implements AutoCloseable {
         context.addService(new ShardRpcService(server.shards));
         controller.addCutListener(
                 _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
-        server.scheduleTask(server.maintainer, "start", START_INTERVAL_MS, server::startMember);
+        server.scheduleTask(server.maintainer, "start", START_INTERVAL_MS, server::reconcileMember);
         var _ = server.reporter.scheduleWithFixedDelay(
                 () -> server.pauseDetector.recordTick(System.nanoTime()), 0, REPORT_INTERVAL_MS, TimeUnit.MILLISECONDS);
         // Followers repeat the report too: the leader may have failed, or may be unable to reach the sequencer.
@@ -74,8 +81,29 @@ public final class LogServer implements AutoCloseable {
         var _ = scheduler.scheduleWithFixedDelay(runForAllShards, 0, intervalMs, TimeUnit.MILLISECONDS);
     }
 
+    /** A node that was replaced while it was down starts its member once more, because closing it deletes the files. */
+    private void reconcileMember(LogShard shard) throws IOException {
+        GroupMembership membership = Memberships.getMembership(shard);
+        boolean isRemoved = Memberships.isRemoved(membership, address);
+        if (Memberships.findMemberId(membership, address) >= 0
+                && (!isRemoved || !removedShardIds.contains(shard.getId()))) {
+            startMember(shard);
+        }
+        HostedShard hosted = shards.get(shard.getId());
+        if (hosted == null) {
+            return;
+        }
+        hosted.member().getRaftMember().updateMembership(membership);
+        if (isRemoved) {
+            shards.remove(shard.getId());
+            hosted.publisher().close();
+            hosted.member().close();
+            removedShardIds.add(shard.getId());
+        }
+    }
+
     private void startMember(LogShard shard) throws IOException {
-        if (!shards.containsKey(shard.getId()) && shard.getMembersList().contains(address)) {
+        if (!shards.containsKey(shard.getId())) {
             ShardMember member = ShardMember.start(shard, raftHost, controller);
             member.setReportCondition(() -> pauseDetector.isRunningSteadily(System.nanoTime()));
             shards.put(shard.getId(), new HostedShard(member, EntryPublisher.start(member)));

@@ -110,8 +110,8 @@ final class LogWriter {
         }
         List<LogShard> shards = view.getLogShards();
         shards.subList(appenders.size(), shards.size())
-                .forEach(shard -> appenders.add(new ShardAppender(shard, transport, nanoClock)));
-        appenders.forEach(ShardAppender::probeIfUnavailable);
+                .forEach(shard -> appenders.add(new ShardAppender(shard.getId(), transport, nanoClock)));
+        appenders.forEach(appender -> appender.probeIfUnavailable(shards.get(appender.getShardId())));
         // A deadline that is derived from an old cut would make the batch void or its outcome unknown.
         if (nowNanos - latestCutNanos < MAX_CUT_AGE_NANOS) {
             for (ShardAppender appender = chooseShard(nowNanos); appender != null; appender = chooseShard(nowNanos)) {

@@ -39,7 +39,7 @@ final class ShardAppender {
         void sendRequest(String member, AppendRequest request, Duration timeout, Consumer<AppendReply> callback);
     }
 
-    private final LogShard shard;
+    private final int shardId;
     private final Transport transport;
     private final LongSupplier nanoClock;
     // The unanswered batches, oldest first, each with the members that have an outstanding call for it.
@@ -49,15 +49,15 @@ final class ShardAppender {
     private @Nullable String leader;
     private long penaltyEndNanos;
 
-    ShardAppender(LogShard shard, Transport transport, LongSupplier nanoClock) {
-        this.shard = shard;
+    ShardAppender(int shardId, Transport transport, LongSupplier nanoClock) {
+        this.shardId = shardId;
         this.transport = transport;
         this.nanoClock = nanoClock;
         this.penaltyEndNanos = nanoClock.getAsLong();
     }
 
     int getShardId() {
-        return shard.getId();
+        return shardId;
     }
 
     int getUnansweredCount() {
@@ -94,7 +94,7 @@ final class ShardAppender {
         }
     }
 
-    void probeIfUnavailable() {
+    void probeIfUnavailable(LogShard shard) {
         if (isAvailable()) {
             return;
         }
@@ -102,7 +102,7 @@ final class ShardAppender {
         PendingBatch oldest =
                 recipients.isEmpty() ? null : recipients.firstEntry().getKey();
         AppendRequest request = AppendRequest.newBuilder()
-                .setShardId(shard.getId())
+                .setShardId(shardId)
                 .setProbe(
                         oldest == null
                                 ? BatchId.getDefaultInstance()
@@ -131,7 +131,7 @@ final class ShardAppender {
         recipients.forEach((batch, members) -> {
             if (members.add(member)) {
                 AppendRequest request = AppendRequest.newBuilder()
-                        .setShardId(shard.getId())
+                        .setShardId(shardId)
                         .setBatch(batch.getBatch())
                         .build();
                 transport.sendRequest(member, request, APPEND_TIMEOUT, reply -> {

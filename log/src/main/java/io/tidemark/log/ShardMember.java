@@ -3,6 +3,7 @@ package io.tidemark.log;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.log.ShardState.Checkpoint;
@@ -68,7 +69,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
 
     static ShardMember start(LogShard shard, RaftHost raftHost, ControllerClient controller) throws IOException {
         ShardMember member = new ShardMember(shard.getId(), controller);
-        member.raftMember = raftHost.startMember("log-" + shard.getId(), shard.getMembersList(), member);
+        member.raftMember = raftHost.startMember(Memberships.getMembership(shard), member);
         return member;
     }
 
@@ -252,7 +253,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         return member != null && member.isLeader();
     }
 
-    private RaftMember getRaftMember() {
+    RaftMember getRaftMember() {
         return Objects.requireNonNull(raftMember);
     }
 

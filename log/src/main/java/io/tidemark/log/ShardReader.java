@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,12 @@ final class ShardReader implements AutoCloseable {
     private static final long FAILED_MEMBER_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_SKIPPED_ENTRY_COUNT = 32;
 
-    private final LogShard shard;
+    private final Supplier<LogShard> latestShard;
     private final RecordFilter filter;
     private final ConsumerEnvironment environment;
     private final Queue<Entry> entries = new ArrayDeque<>();
     private final Map<String, Long> failureNanos = new HashMap<>();
+    private LogShard shard;
     private int memberIndex;
     private String preferredMember = "";
     private int failureCount;
@@ -37,8 +39,9 @@ final class ShardReader implements AutoCloseable {
     private long throughIndex = -1;
     private @Nullable PageStream stream;
 
-    ShardReader(LogShard shard, RecordFilter filter, ConsumerEnvironment environment) {
-        this.shard = shard;
+    ShardReader(Supplier<LogShard> latestShard, RecordFilter filter, ConsumerEnvironment environment) {
+        this.latestShard = latestShard;
+        this.shard = latestShard.get();
         this.filter = filter;
         this.environment = environment;
         this.memberIndex = environment.chooseMemberIndex(shard.getMembersCount());
@@ -67,11 +70,22 @@ final class ShardReader implements AutoCloseable {
             } else if (throughIndex >= range.getLastIndex()) {
                 return null;
             } else {
+                refreshMembers();
                 if (mayRedirect && redirectToPreferredMember()) {
                     mayRedirect = false;
                 }
                 receivePage();
             }
+        }
+    }
+
+    private void refreshMembers() {
+        String member = shard.getMembers(memberIndex);
+        shard = latestShard.get();
+        memberIndex = shard.getMembersList().indexOf(member);
+        if (memberIndex < 0) {
+            close();
+            memberIndex = environment.chooseMemberIndex(shard.getMembersCount());
         }
     }
 

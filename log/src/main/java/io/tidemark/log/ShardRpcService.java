@@ -24,11 +24,6 @@ final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
     }
 
     @Override
-    public void appendBatch(AppendRequest request, StreamObserver<AppendReply> observer) {
-        CallStreams.serveCall(handleAppend(request), observer);
-    }
-
-    @Override
     public StreamObserver<AppendRequest> streamAppends(StreamObserver<AppendReply> observer) {
         return CallStreams.serveStream(observer, this::handleAppend);
     }

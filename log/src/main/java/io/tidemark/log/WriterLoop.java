@@ -45,8 +45,7 @@ final class WriterLoop implements AutoCloseable {
     private volatile boolean isBatchWaiting;
 
     WriterLoop(ClusterView view, CutHistory history, Function<String, Channel> channels) {
-        this.streams = new CallStreams<>(
-                ShardServiceGrpc.getStreamAppendsMethod(), ShardServiceGrpc.getAppendBatchMethod(), channels);
+        this.streams = new CallStreams<>(ShardServiceGrpc.getStreamAppendsMethod(), channels);
         this.writer = new LogWriter(
                 new SecureRandom().nextLong(), view, history, this::sendRequest, System::nanoTime, this::submitEvent);
     }

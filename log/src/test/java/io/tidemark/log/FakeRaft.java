@@ -2,7 +2,6 @@ package io.tidemark.log;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.raft.RaftHost;
-import io.tidemark.raft.RaftMember;
 import io.tidemark.raft.ReplicatedStateMachine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +19,7 @@ final class FakeRaft {
     private int lostReplyCount;
 
     RaftHost getHost(String address) {
-        return (groupName, addresses, stateMachine) -> addMember(address, groupName, stateMachine);
+        return (membership, stateMachine) -> addMember(address, membership.getGroupName(), stateMachine);
     }
 
     private synchronized Member addMember(String address, String groupName, ReplicatedStateMachine stateMachine) {
@@ -56,7 +55,7 @@ final class FakeRaft {
         }
     }
 
-    private final class Member implements RaftMember {
+    private final class Member implements FixedGroupMember {
         private final String address;
         private final List<ByteString> log;
         private final ReplicatedStateMachine stateMachine;

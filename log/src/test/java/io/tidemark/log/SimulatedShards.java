@@ -10,7 +10,6 @@ import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.BatchId;
 import io.tidemark.log.proto.EntryPage;
 import io.tidemark.log.proto.StreamRequest;
-import io.tidemark.raft.RaftMember;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -185,7 +184,7 @@ final class SimulatedShards implements ConsumerEnvironment {
         }
     }
 
-    private final class Member implements RaftMember {
+    private final class Member implements FixedGroupMember {
         final Shard shard;
         ShardMember state;
         Health health = Health.HEALTHY;
@@ -199,7 +198,7 @@ final class SimulatedShards implements ConsumerEnvironment {
         void restartWithEmptyDisk() {
             appliedCount = 0;
             try {
-                state = ShardMember.start(shard.description, (_, _, _) -> this, controller);
+                state = ShardMember.start(shard.description, (_, _) -> this, controller);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

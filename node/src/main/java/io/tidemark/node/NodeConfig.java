@@ -36,6 +36,11 @@ public record NodeConfig(
                 .setName(name)
                 .setAddress(getAddress())
                 .setZone(zone)
+                .setMaxLogShardCount(
+                        roles.contains(Role.LOG)
+                                ? LogShardCapacity.computeMaxShardCount(
+                                        Runtime.getRuntime().maxMemory(), roles.contains(Role.CONTROLLER))
+                                : 0)
                 .addAllRoles(roles.stream().sorted().map(Role::getWireName).toList())
                 .build();
     }

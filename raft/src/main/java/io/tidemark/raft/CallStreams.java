@@ -23,17 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallStreams<Q, R> {
     private final MethodDescriptor<Q, R> streamMethod;
-    private final MethodDescriptor<Q, R> unaryMethod;
     private final Function<String, Channel> channels;
     private final Map<String, Deque<CallStream>> idleStreamsByAddress = new ConcurrentHashMap<>();
 
-    /** @param unaryMethod is used for a peer that lacks {@code streamMethod}, during a rolling upgrade */
-    public CallStreams(
-            MethodDescriptor<Q, R> streamMethod,
-            MethodDescriptor<Q, R> unaryMethod,
-            Function<String, Channel> channels) {
+    public CallStreams(MethodDescriptor<Q, R> streamMethod, Function<String, Channel> channels) {
         this.streamMethod = streamMethod;
-        this.unaryMethod = unaryMethod;
         this.channels = channels;
     }
 
@@ -85,27 +79,23 @@ public final class CallStreams<Q, R> {
                 idleStreamsByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedDeque<>());
         PendingCall<Q, R> call = new PendingCall<>(request, new CompletableFuture<>());
         CallStream stream = idleStreams.pollFirst();
-        (stream == null ? new CallStream(address, idleStreams, streamMethod) : stream).startCall(call);
+        (stream == null ? new CallStream(address, idleStreams) : stream).startCall(call);
         return call.result();
     }
 
     private record PendingCall<Q, R>(Q request, CompletableFuture<R> result) {}
 
     private final class CallStream implements StreamObserver<R> {
-        private final String address;
         private final Deque<CallStream> idleStreams;
-        private final boolean isReusable;
         private final ClientCall<Q, R> clientCall;
         private final AtomicReference<@Nullable PendingCall<Q, R>> pendingCall = new AtomicReference<>();
         private volatile @Nullable Throwable failure;
         // Guarded by this.
         private @Nullable StreamObserver<Q> requests;
 
-        CallStream(String address, Deque<CallStream> idleStreams, MethodDescriptor<Q, R> method) {
-            this.address = address;
+        CallStream(String address, Deque<CallStream> idleStreams) {
             this.idleStreams = idleStreams;
-            this.isReusable = method.getType() != MethodDescriptor.MethodType.UNARY;
-            this.clientCall = channels.apply(address).newCall(method, CallOptions.DEFAULT);
+            this.clientCall = channels.apply(address).newCall(streamMethod, CallOptions.DEFAULT);
         }
 
         synchronized void startCall(PendingCall<Q, R> call) {
@@ -115,14 +105,10 @@ public final class CallStreams<Q, R> {
                 onError(earlierFailure);
                 return;
             }
-            if (!isReusable) {
-                ClientCalls.asyncUnaryCall(clientCall, call.request(), this);
-            } else {
-                if (requests == null) {
-                    requests = ClientCalls.asyncBidiStreamingCall(clientCall, this);
-                }
-                requests.onNext(call.request());
+            if (requests == null) {
+                requests = ClientCalls.asyncBidiStreamingCall(clientCall, this);
             }
+            requests.onNext(call.request());
             var _ = call.result().whenComplete((_, _) -> {
                 if (pendingCall.compareAndSet(call, null)) {
                     cancelStream();
@@ -138,9 +124,7 @@ public final class CallStreams<Q, R> {
         public void onNext(R reply) {
             PendingCall<Q, R> call = pendingCall.getAndSet(null);
             if (call != null) {
-                if (isReusable) {
-                    idleStreams.addFirst(this);
-                }
+                idleStreams.addFirst(this);
                 call.result().complete(reply);
             }
         }
@@ -150,12 +134,7 @@ public final class CallStreams<Q, R> {
             failure = cause;
             idleStreams.remove(this);
             PendingCall<Q, R> call = pendingCall.getAndSet(null);
-            if (call == null) {
-                return;
-            }
-            if (isReusable && Status.fromThrowable(cause).getCode() == Status.Code.UNIMPLEMENTED) {
-                new CallStream(address, idleStreams, unaryMethod).startCall(call);
-            } else {
+            if (call != null) {
                 call.result().completeExceptionally(cause);
             }
         }

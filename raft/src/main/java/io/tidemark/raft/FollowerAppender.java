@@ -46,6 +46,8 @@ final class FollowerAppender extends LogAppenderBase {
             GuardedTransport transport, RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
         super(division, leaderState, follower);
         this.transport = transport;
+        // Ratis admits a new member only after this call. This appender sends a snapshot whenever one is needed.
+        follower.setAttemptedToInstallSnapshot();
     }
 
     @Override
@@ -140,6 +142,9 @@ final class FollowerAppender extends LogAppenderBase {
                     follower.updateMatchIndex(entries.getLast().getIndex());
                     follower.increaseNextIndex(entries.getLast().getIndex() + 1);
                     getLeaderState().onFollowerSuccessAppendEntries(follower);
+                } else if (previous != null && getLeaderState().isFollowerBootstrapping(follower)) {
+                    // A new member that caught up in an earlier attempt gets no entry from an idle leader.
+                    follower.updateMatchIndex(Math.min(previous.getIndex(), reply.getFollowerCommit()));
                 }
             }
             case INCONSISTENCY -> {

@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.StatusRuntimeException;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMember;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
@@ -14,7 +16,6 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,53 +42,32 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Sends one member's Raft messages over the node's own channels. A Ratis peer id is the member's index in the group,
- * so the Raft log stores no address.
- */
+/** Sends one member's Raft messages over the node's own channels. Each request carries the membership. */
 final class GuardedTransport implements RaftServerRpc {
-    private static final Logger LOG = LoggerFactory.getLogger(GuardedTransport.class);
     private static final Duration CONTROL_TIMEOUT = Duration.ofMillis(500);
     private static final Duration DATA_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(100);
-    private static final Duration STATUS_RETRY_INTERVAL = Duration.ofMillis(100);
-    private static final int STATUS_ATTEMPTS_PER_WARNING = 100;
 
     private final NodeContext context;
     private final String groupName;
-    private final List<String> members;
+    private final KnownMembership membership;
     private final RecoveryGuard guard;
     private final StorageSync storageSync;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
-    private final Thread statusThread = Thread.ofVirtual().unstarted(this::collectStatuses);
 
-    GuardedTransport(
-            NodeContext context, String groupName, List<String> members, RecoveryGuard guard, StorageSync storageSync) {
+    GuardedTransport(NodeContext context, KnownMembership membership, RecoveryGuard guard, StorageSync storageSync) {
         this.context = context;
-        this.groupName = groupName;
-        this.members = members;
+        this.groupName = membership.getLatest().getGroupName();
+        this.membership = membership;
         this.guard = guard;
         this.storageSync = storageSync;
-        this.appendStreams = new CallStreams<>(
-                RaftServiceGrpc.getStreamAppendsMethod(),
-                RaftServiceGrpc.getAppendEntriesMethod(),
-                context::getChannel);
-    }
-
-    static RaftPeerId toPeerId(int memberIndex) {
-        return RaftPeerId.valueOf(Integer.toString(memberIndex));
+        this.appendStreams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), context::getChannel);
     }
 
     static ByteString serializeMessage(MessageLite message) {
         return UnsafeByteOperations.unsafeWrap(message.toByteArray());
-    }
-
-    String getAddress(RaftPeerId peerId) {
-        return members.get(Integer.parseInt(peerId.toString()));
     }
 
     FollowerAppender createAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
@@ -101,7 +81,16 @@ final class GuardedTransport implements RaftServerRpc {
         return appenders.values();
     }
 
+    /** A recovering member does not ask a lost or removed member, so such a member must not start a term or an entry. */
+    void checkElectable(RaftRpcRequestProto header) throws IOException {
+        RaftPeerId senderId = RaftPeerId.valueOf(header.getRequestorId());
+        if (!membership.hasState(senderId, Memberships.ELECTABLE)) {
+            throw new IOException("Member " + senderId + " of " + groupName + " was replaced and cannot lead");
+        }
+    }
+
     void checkVote(RequestVoteRequestProto request) throws IOException {
+        checkElectable(request.getServerRequest());
         TermIndex lastEntry = TermIndex.valueOf(
                 request.getCandidateLastEntry().getTerm(),
                 request.getCandidateLastEntry().getIndex());
@@ -117,8 +106,12 @@ final class GuardedTransport implements RaftServerRpc {
         if (!request.getPreVote()) {
             storageSync.syncTerm(request.getCandidateTerm());
         }
+        // A replaced member stops when it learns of its removal, not when a leader tells Ratis to.
         return RequestVoteReplyProto.parseFrom(sendMessage(
-                request.getServerRequest(), request, CONTROL_TIMEOUT, RaftServiceBlockingStub::requestVote));
+                        request.getServerRequest(), request, CONTROL_TIMEOUT, RaftServiceBlockingStub::requestVote))
+                .toBuilder()
+                .setShouldShutdown(false)
+                .build();
     }
 
     @Override
@@ -203,13 +196,20 @@ final class GuardedTransport implements RaftServerRpc {
         }
     }
 
-    private String getRecipient(RaftRpcRequestProto header) {
-        return getAddress(RaftPeerId.valueOf(header.getReplyId()));
+    private String getRecipient(RaftRpcRequestProto header) throws IOException {
+        RaftPeerId peerId = RaftPeerId.valueOf(header.getReplyId());
+        GroupMember member = membership.findMember(peerId);
+        // The address of a removed member may belong to a new one, which must not be counted twice.
+        if (member == null || member.getState() == GroupMember.State.REMOVED) {
+            throw new IOException(groupName + " has no member " + peerId);
+        }
+        return member.getAddress();
     }
 
     private RatisMessage wrapRequest(MessageLite request) {
         return RatisMessage.newBuilder()
                 .setGroupName(groupName)
+                .setMembership(membership.getLatest())
                 .setPayload(serializeMessage(request))
                 .build();
     }
@@ -222,44 +222,11 @@ final class GuardedTransport implements RaftServerRpc {
         return RaftServiceGrpc.newBlockingStub(context.getChannel(address)).withDeadlineAfter(timeout);
     }
 
-    private void collectStatuses() {
-        MemberStatusRequest request =
-                MemberStatusRequest.newBuilder().setGroupName(groupName).build();
-        try {
-            for (int attempt = 1; !guard.listPendingMembers().isEmpty(); attempt++) {
-                for (String member : guard.listPendingMembers()) {
-                    try {
-                        guard.recordStatus(
-                                member, createStub(member, DATA_TIMEOUT).getMemberStatus(request));
-                    } catch (StatusRuntimeException exception) {
-                        if (attempt % STATUS_ATTEMPTS_PER_WARNING == 0) {
-                            LOG.warn(
-                                    "{} cannot rejoin until {} replies ({}). If that node is gone for good, run"
-                                            + " `tidemark exclude-member`",
-                                    groupName,
-                                    member,
-                                    exception.getMessage());
-                        }
-                    }
-                }
-                Thread.sleep(STATUS_RETRY_INTERVAL);
-            }
-        } catch (InterruptedException exception) {
-            LOG.debug("{} closed during recovery", groupName);
-        }
-    }
-
-    void startRecovery() {
-        statusThread.start();
-    }
-
     @Override
     public void start() {}
 
     @Override
-    public void close() {
-        statusThread.interrupt();
-    }
+    public void close() {}
 
     @Override
     public InetSocketAddress getInetSocketAddress() {

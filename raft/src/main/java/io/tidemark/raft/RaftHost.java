@@ -1,16 +1,15 @@
 package io.tidemark.raft;
 
+import io.tidemark.api.proto.GroupMembership;
 import java.io.IOException;
-import java.util.List;
 
 /** Runs the Raft groups of one process. */
 public interface RaftHost {
     /**
-     * Creates or reopens this node's member of {@code groupName}, without waiting for a leader. {@code stateMachine}
-     * can be called before this method returns.
+     * Creates or reopens this node's member of a group, without waiting for a leader. {@code stateMachine} can be called
+     * before this method returns. A node that is not a member is a spare until a later membership adds it.
      *
-     * @param members the RPC addresses of all members, including this node's
+     * @param membership is ignored if the node has stored a later version
      */
-    RaftMember startMember(String groupName, List<String> members, ReplicatedStateMachine stateMachine)
-            throws IOException;
+    RaftMember startMember(GroupMembership membership, ReplicatedStateMachine stateMachine) throws IOException;
 }

@@ -1,6 +1,7 @@
 package io.tidemark.raft;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.GroupMembership;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,17 @@ public interface RaftMember extends AutoCloseable {
      * Deletes the full log segment files that hold only compacted entries, as {@link #compactLog} does unless it is
      * interrupted. Returns the lowest index that a file may still hold, which {@link #readCommand} can read. Blocks.
      */
-    long purgeLog();
+    long purgeLog() throws IOException;
 
     /** Deletes the files that this member moved aside because they were corrupt. */
     void deleteQuarantinedFiles() throws IOException;
 
+    GroupMembership getMembership();
+
+    /** Adopts a committed membership unless a later one is known. The leader then changes the Raft configuration. Does not block. */
+    void updateMembership(GroupMembership membership);
+
+    /** Deletes the member's files if it has been removed from the group. */
     @Override
     void close() throws IOException;
 }

@@ -1,6 +1,8 @@
 package io.tidemark.raft;
 
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.ExcludeMemberResponse;
 import io.tidemark.raft.proto.MemberStatus;
@@ -8,12 +10,12 @@ import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import io.tidemark.raft.proto.RatisMessage;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -22,31 +24,31 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** Routes inbound Raft messages to this process's members. */
 final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
-    private final Map<String, RatisMember> members = new ConcurrentHashMap<>();
-    private final Set<String> excludedAddresses = new HashSet<>();
+    private final Map<String, GroupSupervisor> groups = new ConcurrentHashMap<>();
+    private final Set<String> excludedAddresses = ConcurrentHashMap.newKeySet();
 
     /** A log shard starts only once the controller group is back, so an exclusion also covers later groups. */
-    synchronized void addMember(String groupName, RatisMember member) {
-        excludedAddresses.forEach(member.getGuard()::excludeMember);
-        members.put(groupName, member);
+    RecoveryGuard createGuard() {
+        return new RecoveryGuard(excludedAddresses);
+    }
+
+    void addGroup(GroupSupervisor group) {
+        groups.put(group.getMembership().getGroupName(), group);
     }
 
     List<RatisMember> listMembers() {
-        return List.copyOf(members.values());
+        return groups.values().stream()
+                .flatMap(group -> Stream.ofNullable(group.findMember()))
+                .toList();
     }
 
     @Override
     public void requestVote(RatisMessage request, StreamObserver<RatisMessage> observer) {
         dispatchCall(
-                request.getGroupName(),
+                request,
                 observer,
                 member -> CompletableFuture.completedFuture(wrapReply(member.handleVote(
                         RequestVoteRequestProto.parseFrom(request.getPayload().toByteArray())))));
-    }
-
-    @Override
-    public void appendEntries(RatisMessage request, StreamObserver<RatisMessage> observer) {
-        CallStreams.serveCall(handleAppend(request), observer);
     }
 
     @Override
@@ -57,6 +59,7 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     private CompletableFuture<RatisMessage> handleAppend(RatisMessage request) {
         return runHandler(
                 request.getGroupName(),
+                request.getMembership(),
                 member -> member.handleAppend(AppendEntriesRequestProto.parseFrom(
                                 request.getPayload().toByteArray()))
                         .thenApply(RaftRpcService::wrapReply));
@@ -65,7 +68,7 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void installSnapshot(RatisMessage request, StreamObserver<RatisMessage> observer) {
         dispatchCall(
-                request.getGroupName(),
+                request,
                 observer,
                 member -> CompletableFuture.completedFuture(
                         wrapReply(member.handleSnapshot(InstallSnapshotRequestProto.parseFrom(
@@ -75,7 +78,7 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void startElection(RatisMessage request, StreamObserver<RatisMessage> observer) {
         dispatchCall(
-                request.getGroupName(),
+                request,
                 observer,
                 member -> CompletableFuture.completedFuture(
                         wrapReply(member.handleTransfer(StartLeaderElectionRequestProto.parseFrom(
@@ -84,19 +87,35 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
 
     @Override
     public void getMemberStatus(MemberStatusRequest request, StreamObserver<MemberStatus> observer) {
-        dispatchCall(request.getGroupName(), observer, member -> CompletableFuture.completedFuture(member.getStatus()));
+        GroupSupervisor group = groups.get(request.getGroupName());
+        // Read before the status, which must be at least as recent.
+        GroupMembership membership = group == null
+                ? request.getMembership()
+                : Memberships.selectLatest(group.getMembership(), request.getMembership());
+        MemberStatus.Builder status = MemberStatus.newBuilder().setMembership(membership);
+        boolean isCallerOutdated =
+                membership.getVersion() > request.getMembership().getVersion();
+        CallStreams.serveCall(
+                isCallerOutdated
+                        ? CompletableFuture.completedFuture(status.build())
+                        : runHandler(
+                                request.getGroupName(),
+                                membership,
+                                member -> CompletableFuture.completedFuture(
+                                        status.mergeFrom(member.getStatus()).build())),
+                observer);
     }
 
     @Override
-    public synchronized void excludeMember(
-            ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
+    public void excludeMember(ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
         ExcludeMemberResponse.Builder response = ExcludeMemberResponse.newBuilder();
-        members.forEach((groupName, member) -> {
-            if (member.getGuard().excludeMember(request.getAddress())) {
-                response.addGroupNames(groupName);
-                excludedAddresses.add(request.getAddress());
-            }
-        });
+        listMembers().stream()
+                .map(RatisMember::buildReport)
+                .filter(report -> report.getAwaitedAddressesList().contains(request.getAddress()))
+                .forEach(report -> response.addGroupNames(report.getMembership().getGroupName()));
+        if (response.getGroupNamesCount() > 0) {
+            excludedAddresses.add(request.getAddress());
+        }
         observer.onNext(response.build());
         observer.onCompleted();
     }
@@ -107,12 +126,17 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                 .build();
     }
 
-    private <T> void dispatchCall(String groupName, StreamObserver<T> observer, Handler<T> handler) {
-        CallStreams.serveCall(runHandler(groupName, handler), observer);
+    private <T> void dispatchCall(RatisMessage request, StreamObserver<T> observer, Handler<T> handler) {
+        CallStreams.serveCall(runHandler(request.getGroupName(), request.getMembership(), handler), observer);
     }
 
-    private <T> CompletableFuture<T> runHandler(String groupName, Handler<T> handler) {
-        RatisMember member = members.get(groupName);
+    private <T> CompletableFuture<T> runHandler(
+            String groupName, GroupMembership senderMembership, Handler<T> handler) {
+        GroupSupervisor group = groups.get(groupName);
+        if (group != null) {
+            group.updateMembership(senderMembership);
+        }
+        RatisMember member = group == null ? null : group.findMember();
         if (member == null || member.getInboundExecutor().isShutdown()) {
             return CompletableFuture.failedFuture(new IOException(groupName + " is not running"));
         }

@@ -1,11 +1,12 @@
 package io.tidemark.raft;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.node.NodeContext;
 import io.tidemark.platform.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -28,25 +29,42 @@ public final class RatisHost implements RaftHost {
 
     /** Hands every group that this node leads to another member, so that a planned stop costs no election timeout. */
     public void transferLeaderships() {
-        service.listMembers().forEach(RatisMember::transferLeadership);
+        service.listMembers().forEach(member -> member.getConfigurationChanger().transferLeadership());
+    }
+
+    /** Adds the state of this node's members to a heartbeat. */
+    public void addReports(NodeReport.Builder heartbeat) {
+        service.listMembers().forEach(member -> heartbeat.addRaftMembers(member.buildReport()));
     }
 
     @Override
-    public RaftMember startMember(String groupName, List<String> addresses, ReplicatedStateMachine stateMachine)
+    public RaftMember startMember(GroupMembership membership, ReplicatedStateMachine stateMachine) throws IOException {
+        Path directory = context.getConfig().dataDirectory().resolve("raft").resolve(membership.getGroupName());
+        ReplayFilter filter = new ReplayFilter(stateMachine);
+        GroupSupervisor group = new GroupSupervisor(
+                context,
+                membership,
+                directory,
+                (known, memberId) -> openMember(known, memberId, directory, filter),
+                failureHandler);
+        group.startSupervision();
+        service.addGroup(group);
+        return group;
+    }
+
+    private RatisMember openMember(
+            KnownMembership membership, int memberId, Path directory, ReplicatedStateMachine stateMachine)
             throws IOException {
-        Path directory = context.getConfig().dataDirectory().resolve("raft").resolve(groupName);
+        RecoveryGuard guard = service.createGuard();
         StorageRepair.truncateTornTail(directory);
-        RatisMember member;
         try {
-            member = new RatisMember(context, groupName, addresses, directory, stateMachine, failureHandler);
+            return new RatisMember(context, membership, memberId, guard, directory, stateMachine, failureHandler);
         } catch (IOException | RuntimeException failure) {
             if (!StorageRepair.isCorruption(failure)) {
                 throw failure;
             }
             StorageRepair.quarantineDirectory(directory, failure);
-            member = new RatisMember(context, groupName, addresses, directory, stateMachine, failureHandler);
+            return new RatisMember(context, membership, memberId, guard, directory, stateMachine, failureHandler);
         }
-        service.addMember(groupName, member);
-        return member;
     }
 }

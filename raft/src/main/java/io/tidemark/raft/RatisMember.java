@@ -3,6 +3,10 @@ package io.tidemark.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMember;
+import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.MemberReport;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatus;
 import java.io.IOException;
@@ -13,8 +17,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -22,10 +28,12 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -37,7 +45,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -47,17 +54,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A Ratis server with one group. Every inbound message passes the {@link RecoveryGuard}. */
-final class RatisMember implements RaftMember {
+/**
+ * A Ratis server with one group. Every inbound message passes the {@link RecoveryGuard}. {@link RaftMember} specifies the
+ * methods of the same names.
+ */
+final class RatisMember implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
-    private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
     private final AtomicLong followedTerm = new AtomicLong();
     private final String groupName;
-    private final Path directory;
     private final RaftGroupId groupId;
+    private final int memberId;
+    private final KnownMembership membership;
     private final RecoveryGuard guard;
     private final StorageSync storageSync;
     private final GuardedTransport transport;
@@ -65,29 +77,29 @@ final class RatisMember implements RaftMember {
     private final ExecutorService inboundExecutor;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final ConfigurationChanger configurationChanger;
+    private final Thread pollerThread;
     private volatile boolean isRunning;
+    private volatile boolean hasLeftConfiguration;
+    private volatile long livenessExpiryNanos = System.nanoTime();
 
     RatisMember(
             NodeContext context,
-            String groupName,
-            List<String> members,
+            KnownMembership membership,
+            int memberId,
+            RecoveryGuard guard,
             Path directory,
             ReplicatedStateMachine delegate,
             Consumer<Throwable> failureHandler)
             throws IOException {
-        String address = context.getConfig().getAddress();
-        if (!members.contains(address)) {
-            throw new IllegalArgumentException(
-                    "This node's address " + address + " is not among the members of " + groupName + ": " + members);
-        }
-        this.groupName = groupName;
-        this.directory = directory;
+        this.membership = membership;
+        this.memberId = memberId;
+        this.guard = guard;
+        groupName = membership.getLatest().getGroupName();
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
-        guard = new RecoveryGuard(
-                members.stream().filter(member -> !member.equals(address)).toList());
         storageSync =
                 new StorageSync(directory.resolve(groupId.getUuid().toString(), RaftStorageDirectory.CURRENT_DIR_NAME));
-        transport = new GuardedTransport(context, groupName, members, guard, storageSync);
+        transport = new GuardedTransport(context, membership, guard, storageSync);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
@@ -96,16 +108,18 @@ final class RatisMember implements RaftMember {
                         failureHandler.accept(failure);
                     }
                 },
+                () -> handleStop(failureHandler),
                 () -> LOG.info("Leading {} in term {}", groupName, getStatus().getTerm()));
         Parameters parameters = new Parameters();
         parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
-        List<RaftPeer> peers = IntStream.range(0, members.size())
-                .mapToObj(index -> RaftPeer.newBuilder()
-                        .setId(GuardedTransport.toPeerId(index))
-                        .build())
+        // The configuration before the first entry. A member that joins later has none until it receives the log.
+        int groupSize = Memberships.listMemberIds(membership.getLatest(), Memberships.ACTIVE)
+                .size();
+        List<RaftPeer> peers = IntStream.range(0, memberId < groupSize ? groupSize : 0)
+                .mapToObj(KnownMembership::toPeer)
                 .toList();
         server = RaftServer.newBuilder()
-                .setServerId(GuardedTransport.toPeerId(members.indexOf(address)))
+                .setServerId(KnownMembership.toPeer(memberId).getId())
                 .setGroup(RaftGroup.valueOf(groupId, peers))
                 .setProperties(RatisProperties.createProperties(directory))
                 .setParameters(parameters)
@@ -121,12 +135,28 @@ final class RatisMember implements RaftMember {
             throw failure;
         }
         stateMachine.restoreLoadedState();
-        // Nothing commits before the guard opens, so no entry is applied before the snapshot.
-        transport.startRecovery();
         division = server.getDivision(groupId);
         inboundExecutor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name(groupName + "-inbound").factory());
+        configurationChanger = new ConfigurationChanger(division, membership);
         isRunning = true;
+        // Nothing commits before the guard opens, so no entry is applied before the snapshot.
+        pollerThread = Thread.ofVirtual().start(new PeerPoller(context, membership, guard, this::isLive));
+    }
+
+    /**
+     * Ratis stops a member whose election timer expires outside its latest configuration. That also strikes a new member
+     * that has not yet received its own admission, and an old one whose removal may never commit.
+     */
+    private void handleStop(Consumer<Throwable> failureHandler) {
+        if (!isRunning) {
+            return;
+        }
+        if (configurationChanger.isVoter()) {
+            failureHandler.accept(new IOException("Ratis stopped the state machine"));
+        } else {
+            hasLeftConfiguration = true;
+        }
     }
 
     /** Ratis accepts such a gap. The member then applies nothing, but still votes and can become the leader. */
@@ -146,8 +176,32 @@ final class RatisMember implements RaftMember {
         return inboundExecutor;
     }
 
-    RecoveryGuard getGuard() {
-        return guard;
+    int getMemberId() {
+        return memberId;
+    }
+
+    ConfigurationChanger getConfigurationChanger() {
+        return configurationChanger;
+    }
+
+    /** Returns true if Ratis has stopped this member without a failure, so that it must be opened again. */
+    boolean hasLeftConfiguration() {
+        return hasLeftConfiguration;
+    }
+
+    MemberReport buildReport() {
+        GroupMembership latest = membership.getLatest();
+        return MemberReport.newBuilder()
+                .setMembership(latest)
+                .setIsLeader(isLeader())
+                .setIsLive(isLive())
+                .setIsConfigured(configurationChanger.isConfigured(latest))
+                .addAllAwaitedAddresses(guard.listPendingMembers())
+                .build();
+    }
+
+    private boolean isLive() {
+        return configurationChanger.isVoter() && (isLeader() || livenessExpiryNanos - System.nanoTime() > 0);
     }
 
     MemberStatus getStatus() {
@@ -164,6 +218,7 @@ final class RatisMember implements RaftMember {
     }
 
     RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException {
+        checkRecipient(request.getServerRequest());
         transport.checkVote(request);
         RequestVoteReplyProto reply = server.requestVote(request);
         if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
@@ -173,7 +228,7 @@ final class RatisMember implements RaftMember {
     }
 
     CompletableFuture<AppendEntriesReplyProto> handleAppend(AppendEntriesRequestProto request) throws IOException {
-        checkLeader(request.getLeaderTerm());
+        checkLeader(request.getServerRequest(), request.getLeaderTerm());
         CompletableFuture<AppendEntriesReplyProto> result = server.appendEntriesAsync(request);
         OptionalLong truncationIndex = storageSync.takeTruncationIndex();
         storageSync.syncTerm(request.getLeaderTerm());
@@ -183,19 +238,26 @@ final class RatisMember implements RaftMember {
             if (reply.getMatchIndex() > division.getRaftLog().getFlushIndex()) {
                 throw new IllegalStateException("Entry " + reply.getMatchIndex() + " is not yet on disk");
             }
-            long term = request.getLeaderTerm();
-            boolean isCaughtUp = reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-                    && request.getLeaderCommit() >= 0
-                    && reply.getNextIndex() > request.getLeaderCommit();
-            if (isCaughtUp && followedTerm.getAndSet(term) != term) {
-                LOG.info(
-                        "Following {} in term {}, caught up through index {}",
-                        groupName,
-                        term,
-                        request.getLeaderCommit());
-            }
+            recordProgress(request, reply);
             return reply;
         });
+    }
+
+    private void recordProgress(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+        // The request's leaderCommit is capped at its last entry, so it would hide any lag.
+        long commitIndex = request.getLeaderCommit();
+        for (CommitInfoProto commitInfo : request.getCommitInfosList()) {
+            commitIndex = Math.max(commitIndex, commitInfo.getCommitIndex());
+        }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                && commitIndex >= 0
+                && reply.getNextIndex() > commitIndex) {
+            livenessExpiryNanos = System.nanoTime() + LIVENESS_TIMEOUT.toNanos();
+            long term = request.getLeaderTerm();
+            if (followedTerm.getAndSet(term) != term) {
+                LOG.info("Following {} in term {}, caught up through index {}", groupName, term, commitIndex);
+            }
+        }
     }
 
     private void syncTruncation(long firstRemovedIndex) {
@@ -208,7 +270,7 @@ final class RatisMember implements RaftMember {
     }
 
     InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        checkLeader(request.getLeaderTerm());
+        checkLeader(request.getServerRequest(), request.getLeaderTerm());
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         if (reply.getResult() == InstallSnapshotResult.SUCCESS
                 && request.getSnapshotChunk().getDone()) {
@@ -223,33 +285,23 @@ final class RatisMember implements RaftMember {
         return server.startLeaderElection(request);
     }
 
-    /** Blocks briefly. A failed transfer is harmless: the other members then elect a leader after their timeout. */
-    void transferLeadership() {
-        for (RaftPeer peer : division.getGroup().getPeers()) {
-            if (division.getInfo().isLeader() && !peer.getId().equals(division.getId())) {
-                try {
-                    server.transferLeadership(new TransferLeadershipRequest(
-                            clientId,
-                            division.getId(),
-                            groupId,
-                            nextCallId.getAndIncrement(),
-                            peer.getId(),
-                            TRANSFER_TIMEOUT.toMillis()));
-                } catch (IOException failure) {
-                    LOG.warn("{} could not transfer its leadership: {}", division.getMemberId(), failure.toString());
-                }
-            }
+    /** A sender with an old membership may address the member that was at this address before. */
+    private void checkRecipient(RaftRpcRequestProto header) throws IOException {
+        if (!header.getReplyId().equals(division.getId().toByteString())) {
+            throw new IOException("This node is member " + memberId + " of " + groupName + ", not member "
+                    + header.getReplyId().toStringUtf8());
         }
     }
 
-    private void checkLeader(long leaderTerm) throws IOException {
+    private void checkLeader(RaftRpcRequestProto header, long leaderTerm) throws IOException {
+        checkRecipient(header);
+        transport.checkElectable(header);
         if (!guard.isLeaderAllowed(leaderTerm)) {
             throw new IOException("A recovering member cannot follow the leader of term " + leaderTerm);
         }
     }
 
-    @Override
-    public CompletableFuture<ByteString> proposeEntry(ByteString command) {
+    CompletableFuture<ByteString> proposeEntry(ByteString command) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(division.getId())
@@ -271,24 +323,22 @@ final class RatisMember implements RaftMember {
         }
     }
 
-    @Override
-    public boolean isLeader() {
+    boolean isLeader() {
         return division.getInfo().isLeaderReady();
     }
 
-    @Override
-    public @Nullable String findLeader() {
+    @Nullable
+    String findLeader() {
         RaftPeerId leaderId = division.getInfo().getLeaderId();
-        return leaderId == null ? null : transport.getAddress(leaderId);
+        GroupMember leader = leaderId == null ? null : membership.findMember(leaderId);
+        return leader == null ? null : leader.getAddress();
     }
 
-    @Override
-    public void announceCommitIndex() {
+    void announceCommitIndex() {
         transport.listAppenders().forEach(FollowerAppender::announceCommitIndex);
     }
 
-    @Override
-    public ByteString readCommand(long index) throws IOException {
+    ByteString readCommand(long index) throws IOException {
         LogEntryProto entry = division.getRaftLog().get(index);
         if (entry == null) {
             throw new IOException("Entry " + index + " is not in the log of " + division.getMemberId());
@@ -296,32 +346,38 @@ final class RatisMember implements RaftMember {
         return StateMachineAdapter.getCommand(entry);
     }
 
-    @Override
-    public void compactLog(long term, long index, ByteString state) throws IOException {
+    void compactLog(long term, long index, ByteString state) throws IOException {
+        if (index > division.getRaftLog().getLastCommittedIndex()) {
+            throw new IOException(groupName + " has been reopened and has not yet reached index " + index);
+        }
         if (stateMachine.writeSnapshot(TermIndex.valueOf(term, index), state)) {
             purgeLog();
         }
     }
 
-    @Override
-    public long purgeLog() {
+    long purgeLog() throws IOException {
         SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
         if (snapshot == null) {
             return 0;
         }
-        division.getRaftLog().purge(snapshot.getIndex()).join();
+        try {
+            // A log that Ratis closes meanwhile never completes the purge.
+            division.getRaftLog()
+                    .purge(snapshot.getIndex())
+                    .orTimeout(PURGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException | IllegalArgumentException failure) {
+            throw new IOException("Cannot purge " + groupName + " through index " + snapshot.getIndex(), failure);
+        }
+        storageSync.syncDirectory();
         long startIndex = division.getRaftLog().getStartIndex();
         return startIndex < 0 ? snapshot.getIndex() + 1 : startIndex;
     }
 
     @Override
-    public void deleteQuarantinedFiles() throws IOException {
-        StorageRepair.deleteQuarantine(directory);
-    }
-
-    @Override
     public void close() throws IOException {
         isRunning = false;
+        pollerThread.interrupt();
         inboundExecutor.shutdown();
         server.close();
     }

@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import io.tidemark.node.LogShardCapacity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,8 @@ final class RatisProperties {
         // By default a leader that lost its majority stands again only after 10 s, and a 60 s pause stops the server.
         LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(500));
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        // A new member may be silent for as long as one snapshot chunk or append may take.
+        RaftServerConfigKeys.setStagingTimeout(properties, toTimeDuration(5000));
 
         // Metadata entries would double the fsync count.
         Log.setLogMetadataEnabled(properties, false);
@@ -41,7 +44,7 @@ final class RatisProperties {
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
         Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
-        Log.setWriteBufferSize(properties, SizeInBytes.valueOf("34MB"));
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(LogShardCapacity.WRITE_BUFFER_BYTES));
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("128MB"));
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toTimeDuration(1000));
         return properties;

@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import com.google.common.collect.Sets;
 import io.tidemark.raft.proto.MemberStatus;
 import java.util.Collection;
 import java.util.HashSet;
@@ -12,18 +13,30 @@ import org.apache.ratis.server.protocol.TermIndex;
  * <p>Any vote or entry that the member lost involved another member, so the highest term and last entry among all other
  * members bound what was lost. The member takes part in nothing until it knows those bounds. It then behaves as if it
  * still had that term, had voted in it, and held that entry.
+ *
+ * <p>During a replacement, the other members include both the new and the old one, unless the old one is lost.
  */
 final class RecoveryGuard {
-    private final Set<String> pendingMembers;
+    private final Set<String> excludedMembers;
+    private final Set<String> pendingMembers = new HashSet<>();
+    private boolean areMembersKnown;
     private long termBound = -1;
     private TermIndex entryBound = TermIndex.valueOf(-1, -1);
 
-    RecoveryGuard(Collection<String> otherMembers) {
-        pendingMembers = new HashSet<>(otherMembers);
+    /** @param excludedMembers a live, thread-safe view of the addresses that the operator has declared gone */
+    RecoveryGuard(Set<String> excludedMembers) {
+        this.excludedMembers = excludedMembers;
+    }
+
+    /** Closes the guard until each of {@code otherMembers} has replied, whether or not it replied before. */
+    synchronized void expectMembers(Collection<String> otherMembers) {
+        areMembersKnown = true;
+        pendingMembers.clear();
+        pendingMembers.addAll(otherMembers);
     }
 
     synchronized Set<String> listPendingMembers() {
-        return Set.copyOf(pendingMembers);
+        return Set.copyOf(Sets.difference(pendingMembers, excludedMembers));
     }
 
     synchronized void recordStatus(String member, MemberStatus status) {
@@ -36,18 +49,17 @@ final class RecoveryGuard {
         }
     }
 
-    /** Returns true if the guard was waiting for {@code member}. */
-    synchronized boolean excludeMember(String member) {
-        return pendingMembers.remove(member);
+    private boolean isOpen() {
+        return areMembersKnown && excludedMembers.containsAll(pendingMembers);
     }
 
     /** Applies both to a vote for another member and to this member's own candidacy. */
     synchronized boolean isVoteAllowed(boolean isPreVote, long term, TermIndex lastEntry) {
-        return pendingMembers.isEmpty() && (isPreVote || term > termBound) && lastEntry.compareTo(entryBound) >= 0;
+        return isOpen() && (isPreVote || term > termBound) && lastEntry.compareTo(entryBound) >= 0;
     }
 
     /** A deposed leader and a member that lost its term would otherwise form a majority. */
     synchronized boolean isLeaderAllowed(long leaderTerm) {
-        return pendingMembers.isEmpty() && leaderTerm >= termBound;
+        return isOpen() && leaderTerm >= termBound;
     }
 }

@@ -2,19 +2,13 @@ package io.tidemark.raft;
 
 import static io.tidemark.raft.StorageSync.syncPath;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
-import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -28,15 +22,12 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Presents a {@link ReplicatedStateMachine} to Ratis and stores its snapshots: format version, CRC-32C, state. */
+/** Presents a {@link ReplicatedStateMachine} to Ratis and stores its snapshots. */
 final class StateMachineAdapter extends BaseStateMachine {
-    private static final int FORMAT_VERSION = 1;
-    private static final int HEADER_BYTES = 8;
     private static final SnapshotRetentionPolicy KEEP_LATEST = new SnapshotRetentionPolicy() {
         @Override
         public int getNumSnapshotsRetained() {
@@ -46,6 +37,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     private final ReplicatedStateMachine delegate;
     private final Consumer<Throwable> failureHandler;
+    private final Runnable stopListener;
     private final Runnable leadershipListener;
     private final StorageSync storageSync;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
@@ -57,7 +49,9 @@ final class StateMachineAdapter extends BaseStateMachine {
             ReplicatedStateMachine delegate,
             StorageSync storageSync,
             Consumer<Throwable> failureHandler,
+            Runnable stopListener,
             Runnable leadershipListener) {
+        this.stopListener = stopListener;
         this.storageSync = storageSync;
         this.leadershipListener = leadershipListener;
         this.delegate = delegate;
@@ -154,7 +148,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         deleteDigestFiles();
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot != null) {
-            ByteString state = readSnapshot(snapshot.getFile().getPath());
+            ByteString state = ChecksummedFiles.readFile(snapshot.getFile().getPath());
             pendingRestore = () -> delegate.restoreState(snapshot.getTerm(), snapshot.getIndex(), state);
             setLastAppliedTermIndex(snapshot.getTermIndex());
             latestSnapshot = snapshot;
@@ -187,7 +181,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     @Override
     public void close() {
-        failureHandler.accept(new IOException("Ratis stopped the state machine"));
+        stopListener.run();
     }
 
     /** Returns false if a snapshot at or above {@code entry} exists or is being installed. */
@@ -197,44 +191,11 @@ final class StateMachineAdapter extends BaseStateMachine {
             return false;
         }
         Path path = storage.getSnapshotFile(entry.getTerm(), entry.getIndex()).toPath();
-        try (OutputStream output = new AtomicFileOutputStream(
-                path.toFile(), path.resolveSibling("pending").toFile())) {
-            output.write(ByteBuffer.allocate(HEADER_BYTES)
-                    .putInt(FORMAT_VERSION)
-                    .putInt(computeChecksum(FORMAT_VERSION, state))
-                    .array());
-            output.write(state.toByteArray());
-        }
-        // The snapshot and the stored configuration must be durable before the log that they replace is deleted.
+        ChecksummedFiles.writeFile(path, path.resolveSibling("pending"), state);
+        // The stored configuration must be durable before the entry that holds it is deleted.
         storageSync.syncDirectory();
-        syncPath(path.resolveSibling(""));
         latestSnapshot = storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(path, null), entry));
         storage.cleanupOldSnapshots(KEEP_LATEST);
         return true;
-    }
-
-    private static ByteString readSnapshot(Path path) throws IOException {
-        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
-        if (content.remaining() < HEADER_BYTES) {
-            throw new CorruptedFileException(path.toFile(), "the header is truncated");
-        }
-        int version = content.getInt();
-        int checksum = content.getInt();
-        ByteString state = UnsafeByteOperations.unsafeWrap(content.array(), HEADER_BYTES, content.remaining());
-        if (checksum != computeChecksum(version, state)) {
-            throw new CorruptedFileException(path.toFile(), "the checksum does not match");
-        }
-        if (version != FORMAT_VERSION) {
-            throw new IOException(path + " has format version " + version + "; expected " + FORMAT_VERSION);
-        }
-        return state;
-    }
-
-    /** Covers the version too, so that a corrupt one is not taken for a newer format. */
-    private static int computeChecksum(int version, ByteString state) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(Ints.toByteArray(version));
-        state.asReadOnlyByteBufferList().forEach(checksum::update);
-        return (int) checksum.getValue();
     }
 }

@@ -98,6 +98,15 @@ final class StorageRepair {
         }
     }
 
+    /** Renames the directory first, so that a crash leaves no partial log. */
+    static void deleteDirectory(Path directory) throws IOException {
+        deleteQuarantine(directory);
+        if (Files.exists(directory)) {
+            Files.move(directory, getQuarantine(directory));
+            deleteQuarantine(directory);
+        }
+    }
+
     static void quarantineDirectory(Path directory, Throwable cause) throws IOException {
         deleteQuarantine(directory);
         Path quarantine = getQuarantine(directory);

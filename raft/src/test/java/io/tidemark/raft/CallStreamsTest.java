@@ -37,8 +37,7 @@ class CallStreamsTest {
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()))
                 .usePlaintext()
                 .build();
-        streams = new CallStreams<>(
-                RaftServiceGrpc.getStreamAppendsMethod(), RaftServiceGrpc.getAppendEntriesMethod(), _ -> channel);
+        streams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), _ -> channel);
     }
 
     private void startStreamingServer() throws IOException {
@@ -93,18 +92,5 @@ class CallStreamsTest {
 
         checkEcho("second");
         assertThat(streamCount).hasValue(2);
-    }
-
-    @Test
-    void fallsBackToUnaryCallsForAnOlderPeer() throws IOException {
-        startServer(new RaftServiceGrpc.RaftServiceImplBase() {
-            @Override
-            public void appendEntries(RatisMessage request, StreamObserver<RatisMessage> replies) {
-                CallStreams.serveCall(CompletableFuture.completedFuture(request), replies);
-            }
-        });
-
-        checkEcho("first");
-        checkEcho("second");
     }
 }

@@ -1,6 +1,9 @@
 package io.tidemark.raft;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
@@ -8,6 +11,7 @@ import io.tidemark.node.Settings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,11 +20,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
-/** Three members on loopback sockets that replicate a list of strings. */
+/** Three members on loopback sockets that replicate a list of strings, and addresses for three more. */
 final class RaftGroupFixture implements AutoCloseable {
     final List<String> addresses = new ArrayList<>();
-    final Node[] nodes = new Node[3];
+    final Node[] nodes = new Node[6];
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final Path root;
 
@@ -51,7 +56,9 @@ final class RaftGroupFixture implements AutoCloseable {
     RaftGroupFixture(Path root) throws IOException {
         this.root = root;
         // Below the ephemeral range, so that no outgoing connection takes the port of a stopped member.
-        for (int port = 9_000 + (int) (ProcessHandle.current().pid() % 100) * 10; addresses.size() < 3; port++) {
+        for (int port = 9_000 + (int) (ProcessHandle.current().pid() % 100) * 10;
+                addresses.size() < nodes.length;
+                port++) {
             if (isPortFree(port)) {
                 addresses.add("127.0.0.1:" + port);
             }
@@ -82,7 +89,12 @@ final class RaftGroupFixture implements AutoCloseable {
         return root.resolve("node-" + index);
     }
 
+    /** Every node starts with the first three addresses, whatever the members are by then. */
     void startNode(int index) throws IOException {
+        startNode(index, addresses.subList(0, 3));
+    }
+
+    void startNode(int index, List<String> commandLineAddresses) throws IOException {
         int port = Integer.parseInt(addresses.get(index).substring("127.0.0.1:".length()));
         NodeContext context = new NodeContext(new NodeConfig(
                 "node-" + index,
@@ -98,7 +110,13 @@ final class RaftGroupFixture implements AutoCloseable {
                 Settings.parseOverrides(Map.of())));
         ListState state = new ListState();
         RatisHost host = new RatisHost(context, failures::add);
-        nodes[index] = new Node(context, host, host.startMember("test", addresses, state), state);
+        nodes[index] = new Node(
+                context,
+                host,
+                host.startMember(
+                        Memberships.createMembership("test", Memberships.UNCONFIRMED_VERSION, commandLineAddresses),
+                        state),
+                state);
     }
 
     void stopNode(int index) throws IOException {
@@ -109,8 +127,20 @@ final class RaftGroupFixture implements AutoCloseable {
         }
     }
 
+    void deleteDisk(int index) throws IOException {
+        MoreFiles.deleteRecursively(getDirectory(index), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    void copyDisk(int index, Path targetDirectory) throws IOException {
+        try (Stream<Path> paths = Files.walk(getDirectory(index))) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, targetDirectory.resolve(getDirectory(index).relativize(path)));
+            }
+        }
+    }
+
     int findLeader() {
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < nodes.length; index++) {
             if (nodes[index] != null && nodes[index].member().isLeader()) {
                 return index;
             }
@@ -145,7 +175,7 @@ final class RaftGroupFixture implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < nodes.length; index++) {
             stopNode(index);
         }
     }

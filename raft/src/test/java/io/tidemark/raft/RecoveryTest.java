@@ -2,8 +2,6 @@ package io.tidemark.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
@@ -13,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,9 +49,7 @@ class RecoveryTest {
     void oldDiskAndLaggingMemberCannotElectALeader() throws Exception {
         group.stopNode(1);
         Path oldDisk = root.resolve("old-disk");
-        for (Path path : listPaths(group.getDirectory(1))) {
-            Files.copy(path, oldDisk.resolve(group.getDirectory(1).relativize(path)));
-        }
+        group.copyDisk(1, oldDisk);
         group.startNode(1);
         group.appendValue("second");
         group.waitForValues(1, "first", "second");
@@ -60,7 +57,7 @@ class RecoveryTest {
         group.appendValue("third");
         group.stopNode(0);
         group.stopNode(1);
-        deleteDisk(1);
+        group.deleteDisk(1);
         Files.move(oldDisk, group.getDirectory(1));
 
         group.startNode(1);
@@ -78,7 +75,7 @@ class RecoveryTest {
     void emptyFollowerCatchesUpUnderAnIdleLeader() throws Exception {
         int follower = (group.waitForLeader() + 1) % 3;
         group.stopNode(follower);
-        deleteDisk(follower);
+        group.deleteDisk(follower);
         group.startNode(follower);
         group.waitForValues(follower, "first");
     }
@@ -99,7 +96,7 @@ class RecoveryTest {
         }
         group.appendValue("fifth");
         group.stopNode(0);
-        deleteDisk(0);
+        group.deleteDisk(0);
         group.startNode(0);
         group.waitForValues(0, "compacted", "fifth");
 
@@ -118,7 +115,7 @@ class RecoveryTest {
     void installedSnapshotAndItsDirectoriesAreSynced() throws Exception {
         compactIntoClosedSegment("installed");
         group.stopNode(0);
-        deleteDisk(0);
+        group.deleteDisk(0);
         Path recordingFile = root.resolve("fsyncs.jfr");
         try (Recording recording = new Recording()) {
             recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
@@ -143,7 +140,7 @@ class RecoveryTest {
     void restartPrefersALaterOwnSnapshotToAnInstalledOne() throws Exception {
         compactIntoClosedSegment("installed");
         group.stopNode(0);
-        deleteDisk(0);
+        group.deleteDisk(0);
         group.startNode(0);
         group.waitForValues(0, "installed");
         compactIntoClosedSegment("own");
@@ -173,7 +170,7 @@ class RecoveryTest {
     private void compactIntoClosedSegment(String snapshot) throws Exception {
         group.appendValue("x".repeat(9 << 20));
         group.appendValue("before " + snapshot);
-        for (RaftGroupFixture.Node node : group.nodes) {
+        for (RaftGroupFixture.Node node : Arrays.copyOf(group.nodes, 3)) {
             var state = node.state();
             RaftGroupFixture.waitUntil("the last value", () -> state.values.contains("before " + snapshot));
             node.member().compactLog(state.term, state.index, ByteString.copyFromUtf8(snapshot));
@@ -258,7 +255,7 @@ class RecoveryTest {
         int leader = group.waitForLeader();
         int wiped = (leader + 1) % 3;
         group.stopNode(wiped);
-        deleteDisk(wiped);
+        group.deleteDisk(wiped);
         group.appendValue("second");
         group.startNode(wiped);
         RaftGroupFixture.waitUntil("another leader", () -> {
@@ -284,10 +281,6 @@ class RecoveryTest {
         assertThat(response.getGroupNamesList()).containsExactly("test");
         group.appendValue("second");
         group.waitForValues(1, "first", "second");
-    }
-
-    private void deleteDisk(int index) throws IOException {
-        MoreFiles.deleteRecursively(group.getDirectory(index), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     private static List<Path> listPaths(Path directory) throws IOException {

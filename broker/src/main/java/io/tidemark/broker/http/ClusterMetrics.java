@@ -6,11 +6,14 @@ import io.micrometer.core.instrument.Tags;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.GroupStatus;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.fanout.ReaderPool;
+import io.tidemark.broker.json.RaftGroupsResponse;
 import io.tidemark.broker.json.StatusResponse;
 import io.tidemark.broker.json.StorageStatus;
 import java.util.ArrayList;
@@ -65,6 +68,17 @@ final class ClusterMetrics {
         samples.addValue("tidemark.erasure.overdue", status.hasOverdueErasure() ? 1 : 0);
         samples.addValue("tidemark.indexing.paused", view.isIndexingPaused() ? 1 : 0);
         samples.addValue("tidemark.under.replicated.partitions", summary.countUnderReplicatedPartitions());
+        RaftGroupsResponse groups = new RaftGroupsResponse(status);
+        samples.addValue(
+                "tidemark.nodes.without.raft.group",
+                groups.listNodesWithoutGroup().size());
+        samples.addValue("tidemark.missing.log.shards", groups.countMissingShards());
+        for (GroupStatus group : status.getRaftGroupsList()) {
+            String name = group.getMembership().getGroupName();
+            samples.addValue("tidemark.raft.live.members", group.getLiveAddressesCount(), "group", name);
+            samples.addValue(
+                    "tidemark.raft.replacing", Memberships.isReplacing(group.getMembership()) ? 1 : 0, "group", name);
+        }
         // The horizon of a new cluster is 0.
         long horizonAgeMicros = view.getGcHorizonTs() == 0 ? 0 : status.getLatestTs() - view.getGcHorizonTs();
         samples.addValue("tidemark.gc.horizon.age.seconds", TimeUnit.MICROSECONDS.toSeconds(horizonAgeMicros));

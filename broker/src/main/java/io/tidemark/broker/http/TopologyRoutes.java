@@ -10,11 +10,12 @@ import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.json.JsonBody;
+import io.tidemark.broker.json.RaftGroupsResponse;
 import io.tidemark.broker.json.TopologyParser;
 import java.util.Collections;
 import java.util.List;
 
-/** The handlers that drain nodes and set replica and shard counts. Each returns before the controller has moved data. */
+/** The handlers that drain or replace nodes and set replica and shard counts. Each returns before the controller has moved data. */
 record TopologyRoutes(ControllerClient controller) {
     private static final List<String> DRAINABLE_ROLES =
             List.of(Role.KEYWORD_READER.getWireName(), Role.VECTOR_READER.getWireName(), Role.INDEXER.getWireName());
@@ -23,6 +24,7 @@ record TopologyRoutes(ControllerClient controller) {
         return List.of(
                 new Route(Method.POST, "/v1/admin/drain", "drain_node", this::drainNode),
                 new Route(Method.POST, "/v1/admin/replicas", "set_replicas", this::setReplicaCounts),
+                new Route(Method.POST, "/v1/admin/replace-member", "replace_member", this::replaceMember),
                 new Route(Method.POST, "/v1/admin/log-shards", "set_log_shards", this::setLogShardCount));
     }
 
@@ -59,6 +61,12 @@ record TopologyRoutes(ControllerClient controller) {
         ChangeTopology change = TopologyParser.parseLogShardCount(exchange.readBody());
         submitChange(change, exchange);
         return json -> json.writeNumberProperty("count", change.getLogShardCount());
+    }
+
+    private JsonBody replaceMember(Exchange exchange) {
+        ChangeTopology change = TopologyParser.parseReplacement(exchange.readBody());
+        submitChange(change, exchange);
+        return new RaftGroupsResponse(getStatus(exchange)).describeReplacement(change.getReplaceMember());
     }
 
     private ClusterStatus getStatus(Exchange exchange) {

@@ -87,6 +87,7 @@ public final class StatusResponse implements JsonBody {
                     json.writeStringProperty("lane", ReplicaSet.getLaneName(partition.getSlowerLane()));
                     writeLag(json, partition);
                 });
+        new RaftGroupsResponse(status).writeFields(json);
         Responses.writeObjects(json, "partitions", partitions, partition -> writePartition(json, partition));
         new StorageStatus(status).writeFields(json);
         Map<String, Integer> assignedCounts = view.getAssignments().stream()

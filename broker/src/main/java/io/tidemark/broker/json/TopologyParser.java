@@ -1,10 +1,12 @@
 package io.tidemark.broker.json;
 
 import io.tidemark.api.proto.ChangeTopology;
+import io.tidemark.api.proto.ReplaceMember;
 
 /** Parses the bodies of the requests that change the cluster's topology. */
 public final class TopologyParser {
     private static final int MAX_REPLICA_COUNT = 1000;
+    private static final int MAX_ADDRESS_LENGTH = 300;
     private static final int MAX_LOG_SHARD_COUNT = 64;
 
     private TopologyParser() {}
@@ -41,6 +43,33 @@ public final class TopologyParser {
             }
             return change.build();
         });
+    }
+
+    public static ChangeTopology parseReplacement(byte[] body) {
+        return JsonInput.parseBody(body, input -> {
+            ReplaceMember.Builder request = ReplaceMember.newBuilder();
+            for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+                switch (name) {
+                    case "old" -> request.setOldAddress(input.readString());
+                    case "new" -> request.setNewAddress(input.readString());
+                    default -> throw input.refuseField("old or new");
+                }
+            }
+            checkAddress("old", request.getOldAddress());
+            checkAddress("new", request.getNewAddress());
+            if (request.getOldAddress().equals(request.getNewAddress())) {
+                throw JsonInput.createFailure("'old' and 'new' are both " + request.getOldAddress()
+                        + "; a node at the same address needs no replacement, so just start it");
+            }
+            return ChangeTopology.newBuilder().setReplaceMember(request).build();
+        });
+    }
+
+    private static void checkAddress(String fieldName, String address) {
+        if (address.isEmpty() || address.length() > MAX_ADDRESS_LENGTH) {
+            throw JsonInput.createFailure("'" + fieldName + "' must have 1 to " + MAX_ADDRESS_LENGTH
+                    + " characters; pass a node's address from GET /v1/status");
+        }
     }
 
     public static ChangeTopology parseLogShardCount(byte[] body) {

@@ -25,6 +25,7 @@ record NodePlan(
     private static final String HOST = "127.0.0.1";
 
     static List<NodePlan> planNodes(LocalCluster.Options options) throws IOException {
+        ShardCountCheck.checkShardCount(options, computeHeapMebibytes(Role.LOG));
         ClusterLayout layout = new ClusterLayout(options.dataDirectory(), options.partitionCount());
         List<NodePlan> plans = new ArrayList<>();
         for (int index = 0; index < options.logNodeCount(); index++) {

@@ -160,6 +160,7 @@ public final class NodeCommand implements Callable<Integer> {
             ControllerServer.start(context, raftHost);
         }
         ControllerClient controller = RemoteControllerClient.connect(context);
+        controller.addReportContributor(raftHost::addReports);
         if (roles.contains(Role.LOG)) {
             LogServer.start(context, raftHost, controller);
         }

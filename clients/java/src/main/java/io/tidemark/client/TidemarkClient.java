@@ -216,6 +216,23 @@ public final class TidemarkClient implements AutoCloseable {
         executeRepeatable("POST", "/v1/admin/log-shards", Map.of("count", shardCount), JsonNode.class);
     }
 
+    /**
+     * Starts moving a controller or log node's Raft memberships to another node, unless that has started before.
+     *
+     * @return the names of the groups in which the replacement is incomplete
+     */
+    public List<String> replaceMember(String oldAddress, String newAddress) {
+        return executeRepeatable(
+                        "POST",
+                        "/v1/admin/replace-member",
+                        Map.of("old", oldAddress, "new", newAddress),
+                        JsonNode.class)
+                .required("pending_groups")
+                .valueStream()
+                .map(JsonNode::stringValue)
+                .toList();
+    }
+
     public ClusterStatus getStatus() {
         return Json.MAPPER.treeToValue(getStatusJson(), ClusterStatus.class);
     }

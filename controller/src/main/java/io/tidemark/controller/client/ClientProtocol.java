@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.proto.ClientMessage;
@@ -40,6 +41,7 @@ public final class ClientProtocol {
 
     private final Map<Integer, ShardReport> latestShardReports = new TreeMap<>();
     private volatile @Nullable LocalView view;
+    private volatile GroupMembership controllerMembership = GroupMembership.getDefaultInstance();
     private @Nullable MemberStream leader;
     private long leaderTerm;
     private long nextRequestId;
@@ -56,6 +58,11 @@ public final class ClientProtocol {
     /** Thread-safe once the cut listener has been called. */
     public ClusterView getView() {
         return Objects.requireNonNull(view, "No view has arrived from the controller");
+    }
+
+    /** Returns the latest membership that any controller node has announced. Thread-safe. */
+    public GroupMembership getControllerMembership() {
+        return controllerMembership;
     }
 
     /** A member ignores a stream until its first heartbeat. */
@@ -86,6 +93,9 @@ public final class ClientProtocol {
     }
 
     public void handleMessage(MemberStream stream, ServerMessage message) {
+        if (message.getControllerMembership().getVersion() > controllerMembership.getVersion()) {
+            controllerMembership = message.getControllerMembership();
+        }
         if (message.hasUpdate()) {
             handleUpdate(stream, message.getUpdate());
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.api.proto.Topology;
@@ -54,6 +55,7 @@ public final class ControllerMember {
     private final int snapshotIntervalEntryCount;
     private final ClusterClock clock;
     private final NodeRegistry registry;
+    private final GroupCoordinator groups;
     private final CutPacer pacer = new CutPacer();
     /** The latest heartbeat of each session. */
     private final Map<Session, Heartbeat> sessions = new LinkedHashMap<>();
@@ -75,6 +77,7 @@ public final class ControllerMember {
         Placement newPlacement;
 
         List<LogShard> newLogShards = List.of();
+        List<GroupMembership> newMemberships = List.of();
         long nextPlacementMicros = Long.MIN_VALUE;
         long nextErasureCheckTs;
         /** True once an entry of this leadership is applied. */
@@ -91,6 +94,7 @@ public final class ControllerMember {
         this.snapshotIntervalEntryCount = snapshotIntervalEntryCount;
         this.clock = new ClusterClock(environment);
         this.registry = new NodeRegistry(config.settings().replicaTimeout(), environment::readMonotonicMicros);
+        this.groups = new GroupCoordinator(registry, config.controllers(), environment::readMonotonicMicros);
     }
 
     public void applyEntry(long term, long index, Entry entry) {
@@ -121,6 +125,11 @@ public final class ControllerMember {
         clock.observeTimestamp(state.getLatestTs());
         leadership = null;
         entryCountSinceSnapshot = 0;
+    }
+
+    /** Returns the default instance until a controller is replaced. */
+    public GroupMembership getControllerMembership() {
+        return state == null ? GroupMembership.getDefaultInstance() : state.getControllerMembership();
     }
 
     public void handleProposalFailure(long proposalId) {
@@ -189,8 +198,8 @@ public final class ControllerMember {
         Placement placement =
                 PlacementPlanner.planPlacement(committed.getPlacement(), committed.listManifests(), topology, registry);
         current.newPlacement = placement.equals(committed.getPlacement()) ? null : placement;
-        current.newLogShards = LogShardPlanner.planShards(
-                registry.listSettledNodes(Role.LOG), committed.listLogShards(), topology.getLogShardCount());
+        current.newLogShards = groups.planShards(committed, topology.getLogShardCount());
+        current.newMemberships = groups.planMemberships(committed);
     }
 
     private void proposeCut(Leadership current, long resumeTs) {
@@ -204,6 +213,7 @@ public final class ControllerMember {
                 .setLogRetentionMicros(
                         TimeUnit.MICROSECONDS.convert(config.settings().logRetention()))
                 .setMaxPinnedLogBytes(config.settings().maxPinnedLogBytes())
+                .addAllMemberships(current.newMemberships)
                 .addAllNewLogShards(current.newLogShards);
         if (state == null) {
             byte[] cursorKey = new byte[CURSOR_KEY_BYTES];
@@ -221,6 +231,7 @@ public final class ControllerMember {
         }
         current.newPlacement = null;
         current.newLogShards = List.of();
+        current.newMemberships = List.of();
         current.proposal = current.pending.drainInto(entry);
         environment.proposeEntry(entry.build());
     }
@@ -278,6 +289,7 @@ public final class ControllerMember {
         if (heartbeat.getKnownTs() != 0) {
             clock.markClusterRunning();
         }
+        groups.recordHeartbeat(heartbeat.getReport());
         boolean isNewNode = registry.recordHeartbeat(heartbeat.getReport(), state == null ? 0 : state.getLatestTs());
         if (leadership != null && leadership.isConfirmed && state != null) {
             subscribeSession(leadership, state, session, heartbeat);
@@ -309,12 +321,13 @@ public final class ControllerMember {
         try {
             switch (request.getKindCase()) {
                 case FRESH_CUT -> pending.addFreshCutRequest(session, request);
-                case COMMAND -> pending.addCommand(session, request);
+                case COMMAND -> pending.addCommand(session, groups.prepareCommand(committed, request));
                 case READ_CUTS ->
                     reply.setCuts(committed.readCuts(request.getReadCuts().getAfterTs()));
                 case GET_STATUS ->
-                    reply.setStatus(
-                            committed.buildStatus(registry.listNodes(committed.getPlacement()), config.settings()));
+                    reply.setStatus(groups.completeStatus(
+                            committed,
+                            committed.buildStatus(registry.listNodes(committed.getPlacement()), config.settings())));
                 case GET_PURGE -> reply.setPurge(assessErasures(committed).getPurge(request.getGetPurge()));
                 case GET_GARBAGE -> reply.setGarbage(committed.listGarbage(request.getGetGarbage()));
                 case KIND_NOT_SET ->

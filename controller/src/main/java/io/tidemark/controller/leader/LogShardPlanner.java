@@ -9,26 +9,28 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** Chooses the members of new log shards. The members of an existing shard never change. */
+/** Chooses the members of new log shards. */
 final class LogShardPlanner {
-    private static final int MEMBER_COUNT = 3;
+    static final int MEMBER_COUNT = 3;
 
     private LogShardPlanner() {}
 
     /**
-     * Returns the shards that {@code existingShards} lacks to reach {@code shardCount}, or none if there are too few
-     * nodes. Members are in distinct zones where possible, and then on the nodes with the fewest shards.
+     * Returns the shards that {@code existingShards} lacks to reach {@code shardCount}, as far as there are nodes
+     * with memory for them. Members are in distinct zones where possible, and then on the nodes with the fewest shards.
      */
     static List<LogShard> planShards(List<NodeInfo> nodes, List<LogShard> existingShards, int shardCount) {
-        if (nodes.size() < MEMBER_COUNT) {
-            return List.of();
-        }
         Multiset<String> memberAddresses = HashMultiset.create();
         existingShards.forEach(shard -> memberAddresses.addAll(shard.getMembersList()));
         List<LogShard> shards = new ArrayList<>();
         for (int shardId = existingShards.size(); shardId < shardCount; shardId++) {
             List<NodeInfo> candidates = new ArrayList<>(nodes);
             Collections.rotate(candidates, -shardId);
+            candidates.removeIf(node -> node.getMaxLogShardCount() > 0
+                    && memberAddresses.count(node.getAddress()) >= node.getMaxLogShardCount());
+            if (candidates.size() < MEMBER_COUNT) {
+                break;
+            }
             List<String> zones = new ArrayList<>();
             LogShard.Builder shard =
                     LogShard.newBuilder().setId(shardId).setSequencedIndex(-1).setTruncatedIndex(-1);

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** The latest heartbeat of each node. Every member receives heartbeats, so a new leader starts with a full registry. */
 final class NodeRegistry {
-    private static final long ALIVE_TIMEOUT_MICROS = 2_000_000;
+    static final long ALIVE_TIMEOUT_MICROS = 2_000_000;
     private static final long MAX_LAG_MICROS = 2_000_000;
     private static final long SETTLE_MICROS = 500_000;
     private static final long RETIRED_NODE_RETENTION_MICROS = TimeUnit.HOURS.toMicros(1);

@@ -8,6 +8,7 @@ import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.Garbage;
+import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ShardReport;
@@ -82,6 +83,7 @@ public final class ControllerState {
         ViewUpdate.Builder changes = ViewUpdate.newBuilder();
         List<LogShard> previousShards = cutLog.listShards();
         cutLog.createShards(entry.getNewLogShardsList());
+        topology = TopologyChanges.applyMemberships(topology, entry.getMembershipsList(), cutLog);
         Cut cut = cutLog.appendCut(latestCut.getTs(), advanceClock(entry), entry.getShardReportsList());
         long ts = cut.getTs();
         if (entry.hasPlacement()) {
@@ -196,6 +198,10 @@ public final class ControllerState {
                 .build();
     }
 
+    public GroupMembership getControllerMembership() {
+        return topology.getControllerMembership();
+    }
+
     public Placement getPlacement() {
         return placement;
     }
@@ -263,10 +269,7 @@ public final class ControllerState {
                 ledger.confirmDeletion(command.getConfirmDeletion().getObjectKeysList());
             case SET_PIN -> result.setPin(retention.setPin(command.getSetPin(), ts, cutLog.getTruncatedTs()));
             case CHANGE_TOPOLOGY ->
-                topology = TopologyChanges.applyChange(
-                        topology,
-                        command.getChangeTopology(),
-                        cutLog.listShards().size());
+                topology = TopologyChanges.applyChange(topology, command.getChangeTopology(), cutLog);
             case KIND_NOT_SET ->
                 throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The command's kind is missing or unknown");
         }

@@ -64,6 +64,10 @@ final class CutLog {
         }
     }
 
+    void replaceShard(LogShard shard) {
+        shards.set(shard.getId(), shard);
+    }
+
     boolean isUnsequenced(ShardReport report) {
         int shardId = report.getShardId();
         return shardId >= 0

@@ -2,8 +2,13 @@ package io.tidemark.controller.state;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.ChangeTopology;
+import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.Topology;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -11,7 +16,11 @@ import java.util.TreeSet;
 final class TopologyChanges {
     private TopologyChanges() {}
 
-    static Topology applyChange(Topology current, ChangeTopology change, int existingShardCount) {
+    static Topology applyChange(Topology current, ChangeTopology change, CutLog cutLog) {
+        if (!change.getMembershipsList().stream().allMatch(next -> isNextVersion(current, next, cutLog))) {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The members changed during the request; repeat it");
+        }
+        int existingShardCount = cutLog.listShards().size();
         Topology.Builder topology = current.toBuilder();
         if (change.getKeywordReplicaCount() > 0) {
             topology.setKeywordReplicaCount(change.getKeywordReplicaCount());
@@ -37,6 +46,40 @@ final class TopologyChanges {
             }
             topology.clearDrainingNodes().addAllDrainingNodes(drainingNodes);
         }
-        return topology.build();
+        return applyMemberships(topology.build(), change.getMembershipsList(), cutLog);
+    }
+
+    /** Ignores a membership that was planned from an older version, so that no version has two values. */
+    static Topology applyMemberships(Topology current, List<GroupMembership> memberships, CutLog cutLog) {
+        Topology topology = current;
+        for (GroupMembership next : memberships) {
+            if (!isNextVersion(topology, next, cutLog)) {
+                continue;
+            }
+            Optional<LogShard> shard = findShard(next, cutLog);
+            if (shard.isPresent()) {
+                cutLog.replaceShard(shard.get().toBuilder()
+                        .setMembership(next)
+                        .clearMembers()
+                        .addAllMembers(Memberships.listAddresses(next, Memberships.ELECTABLE))
+                        .build());
+            } else {
+                topology = topology.toBuilder().setControllerMembership(next).build();
+            }
+        }
+        return topology;
+    }
+
+    private static boolean isNextVersion(Topology topology, GroupMembership next, CutLog cutLog) {
+        GroupMembership current =
+                findShard(next, cutLog).map(Memberships::getMembership).orElse(topology.getControllerMembership());
+        return next.getVersion() == Math.max(current.getVersion(), Memberships.INITIAL_VERSION) + 1;
+    }
+
+    /** Returns nothing for the controller group. */
+    private static Optional<LogShard> findShard(GroupMembership group, CutLog cutLog) {
+        return cutLog.listShards().stream()
+                .filter(shard -> Memberships.getMembership(shard).getGroupName().equals(group.getGroupName()))
+                .findFirst();
     }
 }

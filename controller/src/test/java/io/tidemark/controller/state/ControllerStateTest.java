@@ -19,8 +19,10 @@ import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
 import io.tidemark.node.Settings;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -113,7 +115,10 @@ class ControllerStateTest {
         assertThatThrownBy(() -> TopologyChanges.applyChange(
                         Topology.getDefaultInstance(),
                         ChangeTopology.newBuilder().setLogShardCount(1).build(),
-                        2))
+                        new CutLog(StateSnapshot.newBuilder()
+                                .setView(ViewUpdate.newBuilder()
+                                        .addAllLogShards(Collections.nCopies(2, LogShard.getDefaultInstance())))
+                                .build())))
                 .hasMessageContaining("shards cannot be removed");
     }
 

@@ -1,0 +1,116 @@
+package io.tidemark.raft;
+
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMembership;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a leader change its Raft configuration to the active members. Ratis copies the log to a new member before it
+ * votes, and then switches by joint consensus. Every leader retries, so a change needs no state of its own.
+ */
+final class ConfigurationChanger {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigurationChanger.class);
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
+
+    private final ClientId clientId = ClientId.randomId();
+    private final RaftServer.Division division;
+    private final KnownMembership membership;
+    /** Confined to the caller of {@link #startChangeIfNeeded}. */
+    private CompletableFuture<?> runningChange = CompletableFuture.completedFuture(null);
+
+    ConfigurationChanger(RaftServer.Division division, KnownMembership membership) {
+        this.division = division;
+        this.membership = membership;
+    }
+
+    /** Returns true if the committed configuration is exactly the active members of {@code target}. */
+    boolean isConfigured(GroupMembership target) {
+        // Read first, because a truncation can replace a configuration above the commit index.
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
+        RaftConfiguration configuration = division.getRaftConf();
+        return configuration.getLogEntryIndex() <= commitIndex
+                && configuration.getPreviousPeers().isEmpty()
+                && Set.copyOf(configuration.getCurrentPeers()).equals(Set.copyOf(listActivePeers(target)));
+    }
+
+    boolean isVoter() {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(peer -> peer.getId().equals(division.getId()));
+    }
+
+    void startChangeIfNeeded() {
+        if (!division.getInfo().isLeaderReady() || !runningChange.isDone()) {
+            return;
+        }
+        // An outdated membership would undo a later replacement.
+        boolean knowsAllPeers = division.getRaftConf().getAllPeers().stream()
+                .allMatch(peer -> membership.findMember(peer.getId()) != null);
+        GroupMembership target = membership.getLatest();
+        if (!knowsAllPeers || !Memberships.isReplacing(target) || isConfigured(target)) {
+            return;
+        }
+        if (!membership.hasState(division.getId(), Memberships.ACTIVE)) {
+            // A leader can remove itself, but writes then pause for an election timeout.
+            transferLeadership();
+        }
+        try {
+            runningChange = division.getRaftServer()
+                    .setConfigurationAsync(new SetConfigurationRequest(
+                            clientId,
+                            division.getId(),
+                            division.getMemberId().getGroupId(),
+                            CallId.getAndIncrement(),
+                            listActivePeers(target)))
+                    .whenComplete((reply, failure) ->
+                            reportOutcome(target, failure != null ? failure : reply.getException()));
+        } catch (IOException failure) {
+            reportOutcome(target, failure);
+        }
+    }
+
+    private void reportOutcome(GroupMembership target, @Nullable Throwable failure) {
+        if (failure != null && division.getInfo().isLeader()) {
+            LOG.warn("Cannot change the members of {}; retrying: {}", target.getGroupName(), failure.toString());
+        }
+    }
+
+    /** Blocks briefly. A failed transfer is harmless: the other members then elect a leader after their timeout. */
+    void transferLeadership() {
+        for (RaftPeer peer : listActivePeers(membership.getLatest())) {
+            if (division.getInfo().isLeader() && !peer.getId().equals(division.getId())) {
+                try {
+                    division.getRaftServer()
+                            .transferLeadership(new TransferLeadershipRequest(
+                                    clientId,
+                                    division.getId(),
+                                    division.getMemberId().getGroupId(),
+                                    CallId.getAndIncrement(),
+                                    peer.getId(),
+                                    TRANSFER_TIMEOUT.toMillis()));
+                } catch (IOException failure) {
+                    LOG.warn("{} could not transfer its leadership: {}", division.getMemberId(), failure.toString());
+                }
+            }
+        }
+    }
+
+    private static List<RaftPeer> listActivePeers(GroupMembership target) {
+        return Memberships.listMemberIds(target, Memberships.ACTIVE).stream()
+                .map(KnownMembership::toPeer)
+                .toList();
+    }
+}

@@ -1,0 +1,250 @@
+package io.tidemark.raft;
+
+import static io.tidemark.raft.RaftGroupFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.MembershipChanges;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.MemberReport;
+import io.tidemark.api.proto.NodeReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test takes the controller's part: it passes committed memberships to one member. */
+class MembershipChangeTest {
+    @TempDir
+    Path root;
+
+    final List<String> values = new ArrayList<>();
+    RaftGroupFixture group;
+    GroupMembership membership;
+
+    @BeforeEach
+    void startGroup() throws Exception {
+        group = new RaftGroupFixture(root);
+        membership = Memberships.createMembership("test", Memberships.INITIAL_VERSION, group.addresses.subList(0, 3));
+        checkReplication(0, 1, 2);
+    }
+
+    @AfterEach
+    void stopGroup() throws IOException {
+        group.close();
+        assertThat(group.failures).isEmpty();
+    }
+
+    @Test
+    void lostMemberIsReplacedFromASnapshotAndDeletesItsLogWhenItReturns() throws Exception {
+        group.stopNode(2);
+        // Closes a segment, so that the compaction deletes entries.
+        values.add("x".repeat(9 << 20));
+        group.appendValue(values.getLast());
+        checkReplication(0, 1);
+        for (int index = 0; index < 2; index++) {
+            var state = group.nodes[index].state();
+            group.nodes[index]
+                    .member()
+                    .compactLog(state.term, state.index, ByteString.copyFromUtf8(String.join(",", values)));
+        }
+        group.startNode(3);
+        publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));
+        completeReplacement();
+
+        restartNode(0);
+        checkReplication(0, 1, 3);
+        group.stopNode(1);
+        checkReplication(0, 3);
+
+        group.startNode(2);
+        waitForRemoval(2);
+        checkReplication(0, 3);
+    }
+
+    @Test
+    void allMembersAreReplacedAndRestartWithTheOriginalCommandLine() throws Exception {
+        int firstLeader = group.waitForLeader();
+        for (int step = 0; step < 3; step++) {
+            int oldIndex = (firstLeader + step) % 3;
+            group.startNode(3 + step);
+            publishChange(replaceMember(oldIndex, 3 + step));
+            checkReplication();
+            completeReplacement();
+            waitForRemoval(oldIndex);
+        }
+        checkReplication(3, 4, 5);
+        group.close();
+        group.deleteDisk(4);
+        for (int index = 3; index < 6; index++) {
+            group.startNode(index);
+        }
+        checkReplication(3, 4, 5);
+    }
+
+    @Test
+    void replacementResumesAfterEveryMemberRestarts() throws Exception {
+        group.stopNode(2);
+        publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));
+        group.close();
+        for (int index : List.of(0, 1, 3)) {
+            group.startNode(index);
+        }
+        completeReplacement();
+        checkReplication(0, 1, 3);
+    }
+
+    @Test
+    void recoveryWaitsForALeavingMemberUnlessItIsLost() throws Exception {
+        group.stopNode(2);
+        group.startNode(3);
+        publishChange(replaceMember(2, 3));
+        checkReplication(0, 1);
+        restartNode(1);
+        waitUntil(
+                "the wait for the leaving member",
+                () -> buildReport(1).getAwaitedAddressesList().equals(List.of(group.addresses.get(2))));
+        assertThat(buildReport(1).getIsLive()).isFalse();
+
+        membership = new MembershipChanges(membership)
+                .markLost(group.addresses.get(2))
+                .buildMembership();
+        group.nodes[1].member().updateMembership(membership);
+        checkReplication(0, 1, 3);
+    }
+
+    @Test
+    void newMemberThatNeverStartsIsReplacedInTurn() throws Exception {
+        publishChange(replaceMember(2, 3));
+        checkReplication(0, 1, 2);
+        group.startNode(4);
+        publishChange(replaceMember(3, 4).markLost(group.addresses.get(3)));
+        completeReplacement();
+        checkReplication(0, 1, 4);
+    }
+
+    @Test
+    void removedNodeJoinsAgainWithoutARestartAndAppliesNothingTwice() throws Exception {
+        group.startNode(3);
+        publishChange(replaceMember(2, 3));
+        completeReplacement();
+        waitForRemoval(2);
+        checkReplication(0, 1, 3);
+        publishChange(replaceMember(0, 2));
+        completeReplacement();
+        checkReplication(1, 2, 3);
+        assertThat(group.nodes[2].state().values).isEqualTo(group.nodes[1].state().values);
+    }
+
+    @Test
+    void diskThatMovedToANewAddressJoinsAnIdleGroup() throws Exception {
+        int follower = (group.waitForLeader() + 1) % 3;
+        group.stopNode(follower);
+        group.copyDisk(follower, group.getDirectory(3));
+        group.startNode(3);
+        publishChange(replaceMember(follower, 3).markLost(group.addresses.get(follower)));
+        completeReplacement();
+        checkReplication(3);
+    }
+
+    @Test
+    void oldDiskAndReplacedMemberCannotElectALeader() throws Exception {
+        group.stopNode(1);
+        group.copyDisk(1, group.getDirectory(5));
+        group.startNode(1);
+        checkReplication(0, 1, 2);
+        group.stopNode(2);
+        group.startNode(3);
+        publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));
+        completeReplacement();
+        checkReplication(0, 1, 3);
+        group.close();
+        group.deleteDisk(1);
+        group.copyDisk(5, group.getDirectory(1));
+
+        // Both disks hold the first configuration, of which they are a majority.
+        group.startNode(1);
+        group.startNode(2);
+        for (int index : List.of(1, 2)) {
+            waitUntil(
+                    "the wait for member 0",
+                    () -> buildReport(index).getAwaitedAddressesList().equals(List.of(group.addresses.get(0))));
+        }
+        group.startNode(0);
+        waitForRemoval(2);
+        waitUntil(
+                "the wait for the new member",
+                () -> buildReport(1).getAwaitedAddressesList().equals(List.of(group.addresses.get(3))));
+        assertThat(group.findLeader()).isEqualTo(-1);
+        group.startNode(3);
+        checkReplication(0, 1, 3);
+    }
+
+    @Test
+    void editedCommandLineDoesNotMakeANodeAMember() throws Exception {
+        group.stopNode(2);
+        group.startNode(3, List.of(group.addresses.get(0), group.addresses.get(1), group.addresses.get(3)));
+        waitUntil(
+                "the real membership",
+                () -> group.nodes[3].member().getMembership().equals(membership));
+        checkReplication(0, 1);
+        assertThat(buildReport(3).getIsLive()).isFalse();
+        assertThat(group.nodes[3].state().values).isEmpty();
+
+        publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));
+        completeReplacement();
+        checkReplication(0, 1, 3);
+    }
+
+    private MembershipChanges replaceMember(int oldIndex, int newIndex) {
+        return new MembershipChanges(membership)
+                .replaceMember(group.addresses.get(oldIndex), group.addresses.get(newIndex));
+    }
+
+    private void publishChange(MembershipChanges changes) throws InterruptedException {
+        membership = changes.buildMembership();
+        group.nodes[group.waitForLeader()].member().updateMembership(membership);
+    }
+
+    private void completeReplacement() throws InterruptedException {
+        for (String address : Memberships.listAddresses(membership, Memberships.ACTIVE)) {
+            waitUntil("the new configuration at " + address, () -> {
+                MemberReport report = buildReport(group.addresses.indexOf(address));
+                return report.getMembership().equals(membership) && report.getIsConfigured() && report.getIsLive();
+            });
+        }
+        publishChange(new MembershipChanges(membership).removeOutgoingMembers());
+    }
+
+    private void waitForRemoval(int index) throws InterruptedException {
+        waitUntil(
+                "the deletion of the log of node " + index,
+                () -> List.of(group.getDirectory(index).resolve("raft").toFile().list())
+                        .equals(List.of("test.members")));
+    }
+
+    /** Appends a value, and waits until each of the nodes has applied all values. */
+    private void checkReplication(int... nodeIndexes) throws InterruptedException {
+        values.add("value-" + values.size());
+        group.appendValue(values.getLast());
+        for (int index : nodeIndexes) {
+            group.waitForValues(index, values.toArray(String[]::new));
+        }
+    }
+
+    private MemberReport buildReport(int index) {
+        NodeReport.Builder heartbeat = NodeReport.newBuilder();
+        group.nodes[index].host().addReports(heartbeat);
+        return heartbeat.getRaftMembersCount() == 0 ? MemberReport.getDefaultInstance() : heartbeat.getRaftMembers(0);
+    }
+
+    private void restartNode(int index) throws IOException {
+        group.stopNode(index);
+        group.startNode(index);
+    }
+}

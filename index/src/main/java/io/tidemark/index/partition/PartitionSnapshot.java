@@ -16,15 +16,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** One partition at one timestamp. It keeps its files mapped until it is closed. */
+/**
+ * One partition at one timestamp. It keeps its files mapped until it is closed. Only the thread that acquired it can use
+ * or close it, so no file is unmapped during a search. Each thread of a batch acquires its own.
+ */
 public final class PartitionSnapshot implements AutoCloseable {
     private final SourceList sources;
     private final List<RowSource> largestFirst;
     private final long snapshotTs;
-    private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final Thread owner = Thread.currentThread();
+    private boolean isClosed;
 
     PartitionSnapshot(SourceList sources, long snapshotTs) {
         this.sources = sources;
@@ -34,6 +37,7 @@ public final class PartitionSnapshot implements AutoCloseable {
 
     /** Returns sources that are valid until {@link #close()}. */
     public <I> PartitionSources<I> getSources(IndexComponent<I> component) {
+        checkAccess();
         List<PartitionSources.Source<I>> result = new ArrayList<>(largestFirst.size());
         for (RowSource source : largestFirst) {
             if (source.mayHaveVisibleRows(snapshotTs)) {
@@ -43,7 +47,7 @@ public final class PartitionSnapshot implements AutoCloseable {
                         row -> source.getIndex(StoredTextComponent.INSTANCE).getText(row)));
             }
         }
-        return new PartitionSources<>(result);
+        return new PartitionSources<>(result, this::checkAccess);
     }
 
     /** Returns the live document, or null. Requires {@code StoredTextComponent}. */
@@ -53,6 +57,7 @@ public final class PartitionSnapshot implements AutoCloseable {
 
     /** @param fields says whether the text and the vector are omitted */
     public @Nullable StoredDocument fetchDocument(long collectionId, ByteString id, FetchRequest fields) {
+        checkAccess();
         StoredDocument document = readDocument(new DocumentKey(collectionId, id), fields);
         return document == null || document.getIsDeleted() ? null : document;
     }
@@ -62,6 +67,7 @@ public final class PartitionSnapshot implements AutoCloseable {
      * that exceeds a positive {@code max_bytes}, so it is empty only at the end. Requires {@code StoredTextComponent}.
      */
     public StoredDocuments scanDocuments(long collectionId, ScanRequest request) {
+        checkAccess();
         DocumentKey after = new DocumentKey(collectionId, request.getAfterId());
         List<Iterator<DocumentKey>> sourceKeys = largestFirst.stream()
                 .filter(source -> source.hasVersions() || source.mayHaveVisibleRows(snapshotTs))
@@ -106,9 +112,24 @@ public final class PartitionSnapshot implements AutoCloseable {
         return document.hasVersion() ? document.setIsDeleted(true).build() : null;
     }
 
+    private void checkAccess() {
+        checkOwner();
+        if (isClosed) {
+            throw new IllegalStateException("Snapshot " + snapshotTs + " is closed");
+        }
+    }
+
+    private void checkOwner() {
+        if (!owner.equals(Thread.currentThread())) {
+            throw new WrongThreadException("Snapshot " + snapshotTs + " belongs to thread " + owner.getName());
+        }
+    }
+
     @Override
     public void close() {
-        if (isClosed.compareAndSet(false, true)) {
+        checkOwner();
+        if (!isClosed) {
+            isClosed = true;
             sources.close();
         }
     }

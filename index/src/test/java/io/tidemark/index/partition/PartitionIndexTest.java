@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -44,6 +45,23 @@ class PartitionIndexTest {
     @BeforeEach
     void createFixture(@TempDir Path directory) {
         fixture = new PartitionFixture(directory);
+    }
+
+    @Test
+    void aSnapshotCannotBeClosedUnderASearch() throws IOException {
+        appendLog(5, timestamp -> createUpsert(timestamp, "t" + timestamp));
+        try (PartitionIndex index = openIndex(2)) {
+            index.applyMutations(fixture.log, 5);
+            PartitionSnapshot snapshot = index.acquireSnapshot(5);
+            var sources = snapshot.getSources(PartitionFixture.COMPONENTS.getFirst());
+            for (Runnable access : List.<Runnable>of(snapshot::close, sources::sources)) {
+                assertThatThrownBy(CompletableFuture.runAsync(access, Thread::startVirtualThread)::join)
+                        .hasCauseInstanceOf(WrongThreadException.class);
+            }
+            assertThat(sources.sources()).isNotEmpty();
+            snapshot.close();
+            assertThatThrownBy(sources::sources).hasMessage("Snapshot 5 is closed");
+        }
     }
 
     @Test

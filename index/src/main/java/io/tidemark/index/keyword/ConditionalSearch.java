@@ -35,7 +35,7 @@ final class ConditionalSearch {
             KeywordRequest request,
             BooleanSupplier isAbandoned) {
         ConditionMatcher matcher = new ConditionMatcher(request.getConditions(), request.getTermsCount(), isAbandoned);
-        List<BlockMatches> blocks = matchBlocks(sources, collectionId, request, matcher);
+        List<BlockMatches> blocks = matchBlocks(sources, collectionId, request, matcher, isAbandoned);
         Hits.Builder hits = Hits.newBuilder();
         if (isAggregated(request)) {
             blocks.forEach(BlockMatches::verifyAllRows);
@@ -44,7 +44,7 @@ final class ConditionalSearch {
         if (request.getHitCount() > 0) {
             hits.mergeFrom(
                     request.hasSort()
-                            ? new SortedHits(request).collectHits(blocks, scorer)
+                            ? new SortedHits(request).collectHits(blocks, scorer, isAbandoned)
                             : rankMatches(blocks, scorer, request, isAbandoned));
         }
         return hits.build();
@@ -55,13 +55,18 @@ final class ConditionalSearch {
     }
 
     private static List<BlockMatches> matchBlocks(
-            List<SourceTerms> sources, long collectionId, KeywordRequest request, ConditionMatcher matcher) {
+            List<SourceTerms> sources,
+            long collectionId,
+            KeywordRequest request,
+            ConditionMatcher matcher,
+            BooleanSupplier isAbandoned) {
         List<BlockMatches> blocks = new ArrayList<>();
         CandidateIds candidates = new CandidateIds(request.getCandidateIdsList());
         for (SourceTerms source : sources) {
             SourceFilter filter = source.createFilter(collectionId, request);
             for (BlockTerms terms : source.blocks()) {
                 if (terms.rowCount > 0 && !filter.isEmpty()) {
+                    SearchTimeout.checkTimeout(isAbandoned, "matched the query; raise it, or shorten 'query'");
                     BlockMatches block = matcher.matchRows(
                             terms,
                             candidates.findVisibleRows(terms),

@@ -34,7 +34,7 @@ public final class KeywordSearch {
     }
 
     /**
-     * Throws {@code deadline_exceeded} if {@code isAbandoned} becomes true while phrases are verified or a long query is scanned. Both can visit every document, and take far longer than anything else.
+     * Throws {@code deadline_exceeded} if {@code isAbandoned} becomes true during a step that can visit every document.
      */
     public static Hits searchHits(
             List<PartitionSources<KeywordIndex>> partitions,

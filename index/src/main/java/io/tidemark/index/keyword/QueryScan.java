@@ -1,7 +1,5 @@
 package io.tidemark.index.keyword;
 
-import io.tidemark.api.ErrorCode;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.TopHits;
@@ -57,12 +55,7 @@ final class QueryScan {
     private void scanAllPostings(BooleanSupplier isAbandoned) {
         LongQueryScanner scanner = new LongQueryScanner(bm25, collector);
         for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
-            if (isAbandoned.getAsBoolean()) {
-                throw new TidemarkException(
-                        ErrorCode.DEADLINE_EXCEEDED,
-                        "The search of " + termsByIdf.length
-                                + " terms exceeded timeout_ms; raise it, or shorten 'query'");
-            }
+            SearchTimeout.checkTimeout(isAbandoned, "scored a long query; raise it, or shorten 'query'");
             scanner.scanBlock(blockIndex, blocks.get(blockIndex));
             collector.finishBlock(blockIndex);
         }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -54,14 +55,14 @@ final class SortedHits {
         afterId = request.getAfter().getId();
     }
 
-    Hits collectHits(List<BlockMatches> blocks, Bm25 scorer) {
+    Hits collectHits(List<BlockMatches> blocks, Bm25 scorer, BooleanSupplier isAbandoned) {
         // Ids often grow with the sort value, as with a creation time. The best blocks then come first.
         List<BlockMatches> bestFirst = isAscending ? blocks : blocks.reversed();
         if (afterKey == null || afterKey.type() == SortKey.Type.INTEGER) {
             bestFirst.forEach(this::collectIntegerRows);
         }
         if (hits.size() < hitCount) {
-            collectOtherRows(bestFirst);
+            collectOtherRows(bestFirst, isAbandoned);
         }
         Hits.Builder result = Hits.newBuilder();
         for (Hit hit : hits.stream().sorted(this::compareHits).toList()) {
@@ -85,10 +86,11 @@ final class SortedHits {
                 (row, value) -> offerHit(new Hit(block, row, SortKey.ofInteger(value))));
     }
 
-    private void collectOtherRows(List<BlockMatches> blocks) {
+    private void collectOtherRows(List<BlockMatches> blocks, BooleanSupplier isAbandoned) {
         NonIntegerField otherValues = new NonIntegerField(fieldName, isAscending);
         List<FixedBitSet> remainingRows = new ArrayList<>(blocks.size());
         for (BlockMatches block : blocks) {
+            SearchTimeout.checkTimeout(isAbandoned, "sorted strings; raise it, or add a filter");
             RowSet rows = findRowsWithoutInteger(block);
             otherValues.drainRows(rows, new NonIntegerField.KeyCollector() {
                 @Override

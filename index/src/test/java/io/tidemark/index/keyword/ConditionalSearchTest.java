@@ -140,9 +140,9 @@ class ConditionalSearchTest {
                                 1,
                                 1,
                                 request.build(),
-                                () -> true))
+                                List.of(false, true).iterator()::next))
                         .isInstanceOf(TidemarkException.class)
-                        .hasMessageContaining("timeout_ms");
+                        .hasMessageContaining("timeout_ms while it checked phrases");
             }
         }
     }

@@ -7,6 +7,7 @@ import io.tidemark.client.ApiError;
 import io.tidemark.client.ChangesResponse.Change;
 import io.tidemark.client.CollectionInfo;
 import io.tidemark.client.Document;
+import io.tidemark.client.Filter;
 import io.tidemark.client.GetRequest;
 import io.tidemark.client.GetResponse;
 import io.tidemark.client.Json;
@@ -128,6 +129,27 @@ class HistoryCheckerTest {
                 .add(List.of(
                         new Exchange<>(request, 0, 1, first, null),
                         new Exchange<>(request.withCursor("cursor"), 3 * SECOND, 4 * SECOND, second, error)));
+    }
+
+    @Test
+    void acceptsATypeRefusalOnlyAtASnapshotWithAnotherType() {
+        WriteRequest write = new WriteRequest(
+                List.of(new Document("t", "", Map.of("private", "true"))), List.of(History.MARKER_PREFIX));
+        history.writes().add(new Exchange<>(write, 0, 1, 1L, null));
+        addChange(1, write);
+        commitWrite(2);
+
+        addTypeRefusal(1);
+        assertThat(listBrokenPromises()).isEmpty();
+        addTypeRefusal(2);
+        assertThat(listBrokenPromises()).containsExactly("P2");
+    }
+
+    private void addTypeRefusal(long snapshotTs) {
+        SearchRequest request = SearchRequest.of("note").withFilter(new Filter.Equal("private", true));
+        ApiError error = new ApiError(
+                "invalid_request", "'filter' compares field 'private' at snapshot_ts " + snapshotTs + ";", false, null);
+        history.searches().add(List.of(new Exchange<>(request, 0, 1, null, error)));
     }
 
     @Test

@@ -199,7 +199,7 @@ class SearchSemanticsTest {
     @Test
     void acceptsAQueryAtBothLimitsWithEveryOption(@TempDir Path directory) throws IOException {
         String words = joinWords(IntStream.range(0, Limits.MAX_QUERY_TOKEN_COUNT));
-        String query = Strings.padEnd(words, Limits.MAX_QUERY_BYTES, ' ');
+        String query = Strings.padEnd((words + " ").repeat(6), Limits.MAX_QUERY_BYTES, ' ');
         // From 128 documents on, each term takes two bytes of a cursor.
         long commitTs = writeDocuments(IntStream.range(100, 230)
                 .mapToObj(id -> new Document("t" + id, id == 100 ? query : words))

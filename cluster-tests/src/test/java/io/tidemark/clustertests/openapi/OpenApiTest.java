@@ -171,7 +171,7 @@ class OpenApiTest {
         String search = """
                 {'query': 'red -blue ket', 'vector': [1, 1], 'mode': 'hybrid', 'match': 'any', 'phrases': true,
                  'exclusions': true, 'prefix': true, 'weights': {'keyword': 2, 'vector': 0.5}, 'limit': 5,
-                 'rank_window': 1, 'exact': true, 'count': true, 'facets': ['n', 'tags', 'open'], 'facet_limit': 2,
+                 'rank_window': 1, 'exact': true, 'count': true, 'facets': ['n', 'tags', 'open', 'x'], 'facet_limit': 2,
                  'fields': ['text', 'attributes', 'vector'], 'highlight': {'snippet_count': 1, 'snippet_length': 20},
                  'explain': true, 'cursor': null, 'cursor_ttl_ms': 60000, 'min_ts': %d,
                  'filter': {'or': [{'and': []}, {'not': {'field': 'n', 'eq': 1}}, {'field': 'tags', 'in': ['x']},

@@ -9,6 +9,8 @@ final class AsciiTokenizer {
         for (int value = 0; value < 128; value++) {
             FOLDED_BYTES[value] = (byte) (Character.toLowerCase(value) | (Character.isLetterOrDigit(value) ? 0x80 : 0));
         }
+        // As in FoldedCharacter.
+        FOLDED_BYTES['`'] = '\'';
     }
 
     private AsciiTokenizer() {}

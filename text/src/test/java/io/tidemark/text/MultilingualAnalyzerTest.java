@@ -65,7 +65,8 @@ class MultilingualAnalyzerTest {
         for (int round = 0; round < 20_000; round++) {
             StringBuilder text = new StringBuilder();
             random.ints(random.nextInt(200), 0, alphabet.length())
-                    .forEach(index -> text.append(alphabet.charAt(index)));
+                    .forEach(index -> text.appendCodePoint(
+                            random.nextInt(4) == 0 ? random.nextInt(128) : alphabet.charAt(index)));
             assertThat(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(text.toString())))
                     .as("%s", text)
                     .isEqualTo(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(text + "😀")));

@@ -42,7 +42,8 @@ final class ConfigurationChanger {
         // Read first, because a truncation can replace a configuration above the commit index.
         long commitIndex = division.getRaftLog().getLastCommittedIndex();
         RaftConfiguration configuration = division.getRaftConf();
-        return configuration.getLogEntryIndex() <= commitIndex
+        return configuration.getLogEntryIndex() >= 0
+                && configuration.getLogEntryIndex() <= commitIndex
                 && configuration.getPreviousPeers().isEmpty()
                 && Set.copyOf(configuration.getCurrentPeers()).equals(Set.copyOf(listActivePeers(target)));
     }

@@ -24,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -54,15 +55,22 @@ final class GuardedTransport implements RaftServerRpc {
     private final KnownMembership membership;
     private final RecoveryGuard guard;
     private final StorageSync storageSync;
+    private final BooleanSupplier knowsConfiguration;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
 
-    GuardedTransport(NodeContext context, KnownMembership membership, RecoveryGuard guard, StorageSync storageSync) {
+    GuardedTransport(
+            NodeContext context,
+            KnownMembership membership,
+            RecoveryGuard guard,
+            StorageSync storageSync,
+            BooleanSupplier knowsConfiguration) {
         this.context = context;
         this.groupName = membership.getLatest().getGroupName();
         this.membership = membership;
         this.guard = guard;
         this.storageSync = storageSync;
+        this.knowsConfiguration = knowsConfiguration;
         this.appendStreams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), context::getChannel);
     }
 
@@ -103,6 +111,9 @@ final class GuardedTransport implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkVote(request);
+        if (!knowsConfiguration.getAsBoolean()) {
+            throw new IOException("A member of " + groupName + " without a configuration cannot count votes");
+        }
         if (!request.getPreVote()) {
             storageSync.syncTerm(request.getCandidateTerm());
         }
@@ -111,6 +122,8 @@ final class GuardedTransport implements RaftServerRpc {
                         request.getServerRequest(), request, CONTROL_TIMEOUT, RaftServiceBlockingStub::requestVote))
                 .toBuilder()
                 .setShouldShutdown(false)
+                // Ratis would ignore the vote of an empty member, which the guard has made safe.
+                .clearLastEntry()
                 .build();
     }
 

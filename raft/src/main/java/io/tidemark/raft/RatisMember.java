@@ -11,6 +11,7 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -61,6 +62,7 @@ import org.slf4j.LoggerFactory;
 final class RatisMember implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(2);
+    private static final String BOOTSTRAP_CONFIGURATION_FILE_NAME = "raft-meta.bootstrap";
     private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientId clientId = ClientId.randomId();
@@ -97,9 +99,9 @@ final class RatisMember implements AutoCloseable {
         this.guard = guard;
         groupName = membership.getLatest().getGroupName();
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
-        storageSync =
-                new StorageSync(directory.resolve(groupId.getUuid().toString(), RaftStorageDirectory.CURRENT_DIR_NAME));
-        transport = new GuardedTransport(context, membership, guard, storageSync);
+        Path logDirectory = directory.resolve(groupId.getUuid().toString(), RaftStorageDirectory.CURRENT_DIR_NAME);
+        storageSync = new StorageSync(logDirectory);
+        transport = new GuardedTransport(context, membership, guard, storageSync, this::knowsConfiguration);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
@@ -112,12 +114,16 @@ final class RatisMember implements AutoCloseable {
                 () -> LOG.info("Leading {} in term {}", groupName, getStatus().getTerm()));
         Parameters parameters = new Parameters();
         parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
-        // The configuration before the first entry. A member that joins later has none until it receives the log.
-        int groupSize = Memberships.listMemberIds(membership.getLatest(), Memberships.ACTIVE)
-                .size();
-        List<RaftPeer> peers = IntStream.range(0, memberId < groupSize ? groupSize : 0)
-                .mapToObj(KnownMembership::toPeer)
+        // An empty member votes only for these candidates. Its first entry or snapshot brings the real configuration.
+        List<RaftPeer> peers = Stream.concat(
+                        Stream.of(memberId),
+                        Memberships.listMemberIds(membership.getLatest(), Memberships.CURRENT).stream())
+                .distinct()
+                .sorted()
+                .map(KnownMembership::toPeer)
                 .toList();
+        // Ratis stores them, and would refuse to start with others.
+        Files.deleteIfExists(logDirectory.resolve(BOOTSTRAP_CONFIGURATION_FILE_NAME));
         server = RaftServer.newBuilder()
                 .setServerId(KnownMembership.toPeer(memberId).getId())
                 .setGroup(RaftGroup.valueOf(groupId, peers))
@@ -198,6 +204,11 @@ final class RatisMember implements AutoCloseable {
                 .setIsConfigured(configurationChanger.isConfigured(latest))
                 .addAllAwaitedAddresses(guard.listPendingMembers())
                 .build();
+    }
+
+    /** Ratis discards a snapshot's configuration at the next append if the entry that holds it is still to come. */
+    private boolean knowsConfiguration() {
+        return division.getRaftConf().getLogEntryIndex() >= 0 || getStatus().getLastEntryIndex() < 0;
     }
 
     private boolean isLive() {

@@ -88,6 +88,25 @@ class MembershipChangeTest {
     }
 
     @Test
+    void emptyMemberVotesForAMemberThatJoinedLater() throws Exception {
+        group.startNode(3);
+        publishChange(replaceMember(0, 3));
+        completeReplacement();
+        group.stopNode(2);
+        checkReplication(1, 3);
+        group.stopNode(1);
+        group.deleteDisk(1);
+        waitUntil("the end of the leadership", () -> group.findLeader() < 0);
+
+        membership = replaceMember(2, 4).markLost(group.addresses.get(2)).buildMembership();
+        group.nodes[3].member().updateMembership(membership);
+        group.startNode(1, group.addresses.subList(1, 4));
+        group.startNode(4);
+        completeReplacement();
+        checkReplication(1, 3, 4);
+    }
+
+    @Test
     void replacementResumesAfterEveryMemberRestarts() throws Exception {
         group.stopNode(2);
         publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));

@@ -45,6 +45,8 @@ import picocli.CommandLine.Spec;
         description = "Loads NDJSON, CSV or export files, plain or gzip, into a collection.",
         sortOptions = false)
 public final class ImportCommand implements Callable<Integer> {
+    static final int DEFAULT_BATCH_SIZE = 1000;
+    static final int DEFAULT_CONCURRENCY = 4;
     private static final int MAX_CONCURRENCY = 64;
     /** Minutes of retries, as for the writes. */
     private static final int VERSION_READ_ATTEMPT_COUNT = 300;
@@ -118,10 +120,10 @@ public final class ImportCommand implements Callable<Integer> {
             names = "--batch-size",
             paramLabel = "COUNT",
             description = "Documents in one write. Default: ${DEFAULT-VALUE}.")
-    private int batchSize = 1000;
+    private int batchSize = DEFAULT_BATCH_SIZE;
 
     @Option(names = "--concurrency", paramLabel = "COUNT", description = "Writes in flight. Default: ${DEFAULT-VALUE}.")
-    private int concurrency = 4;
+    private int concurrency = DEFAULT_CONCURRENCY;
 
     @Option(
             names = "--checkpoint",
@@ -166,13 +168,7 @@ public final class ImportCommand implements Callable<Integer> {
                 TidemarkClient versionClient =
                         brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(VERSION_READ_ATTEMPT_COUNT));
                 ImportCounts counts = new ImportCounts()) {
-            BatchWriter writer = new BatchWriter(
-                    request -> client.write(collection, request),
-                    (ids, snapshotTs) -> readVersions(versionClient, ids, snapshotTs),
-                    Uninterruptibles::sleepUninterruptibly,
-                    counts,
-                    batchSize,
-                    concurrency);
+            BatchWriter writer = createWriter(client, versionClient, collection, counts, batchSize, concurrency);
             Stopwatch stopwatch = Stopwatch.createStarted();
             try (CollectionImport target = new CollectionImport(client, options, writer, errors::println)) {
                 writeFiles(inputs, reader, target, writer, counts);
@@ -192,7 +188,24 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private List<StoredDocument> readVersions(TidemarkClient client, List<String> ids, long snapshotTs) {
+    static BatchWriter createWriter(
+            TidemarkClient client,
+            TidemarkClient versionClient,
+            String collection,
+            ImportCounts counts,
+            int batchSize,
+            int concurrency) {
+        return new BatchWriter(
+                request -> client.write(collection, request),
+                (ids, snapshotTs) -> readVersions(versionClient, collection, ids, snapshotTs),
+                Uninterruptibles::sleepUninterruptibly,
+                counts,
+                batchSize,
+                concurrency);
+    }
+
+    private static List<StoredDocument> readVersions(
+            TidemarkClient client, String collection, List<String> ids, long snapshotTs) {
         GetRequest request = GetRequest.of(ids)
                 .withSnapshotTs(snapshotTs)
                 .withFields(List.of())

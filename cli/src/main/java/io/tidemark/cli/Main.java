@@ -31,6 +31,7 @@ public final class Main {
             CredentialsCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            RecoverCommand.class,
             SearchCommand.class,
             StatusCommand.class,
             PurgeCommand.class,

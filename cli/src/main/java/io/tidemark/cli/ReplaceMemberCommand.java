@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
+import io.tidemark.node.NodeAddresses;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -53,6 +54,8 @@ public final class ReplaceMemberCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        oldAddress = NodeAddresses.normalizeAddress("--old", oldAddress);
+        newAddress = NodeAddresses.normalizeAddress("--new", newAddress);
         try (TidemarkClient client = brokers.createInteractiveClient()) {
             waitUntilReplaced(client);
         }

@@ -39,6 +39,7 @@ final class GarbageCollector {
     private final String nodeName;
     private final ControllerClient controller;
     private final ObjectStore store;
+    private final CatalogBackupWriter backupWriter;
     private final StepLoop loop;
     private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
     private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
@@ -49,6 +50,7 @@ final class GarbageCollector {
         this.nodeName = config.name();
         this.controller = controller;
         this.store = store;
+        this.backupWriter = new CatalogBackupWriter(controller.getView(), store, config.dataDirectory());
         this.loop = new StepLoop(
                 "indexer-gc", Comparators.min(config.settings().flushInterval(), MAX_INTERVAL), this::collectGarbage);
     }
@@ -80,6 +82,7 @@ final class GarbageCollector {
             nextOrphanScanNanos = System.nanoTime() + ORPHAN_SCAN_INTERVAL_NANOS;
         }
         boolean areDiscardedDeleted = steps.runStep("discarded_objects", true, this::deleteDiscardedObjects);
+        steps.runStep("catalog_backup", isResponsible, backupWriter::updateBackup);
         steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
         boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue, this::deleteOrphans);
         steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
@@ -95,7 +98,8 @@ final class GarbageCollector {
 
     private void deleteReleasedObjects() throws IOException {
         deleteObjects(
-                awaitResult(controller.getGarbage(false)).getObjectKeysList(),
+                backupWriter.selectDeletableKeys(
+                        awaitResult(controller.getGarbage(false)).getObjectKeysList()),
                 keys -> awaitResult(controller.submitCommand(Command.newBuilder()
                         .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))
                         .build())));

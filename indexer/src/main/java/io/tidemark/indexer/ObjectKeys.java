@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Segment objects are named {@code a<attempt id>-p<partition>-<sequence>[-history].<extension>}. */
-final class ObjectKeys {
+public final class ObjectKeys {
     static final String PREFIX = "a";
 
     private static final Pattern KEY = Pattern.compile(PREFIX + "([0-9]{1,18})-p[0-9]+-[0-9]+(-history)?\\.[^.]+");
@@ -20,7 +20,7 @@ final class ObjectKeys {
     }
 
     /** Returns empty for a key that no indexer wrote. */
-    static OptionalLong parseAttemptId(String key) {
+    public static OptionalLong parseAttemptId(String key) {
         Matcher matcher = KEY.matcher(key);
         return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }

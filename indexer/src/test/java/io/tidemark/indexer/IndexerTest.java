@@ -76,7 +76,7 @@ class IndexerTest {
         cluster.waitUntilFlushed();
         assertThat(cluster.controller.commands.stream().filter(Command::hasEditManifests))
                 .hasSize(1);
-        assertThat(cluster.store.listKeys("")).isEmpty();
+        assertThat(cluster.store.listKeys(ObjectKeys.PREFIX)).isEmpty();
     }
 
     @Test
@@ -189,7 +189,7 @@ class IndexerTest {
                                 controller.getManifest(partition).getSegmentsList(), Retention.KEEP_ALL)
                         .isEmpty()));
         List<String> expectedKeys = FakeController.listKeys(controller.listSegments());
-        waitUntil(() -> cluster.store.listKeys("").equals(expectedKeys));
+        waitUntil(() -> cluster.store.listKeys(ObjectKeys.PREFIX).equals(expectedKeys));
         waitUntil(() -> expectedKeys.containsAll(FakeCluster.listFileNames(directory.resolve(indexerName))));
         long latestTs = cluster.log.getLatestTs();
         for (long snapshotTs : List.of(latestTs / 3, latestTs / 2, latestTs)) {

@@ -28,7 +28,7 @@ public record NodeConfig(
         int partitionCount,
         Settings settings) {
     public String getAddress() {
-        return host + ":" + rpcPort;
+        return NodeAddresses.formatAddress(host, rpcPort);
     }
 
     public NodeInfo toNodeInfo() {

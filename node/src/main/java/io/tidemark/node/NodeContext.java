@@ -1,6 +1,7 @@
 package io.tidemark.node;
 
 import com.google.common.base.Throwables;
+import com.google.common.net.UrlEscapers;
 import com.google.protobuf.Empty;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
@@ -12,13 +13,17 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.util.MutableHandlerRegistry;
+import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,13 +35,18 @@ public final class NodeContext implements AutoCloseable {
     private static final int MAX_MESSAGE_BYTES = Integer.MAX_VALUE;
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
     private static final int KEEPALIVE_SECONDS = 10;
+    /** A name is resolved again only after a connection attempt fails, and a vacated IP address sends no reset. */
+    private static final int CONNECT_TIMEOUT_MS = 3_500;
+
     private static final Duration CERTIFICATE_CHECK_TIMEOUT = Duration.ofMinutes(2);
 
     private final NodeConfig config;
     private final @Nullable NodeCredentials credentials;
     private final MutableHandlerRegistry services = new MutableHandlerRegistry();
+    private final RpcNamespace namespace = new RpcNamespace(null);
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
     private final Server server;
+    private volatile @Nullable ClusterId confirmedClusterId;
 
     /** Starts listening without credentials, which only a loopback address allows. */
     public NodeContext(NodeConfig config) throws IOException {
@@ -50,7 +60,7 @@ public final class NodeContext implements AutoCloseable {
         InetAddress address = ListenAddress.resolveHost(config.host(), credentials != null);
         this.server = NettyServerBuilder.forAddress(new InetSocketAddress(address, config.rpcPort()))
                 .sslContext(credentials == null ? null : credentials.getRpcServerContext())
-                .fallbackHandlerRegistry(services)
+                .fallbackHandlerRegistry(namespace.restrictServices(services))
                 .directExecutor()
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -71,13 +81,37 @@ public final class NodeContext implements AutoCloseable {
         return config;
     }
 
+    /** From now on, the node calls and serves only nodes of {@code clusterId}. */
+    public void bindCluster(ClusterId clusterId) {
+        namespace.setClusterId(clusterId);
+    }
+
+    /** Makes {@link #markDirectory} write {@code clusterId}, which can no longer change. */
+    public void confirmCluster(ClusterId clusterId) {
+        confirmedClusterId = clusterId;
+    }
+
+    /** Names the cluster in a directory that can be copied or mounted separately. Does nothing until it is confirmed. */
+    public void markDirectory(Path directory) throws IOException {
+        ClusterId clusterId = confirmedClusterId;
+        if (clusterId != null) {
+            ClusterIdFile.writeId(Files.createDirectories(directory), clusterId);
+        }
+    }
+
+    public @Nullable ClusterId findClusterId() {
+        return namespace.findClusterId();
+    }
+
     public void addService(BindableService service) {
         services.addService(service);
     }
 
     /** Returns the shared channel to {@code host:port}. Call it again for each retry: that skips gRPC's backoff. */
     public ManagedChannel getChannel(String address) {
-        ManagedChannel channel = channels.computeIfAbsent(address, key -> openChannel(key, credentials));
+        ManagedChannel channel = channels.computeIfAbsent(
+                address,
+                key -> configureChannel(key, credentials).intercept(namespace).build());
         if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
             channel.resetConnectBackoff();
         }
@@ -91,7 +125,12 @@ public final class NodeContext implements AutoCloseable {
 
     /** With credentials, the peer must have a certificate of this cluster for the host in {@code address}. */
     public static ManagedChannel openChannel(String address, @Nullable NodeCredentials credentials) {
-        NettyChannelBuilder builder = NettyChannelBuilder.forTarget("dns:///" + address);
+        return configureChannel(address, credentials).build();
+    }
+
+    private static NettyChannelBuilder configureChannel(String address, @Nullable NodeCredentials credentials) {
+        NettyChannelBuilder builder = NettyChannelBuilder.forTarget(
+                "dns:///" + UrlEscapers.urlPathSegmentEscaper().escape(address));
         return (credentials == null ? builder.usePlaintext() : builder.sslContext(credentials.getRpcClientContext()))
                 .proxyDetector(target -> null)
                 .disableServiceConfigLookUp()
@@ -101,12 +140,12 @@ public final class NodeContext implements AutoCloseable {
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
-                .build();
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     }
 
     /** Calls this node as a peer would, so that a wrong host name, authority or expiry fails at start-up. */
     private void checkOwnCertificate() throws IOException {
-        ManagedChannel channel = openChannel(config.host() + ":" + server.getPort(), credentials);
+        ManagedChannel channel = openChannel(NodeAddresses.formatAddress(config.host(), server.getPort()), credentials);
         try {
             MethodDescriptor.Marshaller<Empty> marshaller = ProtoUtils.marshaller(Empty.getDefaultInstance());
             ClientCalls.blockingUnaryCall(

@@ -94,6 +94,7 @@ final class RatisMember implements AutoCloseable {
             ReplicatedStateMachine delegate,
             Consumer<Throwable> failureHandler)
             throws IOException {
+        context.markDirectory(directory);
         this.membership = membership;
         this.memberId = memberId;
         this.guard = guard;

@@ -2,6 +2,7 @@ package io.tidemark.broker.catalog;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Pin;
@@ -20,9 +21,10 @@ import java.util.regex.Pattern;
  */
 public final class PinService {
     public static final long MAX_TTL_MS = Duration.ofDays(1).toMillis();
+    private static final int CLUSTER_TAG_LENGTH = 8;
     private static final String CHANGES_MARKER = "-changes";
     private static final Pattern PIN_ID =
-            Pattern.compile("([0-9]{1,16})(" + CHANGES_MARKER + ")?-[0-9a-f-]{36}(-[0-9a-f]{16})?");
+            Pattern.compile("([0-9]{1,16})(" + CHANGES_MARKER + ")?-([0-9a-f-]{36})(-[0-9a-f]{16})?");
 
     private final ControllerClient controller;
 
@@ -38,10 +40,8 @@ public final class PinService {
     public Pin createPin(
             OptionalLong snapshotTs, long ttlMs, boolean holdsChanges, String ownerSuffix, Deadline deadline) {
         long pinnedTs = snapshotTs.orElseGet(() -> Futures.awaitController(controller.requestFreshCut(), deadline));
-        return renewPin(
-                pinnedTs + (holdsChanges ? CHANGES_MARKER : "") + "-" + UUID.randomUUID() + ownerSuffix,
-                ttlMs,
-                deadline);
+        String uuid = getClusterTag() + UUID.randomUUID().toString().substring(CLUSTER_TAG_LENGTH);
+        return renewPin(pinnedTs + (holdsChanges ? CHANGES_MARKER : "") + "-" + uuid + ownerSuffix, ttlMs, deadline);
     }
 
     public Pin renewPin(String pinId, long ttlMs, Deadline deadline) {
@@ -49,6 +49,14 @@ public final class PinService {
         if (!matcher.matches()) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST, "The pin id is malformed; pass the pin_id that POST /v1/pins returned");
+        }
+        // A pin of release 0.3.0 has no tag.
+        if (ttlMs > 0
+                && !matcher.group(3).startsWith(getClusterTag())
+                && listPins(deadline).stream().noneMatch(pin -> pin.getPinId().equals(pinId))) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Pin '" + pinId + "' was not issued by this cluster; check the broker's URL, or create a new pin");
         }
         SetPin.Builder setPin = SetPin.newBuilder()
                 .setPinId(pinId)
@@ -60,6 +68,13 @@ public final class PinService {
                                 Command.newBuilder().setSetPin(setPin).build()),
                         deadline)
                 .getPin();
+    }
+
+    /** The start of the cluster id begins a pin's UUID, because renewing another cluster's pin would create one here. */
+    private String getClusterTag() {
+        return ClusterId.fromCursorKey(controller.getView().getCursorKey())
+                .text()
+                .substring(0, CLUSTER_TAG_LENGTH);
     }
 
     public void releasePin(String pinId, Deadline deadline) {

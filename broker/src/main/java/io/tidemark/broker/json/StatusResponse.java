@@ -1,5 +1,6 @@
 package io.tidemark.broker.json;
 
+import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ClusterStatus;
@@ -57,6 +58,8 @@ public final class StatusResponse implements JsonBody {
         List<PartitionStatus> slowestFirst = partitions.stream()
                 .sorted(Comparator.comparingLong(PartitionStatus::getWatermarkTs))
                 .toList();
+        json.writeStringProperty(
+                "cluster_id", ClusterId.fromCursorKey(view.getCursorKey()).text());
         json.writeNumberProperty("watermark_ts", slowestFirst.getFirst().getWatermarkTs());
         json.writeNumberProperty("latest_ts", status.getLatestTs());
         json.writeNumberProperty("gc_horizon_ts", view.getGcHorizonTs());

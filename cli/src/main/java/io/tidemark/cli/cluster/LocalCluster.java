@@ -25,6 +25,8 @@ public final class LocalCluster implements AutoCloseable {
     static final String LOG_DIRECTORY = "logs";
     private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(15);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
     /**
@@ -77,6 +79,7 @@ public final class LocalCluster implements AutoCloseable {
     private final DataDirectory lock;
     private final List<NodePlan> plans = new ArrayList<>();
     private final List<Process> processes = new ArrayList<>();
+    private final List<StartupLog> logs = new ArrayList<>();
     private boolean isClosed;
 
     private LocalCluster(Path dataDirectory) throws IOException {
@@ -130,32 +133,36 @@ public final class LocalCluster implements AutoCloseable {
         }
         Files.createDirectories(dataDirectory.resolve(LOG_DIRECTORY));
         for (NodePlan plan : nodePlans) {
+            StartupLog log = new StartupLog(dataDirectory.resolve(LOG_DIRECTORY).resolve(plan.name() + ".log"));
             processes.add(new ProcessBuilder(plan.command())
                     .redirectErrorStream(true)
                     .redirectOutput(
-                            ProcessBuilder.Redirect.appendTo(getLogPath(plan).toFile()))
+                            ProcessBuilder.Redirect.appendTo(log.getPath().toFile()))
                     .start());
             plans.add(plan);
+            logs.add(log);
         }
-    }
-
-    private Path getLogPath(NodePlan plan) {
-        return dataDirectory.resolve(LOG_DIRECTORY).resolve(plan.name() + ".log");
     }
 
     private void waitUntilReady(@Nullable SSLContext tlsContext) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
+        long nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
         try (HttpClient client = (tlsContext == null ? builder : builder.sslContext(tlsContext)).build()) {
             for (URI broker : getBrokers()) {
-                while (!isReady(client, broker)) {
+                // A broker can be ready without the indexer or a second replica.
+                while (!logs.stream().allMatch(StartupLog::isRunning) || !isReady(client, broker)) {
+                    Thread.sleep(POLL_INTERVAL);
                     checkProcesses();
                     if (System.nanoTime() - deadlineNanos > 0) {
-                        throw new IOException(broker + " was not ready after " + STARTUP_TIMEOUT.toMinutes()
+                        throw new IOException("The cluster was not ready after " + STARTUP_TIMEOUT.toMinutes()
                                 + " minutes; see " + dataDirectory.resolve(LOG_DIRECTORY));
                     }
-                    Thread.sleep(POLL_INTERVAL);
+                    if (System.nanoTime() - nextReportNanos > 0) {
+                        nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+                        reportProblems();
+                    }
                 }
             }
         }
@@ -174,9 +181,27 @@ public final class LocalCluster implements AutoCloseable {
 
     private void checkProcesses() throws IOException {
         for (int index = 0; index < plans.size(); index++) {
-            if (!processes.get(index).isAlive()) {
-                throw new IOException(plans.get(index).name() + " exited with status "
-                        + processes.get(index).exitValue() + "; see " + getLogPath(plans.get(index)));
+            String name = plans.get(index).name();
+            StartupLog log = logs.get(index);
+            boolean isAlive = processes.get(index).isAlive();
+            log.readNewLines();
+            if (!isAlive) {
+                throw new IOException(name + " exited with status "
+                        + processes.get(index).exitValue() + "; see " + log.getPath() + log.formatLastLines());
+            }
+            if (log.findFormatProblem() != null) {
+                throw new IOException(name + " cannot read the data in " + dataDirectory
+                        + "; use the release that wrote it, and see CHANGELOG.md\n  " + log.findFormatProblem());
+            }
+        }
+    }
+
+    private void reportProblems() {
+        System.err.println("Waiting for the cluster; node logs are in " + dataDirectory.resolve(LOG_DIRECTORY));
+        for (int index = 0; index < plans.size(); index++) {
+            String problem = logs.get(index).takeLatestProblem();
+            if (problem != null) {
+                System.err.println("  " + plans.get(index).name() + ": " + problem);
             }
         }
     }
@@ -185,7 +210,16 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized void killNodes() {
         isClosed = true;
         processes.forEach(Process::destroyForcibly);
-        processes.forEach(process -> process.onExit().join());
+        try {
+            for (Process process : processes) {
+                // For a node that exited earlier, onExit() would wait for whichever process has its pid now.
+                if (!process.waitFor(EXIT_TIMEOUT)) {
+                    System.err.println("warning: process " + process.pid() + " has not exited after SIGKILL");
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override

@@ -118,14 +118,22 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         return opened;
     }
 
-    /** Reads first, because a key with write access may not create collections. */
-    private CollectionInfo getOrCreateCollection(CollectionSettings settings) {
+    public static @Nullable CollectionInfo findCollection(TidemarkClient client, String name) {
         try {
-            return client.getCollection(options.collection());
+            return client.getCollection(name);
         } catch (TidemarkClientException failure) {
             if (!failure.getCode().equals("collection_not_found")) {
                 throw failure;
             }
+            return null;
+        }
+    }
+
+    /** Reads first, because a key with write access may not create collections. */
+    private CollectionInfo getOrCreateCollection(CollectionSettings settings) {
+        CollectionInfo existing = findCollection(client, options.collection());
+        if (existing != null) {
+            return existing;
         }
         if (options.hasVectorColumn() && settings.vectorDimensions() == null) {
             throw new ImportException(

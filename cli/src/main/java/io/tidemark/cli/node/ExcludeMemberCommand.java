@@ -1,6 +1,7 @@
 package io.tidemark.cli.node;
 
 import io.grpc.ManagedChannel;
+import io.tidemark.node.NodeAddresses;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.ExcludeMemberRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
@@ -39,9 +40,11 @@ public final class ExcludeMemberCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        nodeAddress = NodeAddresses.normalizeAddress("--node", nodeAddress);
+        lostAddress = NodeAddresses.normalizeAddress("--lost-member", lostAddress);
         ManagedChannel channel = NodeContext.openChannel(nodeAddress, credentialsOption.loadCredentials());
         try {
-            List<String> groupNames = RaftServiceGrpc.newBlockingStub(channel)
+            List<String> groupNames = RaftServiceGrpc.newBlockingStub(NodeChannels.bindToCluster(channel))
                     .withDeadlineAfter(Duration.ofSeconds(10))
                     .excludeMember(ExcludeMemberRequest.newBuilder()
                             .setAddress(lostAddress)

@@ -4,12 +4,16 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.broker.Broker;
+import io.tidemark.cli.identity.ClusterHandshake;
+import io.tidemark.cli.identity.IdentityException;
+import io.tidemark.cli.identity.StoreOwnership;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
 import io.tidemark.indexer.Indexer;
 import io.tidemark.log.LogServer;
 import io.tidemark.log.RemoteLogClient;
 import io.tidemark.node.ListenAddress;
+import io.tidemark.node.NodeAddresses;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
@@ -17,9 +21,9 @@ import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.reader.ReaderServer;
 import io.tidemark.security.NodeCredentials;
-import io.tidemark.storage.ObjectStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +39,11 @@ import picocli.CommandLine.Option;
 /** {@code tidemark node}. */
 @Command(name = "node", description = "Runs one node until it is killed.")
 public final class NodeCommand implements Callable<Integer> {
+    /** Logged once all roles have started; {@code cluster up} waits for it. */
+    public static final String RUNNING_MESSAGE = "is running as";
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+    private static final Duration STORE_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
     @Option(
             names = "--roles",
@@ -96,6 +104,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        NodeAddresses.shortenDnsCaching();
+        host = NodeAddresses.normalizeHost(host);
         NodeConfig config = createConfig();
         NodeCredentials credentials = credentialsOption.loadCredentials();
         // A refused start must not leave a data directory behind.
@@ -111,7 +121,7 @@ public final class NodeCommand implements Callable<Integer> {
                     ProcessHandle.current().pid());
             HeapTrimmer.start();
             startRoles(new NodeContext(config, credentials));
-            LOG.info("{} is running as {} at {}", config.name(), roleNames, config.getAddress());
+            LOG.info("{} {} {} at {}", config.name(), RUNNING_MESSAGE, roleNames, config.getAddress());
             Thread.currentThread().join();
         }
         return 0;
@@ -139,14 +149,16 @@ public final class NodeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--object-store is required for --roles " + String.join(",", roleNames));
         }
         return new NodeConfig(
-                name.isEmpty() ? host + ":" + rpcPort : name,
+                name.isEmpty() ? NodeAddresses.formatAddress(host, rpcPort) : name,
                 roles,
                 zone,
                 host,
                 rpcPort,
                 httpPort,
                 dataDirectory.toAbsolutePath(),
-                List.copyOf(controllers),
+                controllers.stream()
+                        .map(address -> NodeAddresses.normalizeAddress("--controllers", address))
+                        .toList(),
                 objectStore,
                 partitionCount,
                 Settings.parseOverrides(settings));
@@ -154,6 +166,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     private static void startRoles(NodeContext context) throws Exception {
         Set<Role> roles = context.getConfig().roles();
+        ClusterHandshake handshake = ClusterHandshake.chooseCluster(context);
         RatisHost raftHost = new RatisHost(context, NodeCommand::haltProcess);
         Runtime.getRuntime().addShutdownHook(new Thread(raftHost::transferLeaderships));
         if (roles.contains(Role.CONTROLLER)) {
@@ -161,23 +174,21 @@ public final class NodeCommand implements Callable<Integer> {
         }
         ControllerClient controller = RemoteControllerClient.connect(context);
         controller.addReportContributor(raftHost::addReports);
+        handshake.confirmCluster(controller.getView());
+        StoreOwnership storeOwnership = new StoreOwnership(context.getConfig(), controller);
         if (roles.contains(Role.LOG)) {
             LogServer.start(context, raftHost, controller);
         }
         LogClient log = new RemoteLogClient(context, controller);
         if (roles.contains(Role.INDEXER)) {
-            Indexer.start(
-                    context,
-                    controller,
-                    log,
-                    ObjectStore.open(context.getConfig().objectStore()));
+            Indexer.start(context, controller, log, storeOwnership.openForWriting());
         }
         if (isReader(roles)) {
             ReaderServer reader = ReaderServer.start(
                     context,
                     controller,
                     log,
-                    ObjectStore.open(context.getConfig().objectStore()));
+                    storeOwnership.openForReading(STORE_CHECK_TIMEOUT, NodeCommand::haltProcess));
             Runtime.getRuntime().addShutdownHook(new Thread(reader::drainCalls));
         }
         if (roles.contains(Role.BROKER)) {
@@ -196,7 +207,11 @@ public final class NodeCommand implements Callable<Integer> {
     /** The other nodes tolerate a dead node better than one that has lost a thread. */
     private static void haltProcess(Throwable failure) {
         try {
-            LOG.error("Stopping after an unrecoverable failure", failure);
+            if (failure instanceof IdentityException) {
+                LOG.error("Stopping: {}", failure.getMessage());
+            } else {
+                LOG.error("Stopping after an unrecoverable failure", failure);
+            }
         } finally {
             Runtime.getRuntime().halt(1);
         }

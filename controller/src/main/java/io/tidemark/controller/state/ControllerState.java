@@ -159,6 +159,7 @@ public final class ControllerState {
         return ClusterStatus.newBuilder()
                 .setLatestTs(latestCut.getTs())
                 .setManifestVersion(manifests.getVersion())
+                .setObjectStore(ledger.getObjectStore())
                 .setSegmentCount(manifests.listSegmentNames().size())
                 .setMergeCount(manifests.getMergeCount())
                 .setDeletedFileCount(ledger.getDeletedFileCount())
@@ -258,6 +259,7 @@ public final class ControllerState {
                         .forEach(result::setCollection);
             }
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
+            case BIND_OBJECT_STORE -> result.setObjectStore(ledger.bindObjectStore(command.getBindObjectStore()));
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(
                         ledger.beginAttempt(command.getBeginAttempt().getNodeName()));

@@ -1,6 +1,7 @@
 package io.tidemark.controller.state;
 
 import io.tidemark.api.proto.Garbage;
+import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.proto.StateSnapshot;
@@ -15,14 +16,28 @@ final class ObjectLedger {
 
     private final Map<String, Long> attemptIdsByNode = new TreeMap<>();
     private final Map<String, StateSnapshot.RetiredObject> retiredObjects = new LinkedHashMap<>();
+    private ObjectStoreBinding objectStore;
     private long nextAttemptId;
     private long deletedFileCount;
 
     ObjectLedger(StateSnapshot snapshot) {
         snapshot.getAttemptsList().forEach(attempt -> attemptIdsByNode.put(attempt.getNodeName(), attempt.getId()));
         snapshot.getRetiredObjectsList().forEach(object -> retiredObjects.put(object.getKey(), object));
+        objectStore = snapshot.getObjectStore();
         nextAttemptId = snapshot.getNextAttemptId();
         deletedFileCount = snapshot.getDeletedFileCount();
+    }
+
+    /** Returns the binding in effect; the first call decides. */
+    ObjectStoreBinding bindObjectStore(ObjectStoreBinding binding) {
+        if (objectStore.getId() == 0) {
+            objectStore = binding;
+        }
+        return objectStore;
+    }
+
+    ObjectStoreBinding getObjectStore() {
+        return objectStore;
     }
 
     long beginAttempt(String nodeName) {
@@ -95,6 +110,7 @@ final class ObjectLedger {
         attemptIdsByNode.forEach((nodeName, id) -> snapshot.addAttempts(
                 StateSnapshot.Attempt.newBuilder().setId(id).setNodeName(nodeName)));
         snapshot.addAllRetiredObjects(retiredObjects.values())
+                .setObjectStore(objectStore)
                 .setNextAttemptId(nextAttemptId)
                 .setDeletedFileCount(deletedFileCount);
     }

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.ControllerClient.CutPage;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ClusterStatus;
@@ -248,7 +249,7 @@ public final class FakeController implements ControllerClient, ClusterView {
 
     @Override
     public Iterable<Collection> listCollections(String afterName) {
-        throw new UnsupportedOperationException();
+        return List.of();
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class FaultyStore implements ObjectStore {
     @Override
     public void putObjects(Map<String, Path> sourceByKey) throws IOException {
         delegate.putObjects(sourceByKey);
-        injectFailure(isUploadFailing);
+        injectFailure(isUploadFailing && sourceByKey.keySet().stream().noneMatch(key -> key.startsWith("catalog-")));
     }
 
     @Override

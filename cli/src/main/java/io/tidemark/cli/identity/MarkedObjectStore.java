@@ -1,0 +1,115 @@
+package io.tidemark.cli.identity;
+
+import io.tidemark.node.NodeConfig;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Changes a store only while it has the cluster's marker: a volume can be unmounted or replaced under a running node. */
+final class MarkedObjectStore implements ObjectStore {
+    private static final Logger LOG = LoggerFactory.getLogger(MarkedObjectStore.class);
+
+    private final ObjectStore delegate;
+    private final CompletableFuture<StoreMarker> verifiedMarker;
+    private final NodeConfig config;
+    private final @Nullable Object verifiedLocationKey;
+
+    /** @param verifiedMarker completes once the location has proved to be the cluster's store */
+    MarkedObjectStore(ObjectStore delegate, CompletableFuture<StoreMarker> verifiedMarker, NodeConfig config)
+            throws IOException {
+        this.delegate = delegate;
+        this.verifiedMarker = verifiedMarker;
+        this.config = config;
+        this.verifiedLocationKey = readLocationKey(config.objectStore());
+    }
+
+    @Override
+    public void putObjects(Map<String, Path> sourceByKey) throws IOException {
+        checkMarker();
+        delegate.putObjects(sourceByKey);
+        // No manifest may name objects that were written to a bare mount point.
+        checkMarker();
+    }
+
+    @Override
+    public void deleteObjects(List<String> keys) throws IOException {
+        checkMarker();
+        delegate.deleteObjects(keys);
+    }
+
+    @Override
+    public void abortUploads(Predicate<String> isKeyAbandoned) throws IOException {
+        checkMarker();
+        delegate.abortUploads(isKeyAbandoned);
+    }
+
+    private void checkMarker() throws IOException {
+        if (!verifiedMarker.isDone()) {
+            throw new IOException("The owner of --object-store " + config.objectStore() + " is not verified yet");
+        }
+        StoreMarker marker = verifiedMarker.resultNow();
+        if (!marker.existsIn(delegate)) {
+            restoreMarker(marker);
+        }
+    }
+
+    /** The bucket or directory that was verified at the start has only lost objects, which repair can write again. */
+    private synchronized void restoreMarker(StoreMarker marker) throws IOException {
+        List<StoreMarker> markers = StoreMarker.listMarkers(delegate);
+        if (markers.contains(marker)) {
+            return;
+        }
+        if (!markers.stream().allMatch(other -> other.clusterId().equals(marker.clusterId()))
+                || verifiedLocationKey == null
+                || !verifiedLocationKey.equals(readLocationKey(config.objectStore()))) {
+            throw new IOException("--object-store " + config.objectStore() + " has the markers "
+                    + markers.stream().map(StoreMarker::getKey).toList() + " instead of " + marker.getKey()
+                    + "; mount or restore the store of cluster " + marker.clusterId());
+        }
+        LOG.warn("Object {} was deleted from {}; writing it again", marker.getKey(), config.objectStore());
+        marker.writeTo(delegate, config.dataDirectory());
+    }
+
+    /** Returns the device and inode of a directory. */
+    private static @Nullable Object readLocationKey(String location) throws IOException {
+        return location.contains("://")
+                ? location
+                : Files.readAttributes(Path.of(location), BasicFileAttributes.class)
+                        .fileKey();
+    }
+
+    @Override
+    public InputStream openObject(String key) throws IOException {
+        return delegate.openObject(key);
+    }
+
+    @Override
+    public void getObject(String key, Path target) throws IOException {
+        delegate.getObject(key, target);
+    }
+
+    @Override
+    public void getObjectInBackground(String key, Path target) throws IOException {
+        delegate.getObjectInBackground(key, target);
+    }
+
+    @Override
+    public List<String> listKeys(String prefix) throws IOException {
+        return delegate.listKeys(prefix);
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}

@@ -1,0 +1,147 @@
+package io.tidemark.cli.identity;
+
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.StatusRuntimeException;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.IdentityGrpc;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.WritersRequest;
+import io.tidemark.log.proto.Batch;
+import io.tidemark.log.proto.ShardSnapshot;
+import io.tidemark.node.NodeContext;
+import io.tidemark.raft.StoredRaftLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proves that log shards without a cluster id, as release 0.3.0 left them on a node that is no controller, are this
+ * cluster's. Each batch has the random 64-bit id of the broker process that wrote it, so two copies of a shard that
+ * share such an id come from one cluster.
+ */
+final class ShardProvenance {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardProvenance.class);
+    private static final String GROUP_PREFIX = "log-";
+    /** The other member reads its whole log. */
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+    private final NodeContext context;
+    private final ClusterView view;
+    private final Path dataDirectory;
+    private final RateLimiter warningRate = RateLimiter.create(0.1);
+
+    ShardProvenance(NodeContext context, ClusterView view) {
+        this.context = context;
+        this.view = view;
+        this.dataDirectory = context.getConfig().dataDirectory();
+    }
+
+    /** Blocks until another member confirms the shards, or until all have replied. */
+    void checkShards() throws IOException, InterruptedException {
+        Map<Integer, Set<Long>> writerIdsByShard = new TreeMap<>();
+        for (Path directory : StoredIdentity.listGroupDirectories(dataDirectory)) {
+            String name = directory.getFileName().toString();
+            if (name.startsWith(GROUP_PREFIX)) {
+                int shardId = Integer.parseInt(name.substring(GROUP_PREFIX.length()));
+                writerIdsByShard.put(shardId, readWriterIds(dataDirectory, shardId));
+            }
+        }
+        if (writerIdsByShard.values().stream().allMatch(Set::isEmpty)) {
+            // There is no write to lose, but the Raft terms of another cluster could win an election.
+            for (int shardId : writerIdsByShard.keySet()) {
+                MoreFiles.deleteDirectoryContents(
+                        getShardDirectory(dataDirectory, shardId), RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+            return;
+        }
+        while (!tryConfirmShards(writerIdsByShard)) {
+            Thread.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    private boolean tryConfirmShards(Map<Integer, Set<Long>> writerIdsByShard) {
+        String ownAddress = context.getConfig().getAddress();
+        boolean haveAllReplied = true;
+        boolean hasSequencedShard = false;
+        Set<Long> otherWriterIds = new HashSet<>();
+        for (LogShard shard : view.getLogShards()) {
+            Set<Long> writerIds = writerIdsByShard.getOrDefault(shard.getId(), Set.of());
+            if (writerIds.isEmpty() && !shard.getMembersList().contains(ownAddress)) {
+                continue;
+            }
+            hasSequencedShard |= shard.getSequencedIndex() >= 0;
+            for (String member : Sets.difference(Set.copyOf(shard.getMembersList()), Set.of(ownAddress))) {
+                try {
+                    otherWriterIds.addAll(fetchWriterIds(member, shard.getId()));
+                } catch (StatusRuntimeException failure) {
+                    haveAllReplied = false;
+                    if (warningRate.tryAcquire()) {
+                        LOG.warn(
+                                "Waiting for {} to identify log shard {}: {}",
+                                member,
+                                shard.getId(),
+                                failure.getMessage());
+                    }
+                }
+                if (!Collections.disjoint(writerIds, otherWriterIds)) {
+                    return true;
+                }
+            }
+        }
+        boolean isLastCopy = hasSequencedShard && otherWriterIds.isEmpty();
+        if (haveAllReplied && !isLastCopy) {
+            throw new IdentityException("--data-directory " + dataDirectory + " has no cluster id, and its log shards"
+                    + " share no write with their other members in cluster " + context.findClusterId()
+                    + "; start this node with its own or an empty --data-directory");
+        }
+        return haveAllReplied;
+    }
+
+    private List<Long> fetchWriterIds(String address, int shardId) {
+        return IdentityGrpc.newBlockingStub(context.getChannel(address))
+                .withDeadlineAfter(CALL_TIMEOUT)
+                .listWriters(WritersRequest.newBuilder().setShardId(shardId).build())
+                .getWriterIdsList();
+    }
+
+    static Set<Long> readWriterIds(Path dataDirectory, int shardId) throws IOException {
+        Path directory = getShardDirectory(dataDirectory, shardId);
+        Set<Long> writerIds = new HashSet<>();
+        StoredRaftLog.readCommands(directory, command -> {
+            try {
+                writerIds.add(Batch.parseFrom(command).getId().getWriterId());
+            } catch (InvalidProtocolBufferException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
+        ByteString snapshot = StoredRaftLog.readSnapshot(directory);
+        if (snapshot != null) {
+            ShardSnapshot.parseFrom(snapshot)
+                    .getBatchesList()
+                    .forEach(batch -> writerIds.add(batch.getId().getWriterId()));
+        }
+        // An entry that no broker wrote has no id.
+        writerIds.remove(0L);
+        return writerIds;
+    }
+
+    private static Path getShardDirectory(Path dataDirectory, int shardId) {
+        return StoredIdentity.getGroupDirectory(dataDirectory, GROUP_PREFIX + shardId);
+    }
+}

@@ -1,0 +1,245 @@
+package io.tidemark.cli.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.BeginAttempt;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.EditManifests;
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.controller.ControllerServer;
+import io.tidemark.controller.RemoteControllerClient;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.index.stored.StoredTextComponent;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.node.NodeContext;
+import io.tidemark.node.Settings;
+import io.tidemark.raft.RatisHost;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each cluster is one real controller in this process. */
+class StoreOwnershipTest {
+    @TempDir
+    Path directory;
+
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private Path store;
+    private ControllerClient own;
+
+    @BeforeEach
+    void startOwnCluster() throws IOException {
+        store = directory.resolve("store");
+        own = startCluster("own");
+    }
+
+    @AfterEach
+    void stopClusters() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void exactlyOneOfSeveralNewClustersGetsAStore() throws Exception {
+        List<Callable<ObjectStore>> claims = Stream.of(own, startCluster("second"), startCluster("third"))
+                .<Callable<ObjectStore>>map(cluster -> () -> openForWriting(cluster, store))
+                .toList();
+
+        assertThat(countSuccesses(claims)).isEqualTo(1);
+        assertThat(MoreFiles.listFiles(store)).hasSize(1);
+    }
+
+    @Test
+    void theIndexersOfANewClusterAgreeOnOneStore() throws Exception {
+        Callable<ObjectStore> first = () -> openForWriting(own, store);
+        Callable<ObjectStore> second = () -> openForWriting(own, directory.resolve("mistyped"));
+
+        assertThat(countSuccesses(List.of(first, second, first, second))).isEqualTo(2);
+    }
+
+    @Test
+    void aMissingOrEmptyStoreIsRefusedUntilTheOperatorMarksIt() throws Exception {
+        openForWriting(own, store);
+        Path other = directory.resolve("other");
+        Path marker = other.resolve(findMarker().getFileName());
+
+        verifyRefusals(other, "does not exist");
+        assertThat(other).doesNotExist();
+        verifyRefusals(
+                Files.createDirectory(other),
+                "is empty",
+                store.toString(),
+                marker.getFileName().toString());
+        assertThat(other).isEmptyDirectory();
+
+        Files.createFile(marker);
+        putObject(openForWriting(own, other));
+        assertThat(other.resolve("object")).exists();
+    }
+
+    @Test
+    void aStoreWithoutAMarkerIsAdoptedOnlyWithAFileOfTheManifests() throws Exception {
+        Path foreignStore = directory.resolve("foreign-store");
+        commitSegment(own, store, 1);
+        commitSegment(startCluster("foreign"), foreignStore, 2);
+
+        assertThatThrownBy(() -> openForWriting(own, foreignStore)).hasMessageContaining("in no manifest");
+        assertThatThrownBy(() -> openForWriting(startCluster("new"), store)).hasMessageContaining("in no manifest");
+        assertThatThrownBy(() -> StoreOwnership.checkUnused(store.toString())).hasMessageContaining("existing cluster");
+        openForWriting(own, store);
+
+        // A copy from before the upgrade has no marker either.
+        Path marker = findMarker();
+        Files.delete(marker);
+        openForWriting(own, store);
+        assertThat(marker).exists();
+    }
+
+    @Test
+    void aNestedStoreIsSeparate() throws Exception {
+        ControllerClient nested = startCluster("nested");
+        openForWriting(nested, store.resolve("archive"));
+        commitSegment(nested, store.resolve("archive"), 1);
+
+        assertThat(openForWriting(own, store).listKeys("a1")).isEmpty();
+    }
+
+    @Test
+    void aRunningNodeChangesNoStoreThatReplacedItsOwn() throws Exception {
+        List<ObjectStore> openStores = List.of(openForWriting(own, store), openForReading(store));
+        Path volume = Files.move(store, directory.resolve("unmounted"));
+        Path otherFile = Files.createFile(Files.createDirectory(store).resolve("other"));
+
+        for (ObjectStore openStore : openStores) {
+            assertThatThrownBy(() -> putObject(openStore)).hasMessageContaining("mount or restore");
+            assertThatThrownBy(() -> openStore.deleteObjects(List.of("other")))
+                    .hasMessageContaining("mount or restore");
+        }
+        assertThat(MoreFiles.listFiles(store)).containsExactly(otherFile);
+
+        MoreFiles.deleteRecursively(store, RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.move(volume, store);
+        Path marker = findMarker();
+        Files.delete(marker);
+        putObject(openStores.getFirst());
+        assertThat(marker).exists();
+    }
+
+    private void verifyRefusals(Path location, String... messageParts) {
+        assertThatThrownBy(() -> openForWriting(own, location)).hasMessageContainingAll(messageParts);
+        assertThatThrownBy(() -> openForReading(location)).hasMessageContainingAll(messageParts);
+    }
+
+    private static long countSuccesses(List<Callable<ObjectStore>> claims) throws InterruptedException {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Throwable> failures = executor.invokeAll(claims).stream()
+                    .filter(claim -> claim.state() == Future.State.FAILED)
+                    .map(Future::exceptionNow)
+                    .toList();
+            assertThat(failures).hasOnlyElementsOfType(IdentityException.class);
+            return (long) claims.size() - failures.size();
+        }
+    }
+
+    private Path findMarker() throws IOException {
+        return MoreFiles.listFiles(store).stream()
+                .filter(file -> file.getFileName().toString().startsWith("cluster-"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void putObject(ObjectStore target) throws IOException {
+        target.putObjects(Map.of("object", Files.writeString(directory.resolve("source"), "content")));
+    }
+
+    /** Flushes as release 0.3.0 did, without a marker. The key is the same in every cluster. */
+    private static void commitSegment(ControllerClient cluster, Path location, long commitTs) throws IOException {
+        long attemptId = cluster.submitCommand(Command.newBuilder()
+                        .setBeginAttempt(BeginAttempt.newBuilder().setNodeName("indexer"))
+                        .build())
+                .join()
+                .getAttemptId();
+        Operation upsert =
+                Operation.newBuilder().setId(ByteString.copyFromUtf8("id")).build();
+        List<SegmentInfo> segments = new SegmentWriter(
+                        Files.createDirectories(location), List.of(StoredTextComponent.INSTANCE))
+                .flushMutations(
+                        "a1-p0-0", List.of(new Mutation(commitTs, 1, upsert)), 0, 10, Retention.KEEP_ALL, List.of());
+        ManifestEdit.Builder edit = ManifestEdit.newBuilder()
+                .setAttemptId(attemptId)
+                .setFlushedTs(10)
+                .addAllAddedSegments(segments);
+        Command command = Command.newBuilder()
+                .setEditManifests(EditManifests.newBuilder().addEdits(edit))
+                .build();
+        assertThat(cluster.submitCommand(command).join().getEditAppliedList()).containsExactly(true);
+    }
+
+    private ObjectStore openForWriting(ControllerClient cluster, Path location) throws Exception {
+        return new StoreOwnership(createConfig(Role.INDEXER, directory, 0, location), cluster).openForWriting();
+    }
+
+    private ObjectStore openForReading(Path location) throws Exception {
+        return new StoreOwnership(createConfig(Role.KEYWORD_READER, directory, 0, location), own)
+                .openForReading(Duration.ofMinutes(1), _ -> {});
+    }
+
+    private ControllerClient startCluster(String name) throws IOException {
+        int port;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = socket.getLocalPort();
+        }
+        NodeContext context = new NodeContext(
+                createConfig(Role.CONTROLLER, Files.createDirectory(directory.resolve(name)), port, store));
+        resources.push(context);
+        resources.push(ControllerServer.start(context, new RatisHost(context, _ -> {})));
+        RemoteControllerClient client = RemoteControllerClient.connect(context);
+        resources.push(client);
+        return client;
+    }
+
+    private static NodeConfig createConfig(Role role, Path dataDirectory, int port, Path location) {
+        return new NodeConfig(
+                role.getWireName(),
+                // An indexer's view has all manifests.
+                role == Role.CONTROLLER ? Set.of(role, Role.INDEXER) : Set.of(role),
+                "",
+                "127.0.0.1",
+                port,
+                0,
+                dataDirectory,
+                List.of("127.0.0.1:" + port),
+                location.toString(),
+                1,
+                Settings.parseOverrides(Map.of()));
+    }
+}

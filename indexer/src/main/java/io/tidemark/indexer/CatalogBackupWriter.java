@@ -1,0 +1,95 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the collections and manifests to the object store, for {@code tidemark recover}. Each backup has a new key, so a
+ * replaced indexer cannot overwrite a later one. Not thread-safe.
+ */
+final class CatalogBackupWriter {
+    /** Replaces a backup that was lost from the store of an idle cluster. */
+    private static final long REWRITE_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(5);
+    /** An older backup stands in for a damaged one, for as long as replaced segments exist. */
+    private static final long RETENTION_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private final ClusterView view;
+    private final ObjectStore store;
+    private final Path scratchDirectory;
+    private @Nullable CatalogBackup written;
+    private long writtenTs;
+
+    CatalogBackupWriter(ClusterView view, ObjectStore store, Path scratchDirectory) {
+        this.view = view;
+        this.store = store;
+        this.scratchDirectory = scratchDirectory;
+    }
+
+    /** Returns those of {@code releasedKeys} that the newest backup does not need, so that a full store is still collected. */
+    List<String> selectDeletableKeys(List<String> releasedKeys) throws IOException {
+        if (releasedKeys.isEmpty()) {
+            return releasedKeys;
+        }
+        CatalogBackup newest = written == null ? CatalogBackups.readNewest(store, _ -> {}) : written;
+        Set<String> neededKeys = newest == null ? Set.of() : Set.copyOf(ObjectKeys.listKeys(listSegments(newest)));
+        return releasedKeys.stream().filter(key -> !neededKeys.contains(key)).toList();
+    }
+
+    /** Writes a backup if the view has changed. */
+    void updateBackup() throws IOException {
+        long ts = view.getLatestCut().getTs();
+        // The view is live. In this order, the horizon and the drops are at least those that the segments have applied.
+        CatalogBackup backup = CatalogBackup.newBuilder()
+                .setFormatVersion(CatalogBackups.FORMAT_VERSION)
+                .addAllManifests(IntStream.range(0, view.getPartitionCount())
+                        .mapToObj(view::getManifest)
+                        .toList())
+                .setGcHorizonTs(view.getGcHorizonTs())
+                .addAllCollections(view.listCollections(""))
+                .build();
+        if (written != null && ts - writtenTs < REWRITE_INTERVAL_MICROS && recoversSameDocuments(written, backup)) {
+            return;
+        }
+        // After a failure, either backup can be the newest.
+        written = null;
+        CatalogBackups.writeBackup(store, ts, backup, scratchDirectory);
+        String oldestRetainedKey = CatalogBackups.formatKey(Math.min(writtenTs, ts - RETENTION_MICROS));
+        written = backup;
+        writtenTs = ts;
+        List<String> expiredKeys = CatalogBackups.listKeys(store).stream()
+                .filter(key -> key.compareTo(oldestRetainedKey) < 0)
+                .toList();
+        if (!expiredKeys.isEmpty()) {
+            store.deleteObjects(expiredKeys);
+        }
+    }
+
+    /** An idle partition's {@code flushed_ts} matters only until it has passed the segments of all others. */
+    private static boolean recoversSameDocuments(CatalogBackup earlier, CatalogBackup later) {
+        long flushedTs = earlier.getManifestsList().stream()
+                .mapToLong(PartitionManifest::getFlushedTs)
+                .min()
+                .orElse(0);
+        List<SegmentInfo> segments = listSegments(later);
+        return earlier.getCollectionsList().equals(later.getCollectionsList())
+                && listSegments(earlier).equals(segments)
+                && (earlier.getManifestsList().equals(later.getManifestsList())
+                        || segments.stream().allMatch(segment -> segment.getThroughTs() <= flushedTs));
+    }
+
+    private static List<SegmentInfo> listSegments(CatalogBackup backup) {
+        return backup.getManifestsList().stream()
+                .flatMap(manifest -> manifest.getSegmentsList().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidemark.raft;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a member's directory without starting the member or changing a file. Corrupt parts are left out. */
+public final class StoredRaftLog {
+    private static final Pattern SNAPSHOT_NAME = Pattern.compile("snapshot\\.\\d+_\\d+");
+    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(inprogress_|\\d+-)\\d+");
+
+    private StoredRaftLog() {}
+
+    /** Returns the state in the latest snapshot, or null. */
+    public static @Nullable ByteString readSnapshot(Path directory) throws IOException {
+        List<Path> snapshots = listFiles(directory, SNAPSHOT_NAME);
+        try {
+            return snapshots.isEmpty() ? null : ChecksummedFiles.readFile(snapshots.getLast());
+        } catch (CorruptedFileException _) {
+            return null;
+        }
+    }
+
+    /** Passes the commands to {@code consumer} in log order, including those that are not committed. */
+    public static void readCommands(Path directory, Consumer<ByteString> consumer) throws IOException {
+        for (Path path : listFiles(directory, SEGMENT_NAME)) {
+            try {
+                LogSegment.readSegmentFile(
+                        path.toFile(),
+                        LogSegmentPath.matchLogSegment(path).getStartEnd(),
+                        RatisProperties.MAX_ENTRY_SIZE,
+                        CorruptionPolicy.EXCEPTION,
+                        null,
+                        entry -> {
+                            if (entry.hasStateMachineLogEntry()) {
+                                consumer.accept(StateMachineAdapter.getCommand(entry));
+                            }
+                        });
+            } catch (IOException | RuntimeException failure) {
+                if (!StorageRepair.isCorruption(failure)) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    /** Both kinds of file name end with a log index, which gives the order. */
+    private static List<Path> listFiles(Path directory, Pattern name) throws IOException {
+        if (Files.notExists(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+            return paths.filter(
+                            path -> name.matcher(path.getFileName().toString()).matches())
+                    .sorted(Comparator.comparingLong(
+                            path -> Long.parseLong(path.getFileName().toString().replaceFirst(".*\\D", ""))))
+                    .toList();
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
+        }
+    }
+}

@@ -15,6 +15,7 @@
     <module>storage</module>
     <module>raft</module>
     <module>index</module>
+    <module>integrity</module>
     <module>log</module>
     <module>controller</module>
     <module>indexer</module>

@@ -21,6 +21,9 @@ tests:
       - { series: "tidemark_nodes_without_raft_group", values: 0+0x90 }
       - { series: "tidemark_under_replicated_partitions", values: 0+0x90 }
       - { series: 'tidemark_partition_delta_rows{partition="3"}', values: 50000x90 }
+      - { series: "tidemark_lost_segments", values: 0+0x90 }
+      - { series: "tidemark_damaged_objects", values: 0+0x90 }
+      - { series: "tidemark_damaged_objects_detected", values: 3x90 }
       - { series: "tidemark_indexing_paused", values: 0+0x90 }
       - { series: "tidemark_gc_failing_steps", values: 0+0x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 300x90 }
@@ -46,6 +49,8 @@ tests:
       - { series: "tidemark_nodes_without_raft_group", values: 1x90 }
       - { series: "tidemark_under_replicated_partitions", values: 2x90 }
       - { series: 'tidemark_partition_delta_rows{partition="3"}', values: 20000000x90 }
+      - { series: "tidemark_lost_segments", values: 1x90 }
+      - { series: "tidemark_damaged_objects_detected", values: 0+0x70 1x20 }
       - { series: "tidemark_indexing_paused", values: 1x90 }
       - { series: "tidemark_gc_failing_steps", values: 1x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 30000x90 }
@@ -54,4 +59,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 18 }]

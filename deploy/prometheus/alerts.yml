@@ -90,6 +90,22 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} has over 10 million unflushed rows."
 
+      - alert: TidemarkSegmentLost
+        expr: max by (job) (tidemark_lost_segments) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} segments are damaged in the object store and cannot be repaired."
+
+      # The second condition reports damage that was repaired between two scrapes.
+      - alert: TidemarkObjectDamaged
+        expr: |
+          max by (job) (tidemark_damaged_objects) > 0
+          or max by (job) (delta(tidemark_damaged_objects_detected[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The object store has lost or damaged objects."
+
       - alert: TidemarkIndexingPaused
         expr: max by (job) (tidemark_indexing_paused) == 1
         for: 1h

@@ -36,6 +36,7 @@ public final class Main {
             StatusCommand.class,
             PurgeCommand.class,
             DrainCommand.class,
+            AcceptLossCommand.class,
             SetReplicasCommand.class,
             SetLogShardsCommand.class,
             ReplaceMemberCommand.class,

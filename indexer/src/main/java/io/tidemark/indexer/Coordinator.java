@@ -6,10 +6,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides which flushes and merges run, and follows each until its edit is committed or abandoned. */
+/** Decides which flushes, merges and repairs run, and follows each until its edit is committed or abandoned. */
 final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
@@ -51,6 +54,8 @@ final class Coordinator {
     private final ClusterView view;
     private final LogClient log;
     private final SegmentBuilder builder;
+    private final PartitionRepairer repairer;
+    private final StoreInventory inventory;
     private final long maxBufferBytes;
     private final long backlogMicros;
     private final StepLoop loop = new StepLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
@@ -61,11 +66,15 @@ final class Coordinator {
     private final FlushSchedule schedule;
     private final IndexerErasureTracker erasureTracker;
     private final List<PartitionState> states;
+    private final List<RepairSchedule> repairSchedules;
     private final Multiset<Task.Kind> runningTaskKinds = EnumMultiset.create(Task.Kind.class);
     private final BitSet staleCachePartitions = new BitSet();
 
     /** Partitions whose latest flush was part of a bulk load. The ordinary policy would rewrite them after most flushes. */
     private final BitSet loadingPartitions = new BitSet();
+
+    /** Partitions whose next flush must read a damaged segment. They leave the buffer, which they would fill for all. */
+    private final BitSet blockedPartitions = new BitSet();
 
     private BitSet assignedPartitions = new BitSet();
     private @Nullable LogBuffer buffer;
@@ -78,12 +87,16 @@ final class Coordinator {
             ControllerClient controller,
             LogClient log,
             SegmentBuilder builder,
+            PartitionRepairer repairer,
+            StoreInventory inventory,
             long maxBufferBytes,
             GarbageCollector garbageCollector) {
         this.nodeName = config.name();
         this.view = controller.getView();
         this.log = log;
         this.builder = builder;
+        this.repairer = repairer;
+        this.inventory = inventory;
         this.maxBufferBytes = maxBufferBytes;
         this.backlogMicros =
                 TimeUnit.MICROSECONDS.convert(config.settings().flushInterval().plus(BACKLOG_LAG));
@@ -94,6 +107,9 @@ final class Coordinator {
         this.schedule =
                 new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());
         this.states = Stream.generate(PartitionState::new)
+                .limit(view.getPartitionCount())
+                .toList();
+        this.repairSchedules = Stream.generate(() -> new RepairSchedule(config.settings()))
                 .limit(view.getPartitionCount())
                 .toList();
     }
@@ -114,17 +130,26 @@ final class Coordinator {
         }
         boolean isActive =
                 canEdit && (!view.isIndexingPaused() || assigned.stream().anyMatch(this::needsErasureFlush));
-        if (buffer != null && !(isActive && buffer.isFollowing(assigned))) {
+        assigned.stream()
+                .forEach(partition -> states.get(partition)
+                        .setDamage(view.getManifest(partition).getDamageList()));
+        BitSet flushable = selectFlushablePartitions();
+        if (buffer != null && !(isActive && buffer.isFollowing(flushable))) {
             closeBuffer();
+        }
+        if (committer.getAttemptId() != EditCommitter.NO_ATTEMPT) {
+            startRepairs(System.nanoTime());
         }
         if (isActive) {
             long nowNanos = System.nanoTime();
             schedule.advanceTime(nowNanos);
             if (buffer != null) {
                 startFlushes(buffer, nowNanos);
-            } else if (states.stream().noneMatch(PartitionState::isFlushing)) {
+            } else if (inventory.hasAttemptedCheck()
+                    && !flushable.isEmpty()
+                    && states.stream().noneMatch(PartitionState::isFlushing)) {
                 // No edit can move flushed_ts now, so the view's value is where the subscription must start.
-                LogBuffer newBuffer = new LogBuffer(assigned, view, this::getMaxBufferBytes, loop::requestStep);
+                LogBuffer newBuffer = new LogBuffer(flushable, view, this::getMaxBufferBytes, loop::requestStep);
                 newBuffer.subscribe(
                         log,
                         drainPacer.paceConsumer(newBuffer, view.getLatestCut().getTs() - backlogMicros));
@@ -160,7 +185,7 @@ final class Coordinator {
         view.getErasurePlan().getTargetsMap().forEach((partition, target) -> {
             if (assignedPartitions.get(partition)) {
                 MergePolicy.selectErasureMerge(view.getManifest(partition), target)
-                        .filter(merge -> merge.inputs().stream().noneMatch(states.get(partition)::isMerging))
+                        .filter(merge -> merge.inputs().stream().noneMatch(states.get(partition)::isUnavailable))
                         .ifPresent(merge -> startErasureMerge(partition, merge));
             }
         });
@@ -171,6 +196,41 @@ final class Coordinator {
             startMerge(partition, merge, System.nanoTime());
         } else if (largeErasureMerge == null) {
             largeErasureMerge = startMerge(partition, merge, System.nanoTime());
+        }
+    }
+
+    private BitSet selectFlushablePartitions() {
+        for (int partition : blockedPartitions.stream().toArray()) {
+            blockedPartitions.set(partition, hasDamagedOrdinarySegment(view.getManifest(partition)));
+        }
+        BitSet flushable = (BitSet) assignedPartitions.clone();
+        flushable.andNot(blockedPartitions);
+        return flushable;
+    }
+
+    private static boolean hasDamagedOrdinarySegment(PartitionManifest manifest) {
+        return !DamagedSegment.listSegments(manifest).stream().allMatch(DamagedSegment::isHistory);
+    }
+
+    /** Repairs also run while indexing is paused, because readers may be unable to load the partition. */
+    private void startRepairs(long nowNanos) {
+        assignedPartitions.stream()
+                .filter(partition -> !states.get(partition).isRepairing())
+                .mapToObj(partition ->
+                        repairSchedules.get(partition).selectDueSegment(view.getManifest(partition), nowNanos))
+                .flatMap(Optional::stream)
+                .sorted(Comparator.comparing(segment -> segment.damage().getState() == SegmentDamage.State.LOST))
+                .forEachOrdered(segment -> startRepair(segment, nowNanos));
+    }
+
+    private void startRepair(DamagedSegment segment, long nowNanos) {
+        int partition = segment.partition();
+        if (canStart(partition, Task.Kind.REPAIR, nowNanos)) {
+            repairSchedules.get(partition).recordAttempt(segment, nowNanos);
+            String name = createSegmentName(partition);
+            Task task =
+                    addTask(new Task(Task.Kind.REPAIR, name, createEdit(partition, List.of()), List.of(), () -> {}));
+            runEditingTask(task, () -> repairer.repairSegment(name, segment));
         }
     }
 
@@ -208,7 +268,12 @@ final class Coordinator {
             // The view lacks the previous flush. If it is ahead instead, the controller rejects this one.
             return;
         }
-        List<SegmentInfo> olderSegments = slice.hasConditionalMutations()
+        boolean isConditional = slice.hasConditionalMutations(builder.getRetention());
+        if (isConditional && hasDamagedOrdinarySegment(manifest)) {
+            blockedPartitions.set(slice.partition());
+            return;
+        }
+        List<SegmentInfo> olderSegments = isConditional
                 ? MergePolicy.listOrdinarySegments(manifest.getSegmentsList()).reversed()
                 : List.of();
         schedule.setDue(slice.partition(), false);
@@ -287,22 +352,35 @@ final class Coordinator {
     }
 
     private void runTask(Task task, IOSupplier<List<SegmentInfo>> work) {
+        runEditingTask(
+                task,
+                () -> ManifestEdit.newBuilder()
+                        .addAllAddedSegments(drainPacer.callTask(work))
+                        .build());
+    }
+
+    /** @param work returns the rest of the task's edit */
+    private void runEditingTask(Task task, IOSupplier<ManifestEdit> work) {
         runningTaskKinds.add(task.getKind());
         taskExecutor.execute(() -> {
             try {
-                List<SegmentInfo> segments = drainPacer.callTask(work);
-                loop.execute(() -> handleUpload(task, segments));
+                ManifestEdit result = work.get();
+                loop.execute(() -> handleUpload(task, result));
             } catch (IOException | RuntimeException | Error e) {
                 loop.execute(() -> handleFailure(task, e));
             }
         });
     }
 
-    private void handleUpload(Task task, List<SegmentInfo> segments) {
+    private void handleUpload(Task task, ManifestEdit result) {
         runningTaskKinds.remove(task.getKind());
         states.get(task.getPartition()).recordSuccess(task.getKind());
-        task.getEdit().addAllAddedSegments(segments);
-        committer.addTask(task);
+        task.getEdit().mergeFrom(result);
+        if (task.getKind() == Task.Kind.REPAIR && task.getInputNames().isEmpty()) {
+            finishTask(task);
+        } else {
+            committer.addTask(task);
+        }
     }
 
     private void handleFailure(Task task, Throwable failure) {
@@ -337,15 +415,23 @@ final class Coordinator {
             List<SegmentInfo> segments = assignedPartitions.get(partition)
                     ? view.getManifest(partition).getSegmentsList()
                     : List.of();
-            builder.retainOpenSegments(partition, segments);
+            builder.getCache().retainOpenSegments(partition, segments);
             long maxCachedSize = hasBacklog(partition) ? LARGE_MERGE_SIZE : MAX_CACHED_SEGMENT_SIZE;
             Set<String> cachedKeys = Set.copyOf(ObjectKeys.listKeys(segments.stream()
-                    .filter(segment ->
-                            MergePolicy.getSize(segment) <= maxCachedSize || builder.isOpen(partition, segment))
+                    .filter(segment -> MergePolicy.getSize(segment) <= maxCachedSize
+                            || builder.getCache().isOpen(partition, segment))
                     .toList()));
+            // A copy of a damaged segment may be the last one, even if the partition has moved away.
+            List<String> damagedKeys =
+                    ObjectKeys.listKeys(DamagedSegment.listSegments(view.getManifest(partition)).stream()
+                            .map(DamagedSegment::info)
+                            .toList());
             PartitionState state = states.get(partition);
             try {
-                builder.retainFiles(partition, key -> cachedKeys.contains(key) || state.usesFile(key));
+                builder.getCache()
+                        .retainFiles(
+                                partition,
+                                key -> cachedKeys.contains(key) || damagedKeys.contains(key) || state.usesFile(key));
                 staleCachePartitions.clear(partition);
             } catch (IOException e) {
                 LOG.warn("Cannot clean the local cache of partition {}: {}", partition, e.toString());
@@ -365,6 +451,6 @@ final class Coordinator {
         closeBuffer();
         taskExecutor.shutdownNow();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(taskExecutor, CLOSE_TIMEOUT);
-        builder.closeSegments();
+        builder.getCache().closeSegments();
     }
 }

@@ -40,17 +40,19 @@ final class GarbageCollector {
     private final ControllerClient controller;
     private final ObjectStore store;
     private final CatalogBackupWriter backupWriter;
+    private final StoreInventory inventory;
     private final StepLoop loop;
     private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
     private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
     private final List<CompletableFuture<Void>> requestedScans = new ArrayList<>();
     private long nextOrphanScanNanos = System.nanoTime();
 
-    GarbageCollector(NodeConfig config, ControllerClient controller, ObjectStore store) {
+    GarbageCollector(NodeConfig config, ControllerClient controller, ObjectStore store, StoreInventory inventory) {
         this.nodeName = config.name();
         this.controller = controller;
         this.store = store;
         this.backupWriter = new CatalogBackupWriter(controller.getView(), store, config.dataDirectory());
+        this.inventory = inventory;
         this.loop = new StepLoop(
                 "indexer-gc", Comparators.min(config.settings().flushInterval(), MAX_INTERVAL), this::collectGarbage);
     }
@@ -97,6 +99,7 @@ final class GarbageCollector {
     }
 
     private void deleteReleasedObjects() throws IOException {
+        inventory.ensureChecked();
         deleteObjects(
                 backupWriter.selectDeletableKeys(
                         awaitResult(controller.getGarbage(false)).getObjectKeysList()),
@@ -106,6 +109,7 @@ final class GarbageCollector {
     }
 
     private void deleteOrphans() throws IOException {
+        inventory.ensureChecked();
         List<String> storedKeys = store.listKeys(ObjectKeys.PREFIX);
         deleteObjects(
                 selectOrphans(storedKeys, awaitResult(controller.getGarbage(true))),

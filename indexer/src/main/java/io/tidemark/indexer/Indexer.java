@@ -1,10 +1,15 @@
 package io.tidemark.indexer;
 
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.integrity.CacheUploader;
+import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.storage.ObjectStore;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
 
 /** The indexer role. */
 public final class Indexer implements AutoCloseable {
@@ -13,15 +18,25 @@ public final class Indexer implements AutoCloseable {
 
     private final Coordinator coordinator;
     private final GarbageCollector garbageCollector;
+    private final StoreInventory inventory;
+    private final StoreScrubber scrubber;
+    private final CacheUploader uploader;
 
     Indexer(NodeConfig config, ControllerClient controller, LogClient log, ObjectStore store, long maxBufferBytes) {
-        garbageCollector = new GarbageCollector(config, controller, store);
-        SegmentBuilder builder = new SegmentBuilder(
-                config.dataDirectory().resolve("indexer"),
-                controller.getView(),
-                store,
-                garbageCollector::discardObjects);
-        coordinator = new Coordinator(config, controller, log, builder, maxBufferBytes, garbageCollector);
+        Path cacheDirectory = config.dataDirectory().resolve("indexer");
+        ClusterView view = controller.getView();
+        VerifiedStore verifiedStore = new VerifiedStore(store, controller);
+        SegmentCache cache = new SegmentCache(cacheDirectory, verifiedStore);
+        inventory = new StoreInventory(config, view, store, verifiedStore);
+        scrubber = new StoreScrubber(config, view, verifiedStore, cache);
+        uploader = new CacheUploader(
+                verifiedStore, controller, cacheDirectory, () -> IntStream.range(0, view.getPartitionCount()));
+        garbageCollector = new GarbageCollector(config, controller, store, inventory);
+        SegmentBuilder builder = new SegmentBuilder(cache, view, verifiedStore, garbageCollector::discardObjects);
+        long maxPartBytes = maxBufferBytes / 2 / Task.Kind.REPAIR.getThreadCount();
+        PartitionRepairer repairer = new PartitionRepairer(controller, log, verifiedStore, builder, maxPartBytes);
+        coordinator = new Coordinator(
+                config, controller, log, builder, repairer, inventory, maxBufferBytes, garbageCollector);
     }
 
     public static Indexer start(NodeContext context, ControllerClient controller, LogClient log, ObjectStore store) {
@@ -32,6 +47,9 @@ public final class Indexer implements AutoCloseable {
     Indexer startThreads() {
         coordinator.start();
         garbageCollector.start();
+        inventory.start();
+        scrubber.start();
+        uploader.start();
         return this;
     }
 
@@ -39,5 +57,8 @@ public final class Indexer implements AutoCloseable {
     public void close() {
         coordinator.close();
         garbageCollector.close();
+        inventory.close();
+        scrubber.close();
+        uploader.close();
     }
 }

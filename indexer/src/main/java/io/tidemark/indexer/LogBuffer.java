@@ -8,6 +8,7 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.ResolvedMutation;
+import io.tidemark.index.segment.Retention;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -67,8 +68,12 @@ final class LogBuffer implements LogClient.LogConsumer {
                     .count();
         }
 
-        boolean hasConditionalMutations() {
-            return mutations.stream().map(Mutation::operation).anyMatch(ResolvedMutation::isConditional);
+        /** Ignores dropped collections, whose rows are not written. */
+        boolean hasConditionalMutations(Retention retention) {
+            return mutations.stream()
+                    .filter(mutation -> !retention.isCollectionDropped().test(mutation.collectionId()))
+                    .map(Mutation::operation)
+                    .anyMatch(ResolvedMutation::isConditional);
         }
     }
 
@@ -92,6 +97,10 @@ final class LogBuffer implements LogClient.LogConsumer {
         }
     }
 
+    static long measureBytes(Mutation mutation) {
+        return (long) mutation.getSizeBytes() + MUTATION_OVERHEAD_BYTES;
+    }
+
     /** @param consumer passes everything to this buffer */
     void subscribe(LogClient log, LogClient.LogConsumer consumer) {
         subscription = log.subscribe((BitSet) partitions.clone(), throughTs, consumer);
@@ -106,7 +115,7 @@ final class LogBuffer implements LogClient.LogConsumer {
             Operation operation = mutation.operation();
             PartitionBuffer buffer = getBuffer(operation.getPartition());
             if (mutation.commitTs() > buffer.flushedTs) {
-                int sizeBytes = mutation.getSizeBytes() + MUTATION_OVERHEAD_BYTES;
+                long sizeBytes = measureBytes(mutation);
                 buffer.mutations.add(mutation);
                 buffer.sizeBytes += sizeBytes;
                 totalBytes += sizeBytes;

@@ -1,5 +1,6 @@
 package io.tidemark.indexer;
 
+import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
@@ -17,6 +18,7 @@ final class PartitionState {
 
     private final List<Task> tasks = new ArrayList<>();
     private final Map<Task.Kind, Backoff> backoffs = new EnumMap<>(Task.Kind.class);
+    private List<SegmentDamage> damage = List.of();
 
     private record Backoff(long failureNanos, long delayNanos) {}
 
@@ -30,6 +32,14 @@ final class PartitionState {
 
     boolean isFlushing() {
         return tasks.stream().anyMatch(task -> task.getKind() == Task.Kind.FLUSH);
+    }
+
+    boolean isRepairing() {
+        return tasks.stream().anyMatch(task -> task.getKind() == Task.Kind.REPAIR);
+    }
+
+    void setDamage(List<SegmentDamage> damage) {
+        this.damage = damage;
     }
 
     boolean usesFile(String key) {
@@ -51,16 +61,17 @@ final class PartitionState {
         return backoff == null || nowNanos - backoff.failureNanos() >= backoff.delayNanos();
     }
 
-    /** Segments that are newer than a running merge can be merged beside it, so they do not pile up during a long one. */
+    /** Segments that are newer than a running merge or a damaged segment can be merged, so they do not pile up. */
     Optional<MergePolicy.Merge> selectMerge(List<SegmentInfo> segments, Retention retention, boolean isLazy) {
         long mergingThroughTs = segments.stream()
-                .filter(segment -> segment.getExpiresTs() == 0 && isMerging(segment))
+                .filter(segment -> segment.getExpiresTs() == 0 && isUnavailable(segment))
                 .mapToLong(SegmentInfo::getThroughTs)
                 .max()
                 .orElse(0);
         List<SegmentInfo> candidates = segments.stream()
-                .filter(segment ->
-                        segment.getExpiresTs() == 0 ? segment.getThroughTs() > mergingThroughTs : !isMerging(segment))
+                .filter(segment -> segment.getExpiresTs() == 0
+                        ? segment.getThroughTs() > mergingThroughTs
+                        : !isUnavailable(segment))
                 .toList();
         // Tombstones must be kept if an older segment was hidden from the policy.
         return (isLazy
@@ -69,7 +80,9 @@ final class PartitionState {
                 .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs == 0));
     }
 
-    boolean isMerging(SegmentInfo segment) {
-        return tasks.stream().anyMatch(task -> task.getInputNames().contains(segment.getName()));
+    boolean isUnavailable(SegmentInfo segment) {
+        return isRepairing()
+                || damage.stream().map(SegmentDamage::getSegmentName).anyMatch(segment.getName()::equals)
+                || tasks.stream().anyMatch(task -> task.getInputNames().contains(segment.getName()));
     }
 }

@@ -1,43 +1,32 @@
 package io.tidemark.indexer;
 
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.keyword.KeywordComponent;
-import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentWriter;
-import io.tidemark.index.spi.IndexComponent;
-import io.tidemark.index.stored.StoredTextComponent;
-import io.tidemark.index.vector.VectorComponent;
-import io.tidemark.storage.ObjectCache;
-import io.tidemark.storage.ObjectStore;
+import io.tidemark.integrity.VerifiedStore;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.apache.lucene.util.IOSupplier;
 
 /** Writes and uploads segments, and keeps them in a local cache for later merges. Thread-safe; every method blocks. */
 final class SegmentBuilder {
-    private static final List<IndexComponent<?>> COMPONENTS =
-            List.of(KeywordComponent.INSTANCE, VectorComponent.INSTANCE, StoredTextComponent.INSTANCE);
+    /** A flush reads only a few rows of its older segments, so it leaves their larger files to the scrub. */
+    private static final long MAX_VERIFIED_FLUSH_INPUT_BYTES = 8 << 20;
 
-    private final Path directory;
+    private final SegmentCache cache;
     private final ClusterView view;
-    private final ObjectStore store;
+    private final VerifiedStore store;
     private final Consumer<List<String>> failedUploadConsumer;
-    private final Map<Integer, OpenSegments> openSegments = new ConcurrentHashMap<>();
 
-    SegmentBuilder(Path directory, ClusterView view, ObjectStore store, Consumer<List<String>> failedUploadConsumer) {
-        this.directory = directory;
+    SegmentBuilder(
+            SegmentCache cache, ClusterView view, VerifiedStore store, Consumer<List<String>> failedUploadConsumer) {
+        this.cache = cache;
         this.view = view;
         this.store = store;
         this.failedUploadConsumer = failedUploadConsumer;
@@ -50,95 +39,60 @@ final class SegmentBuilder {
         List<Segment> olderSources = new ArrayList<>();
         try {
             for (SegmentInfo info : olderSegments) {
-                olderSources.add(getOpenSegments(partition)
-                        .acquireSegment(
-                                info,
-                                () -> readSegments(
-                                        partition,
-                                        List.of(info),
-                                        () -> Segment.openSegment(getDirectory(partition), info, COMPONENTS))));
+                olderSources.add(cache.acquireSegment(partition, info));
             }
-            return uploadSegments(
-                    partition,
-                    createWriter(partition)
-                            .flushMutations(
-                                    name,
-                                    slice.mutations(),
-                                    slice.afterTs(),
-                                    slice.throughTs(),
-                                    getRetention(),
-                                    olderSources));
+            List<SegmentInfo> outputs = createWriter(partition)
+                    .flushMutations(
+                            name, slice.mutations(), slice.afterTs(), slice.throughTs(), getRetention(), olderSources);
+            cache.verifyCopies(SegmentObject.listObjects(partition, olderSegments).stream()
+                    .filter(object -> object.file().getSizeBytes() <= MAX_VERIFIED_FLUSH_INPUT_BYTES)
+                    .toList());
+            return uploadSegments(partition, outputs);
+        } catch (RuntimeException | InternalError e) {
+            // A mapped file may have been damaged. The retry opens and verifies it again.
+            cache.retainOpenSegments(partition, List.of());
+            throw e;
         } finally {
             olderSources.forEach(Segment::close);
         }
     }
 
     List<SegmentInfo> mergeSegments(String name, int partition, MergePolicy.Merge merge) throws IOException {
-        return uploadSegments(
+        return mergeSegments(name, partition, merge, getRetention());
+    }
+
+    List<SegmentInfo> mergeSegments(String name, int partition, MergePolicy.Merge merge, Retention retention)
+            throws IOException {
+        List<SegmentInfo> outputs = cache.readSegments(
                 partition,
-                readSegments(
-                        partition,
-                        merge.inputs(),
-                        () -> createWriter(partition).mergeSegments(name, merge, getRetention())));
+                merge.inputs(),
+                SegmentCache.COMPONENTS,
+                () -> createWriter(partition).mergeSegments(name, merge, retention));
+        cache.verifyCopies(SegmentObject.listObjects(partition, merge.inputs()));
+        return uploadSegments(partition, outputs);
     }
 
-    /** Runs {@code reader} once the files of {@code segments} are in the local cache. */
-    private <T> T readSegments(int partition, List<SegmentInfo> segments, IOSupplier<T> reader) throws IOException {
-        ObjectCache cache = getCache(partition);
-        for (String key : ObjectKeys.listKeys(segments)) {
-            cache.fetchObject(key);
-        }
-        try {
-            return reader.get();
-        } catch (CorruptSegmentException e) {
-            // The retry of the task downloads it again.
-            Files.deleteIfExists(e.getFile());
-            throw e;
-        }
-    }
-
-    void retainFiles(int partition, Predicate<String> isKeyRetained) throws IOException {
-        getCache(partition).retainObjects(isKeyRetained);
-    }
-
-    /** Closes the partition's other segments, once no flush reads them. */
-    void retainOpenSegments(int partition, List<SegmentInfo> segments) {
-        getOpenSegments(partition).retainSegments(segments);
-    }
-
-    boolean isOpen(int partition, SegmentInfo segment) {
-        return getOpenSegments(partition).isOpen(segment);
-    }
-
-    void closeSegments() {
-        openSegments.values().forEach(segments -> segments.retainSegments(List.of()));
-    }
-
-    private OpenSegments getOpenSegments(int partition) {
-        return openSegments.computeIfAbsent(partition, _ -> new OpenSegments());
+    /** Deletes uploaded segments that no edit will name. */
+    void discardSegments(List<SegmentInfo> segments) {
+        failedUploadConsumer.accept(ObjectKeys.listKeys(segments));
     }
 
     private List<SegmentInfo> uploadSegments(int partition, List<SegmentInfo> segments) throws IOException {
-        List<String> keys = ObjectKeys.listKeys(segments);
         try {
-            store.putObjects(keys.stream().collect(Collectors.toMap(key -> key, getDirectory(partition)::resolve)));
+            store.uploadObjects(SegmentObject.listObjects(partition, segments), cache.getDirectory(partition));
         } catch (IOException | RuntimeException e) {
-            failedUploadConsumer.accept(keys);
+            discardSegments(segments);
             throw e;
         }
         return segments;
     }
 
     private SegmentWriter createWriter(int partition) throws IOException {
-        return new SegmentWriter(Files.createDirectories(getDirectory(partition)), COMPONENTS);
+        return new SegmentWriter(Files.createDirectories(cache.getDirectory(partition)), SegmentCache.COMPONENTS);
     }
 
-    private ObjectCache getCache(int partition) {
-        return new ObjectCache(store, getDirectory(partition));
-    }
-
-    private Path getDirectory(int partition) {
-        return directory.resolve(Integer.toString(partition));
+    SegmentCache getCache() {
+        return cache;
     }
 
     Retention getRetention() {

@@ -4,13 +4,14 @@ import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.List;
 
-/** One flush or merge, from its start until the outcome of its edit is known. Confined to the coordinator thread. */
+/** One flush, merge or repair, from its start until the outcome of its edit is known. Confined to the coordinator thread. */
 final class Task {
     /** Each kind has its own threads, so that a long merge delays neither flushes nor small merges. */
     enum Kind {
         FLUSH(2, 2),
         SMALL_MERGE(1, 4),
-        LARGE_MERGE(1, 2);
+        LARGE_MERGE(1, 2),
+        REPAIR(2, 4);
 
         private final int minThreadCount;
         private final int processorDivisor;
@@ -61,12 +62,13 @@ final class Task {
     }
 
     boolean hasFiles() {
-        return edit.getAddedSegmentsCount() > 0 || !readSegments.isEmpty();
+        return kind == Kind.REPAIR || edit.getAddedSegmentsCount() > 0 || !readSegments.isEmpty();
     }
 
-    /** Returns true if the task reads or writes the local file with this name. */
+    /** Returns true if the task reads or writes the local file with this name. A repair chooses its inputs as it runs. */
     boolean usesFile(String key) {
-        return ObjectKeys.isOutputOf(key, segmentName)
+        return kind == Kind.REPAIR
+                || ObjectKeys.isOutputOf(key, segmentName)
                 || readSegments.stream().map(SegmentInfo::getName).anyMatch(ObjectKeys.getSegmentName(key)::equals);
     }
 

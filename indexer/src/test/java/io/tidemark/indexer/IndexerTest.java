@@ -5,13 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
-import io.tidemark.api.proto.StoredDocument;
-import io.tidemark.index.partition.PartitionIndex;
-import io.tidemark.index.partition.PartitionOptions;
-import io.tidemark.index.partition.PartitionSnapshot;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
-import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.indexer.fake.FakeController;
 import io.tidemark.node.NodeConfig;
@@ -191,32 +186,6 @@ class IndexerTest {
         List<String> expectedKeys = FakeController.listKeys(controller.listSegments());
         waitUntil(() -> cluster.store.listKeys(ObjectKeys.PREFIX).equals(expectedKeys));
         waitUntil(() -> expectedKeys.containsAll(FakeCluster.listFileNames(directory.resolve(indexerName))));
-        long latestTs = cluster.log.getLatestTs();
-        for (long snapshotTs : List.of(latestTs / 3, latestTs / 2, latestTs)) {
-            assertThat(readDocuments(snapshotTs))
-                    .containsExactlyInAnyOrderElementsOf(cluster.listDocuments(snapshotTs));
-        }
-    }
-
-    private List<StoredDocument> readDocuments(long snapshotTs) throws IOException {
-        PartitionOptions options = new PartitionOptions(
-                List.of(StoredTextComponent.INSTANCE), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, 1);
-        List<StoredDocument> documents = new ArrayList<>();
-        for (int partition : cluster.listPartitions()) {
-            try (PartitionIndex index =
-                    new PartitionIndex(directory.resolve("store"), directory.resolve("runs"), options)) {
-                index.installManifest(cluster.controller.getManifest(partition));
-                try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
-                    for (int number = 0; number < FakeCluster.DOCUMENT_COUNT; number++) {
-                        StoredDocument document =
-                                snapshot.fetchDocument(FakeCluster.COLLECTION_ID, FakeCluster.getId(number));
-                        if (document != null) {
-                            documents.add(document);
-                        }
-                    }
-                }
-            }
-        }
-        return documents;
+        cluster.verifySnapshots();
     }
 }

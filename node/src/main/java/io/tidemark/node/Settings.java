@@ -19,6 +19,8 @@ import java.util.regex.Pattern;
  * @param maxErasureDelay the longest time that deleted data stays on a disk; above both retentions
  * @param maxPinnedLogBytes the most log that pins keep beyond {@code logRetention}
  * @param flushInterval the longest time between flushes of a partition
+ * @param scrubInterval the pause between passes over the object store
+ * @param scrubMibPerSecond the rate at which each indexer reads objects to verify them
  * @param replicaTimeout how long a replica may be silent or lagging before the controller places another
  * @param replicaCount readers for each partition and lane
  * @param logShardCount Raft groups of the write log
@@ -30,6 +32,8 @@ public record Settings(
         Duration maxErasureDelay,
         long maxPinnedLogBytes,
         Duration flushInterval,
+        Duration scrubInterval,
+        int scrubMibPerSecond,
         Duration replicaTimeout,
         int replicaCount,
         int logShardCount,
@@ -37,16 +41,18 @@ public record Settings(
     private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
     private static final Map<String, ChronoUnit> UNITS =
             Map.of("ms", ChronoUnit.MILLIS, "s", ChronoUnit.SECONDS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS);
-    private static final Map<String, String> DEFAULTS = Map.of(
-            "snapshot_retention", "5m",
-            "log_retention", "10m",
-            "max_erasure_delay", "24h",
-            "max_pinned_log_mib", "1024",
-            "flush_interval", "10s",
-            "replica_timeout", "10s",
-            "replica_count", "2",
-            "log_shard_count", "2",
-            "max_delta_row_count", "50000000");
+    private static final Map<String, String> DEFAULTS = Map.ofEntries(
+            Map.entry("snapshot_retention", "5m"),
+            Map.entry("log_retention", "10m"),
+            Map.entry("max_erasure_delay", "24h"),
+            Map.entry("max_pinned_log_mib", "1024"),
+            Map.entry("flush_interval", "10s"),
+            Map.entry("scrub_interval", "30s"),
+            Map.entry("scrub_mib_per_second", "8"),
+            Map.entry("replica_timeout", "10s"),
+            Map.entry("replica_count", "2"),
+            Map.entry("log_shard_count", "2"),
+            Map.entry("max_delta_row_count", "50000000"));
 
     /** Throws {@link IllegalArgumentException} for an unknown key or a malformed value. */
     public static Settings parseOverrides(Map<String, String> overrides) {
@@ -63,6 +69,8 @@ public record Settings(
                 getMaxErasureDelay(values, overrides.containsKey("max_erasure_delay")),
                 (long) getCount(values, "max_pinned_log_mib") << 20,
                 getDuration(values, "flush_interval"),
+                getDuration(values, "scrub_interval"),
+                getCount(values, "scrub_mib_per_second"),
                 getDuration(values, "replica_timeout"),
                 getCount(values, "replica_count"),
                 getCount(values, "log_shard_count"),

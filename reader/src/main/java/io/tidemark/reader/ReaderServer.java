@@ -53,14 +53,7 @@ public final class ReaderServer implements AutoCloseable {
         lane = ReaderLane.fromRoles(config.roles());
         replicas = new ReplicaSet(lane.lane(), config.settings().maxDeltaRowCount());
         supervisor = new ReplicaSupervisor(
-                config,
-                lane.role(),
-                lane.components(),
-                replicas,
-                controller.getView(),
-                log,
-                store,
-                this::publishProgress);
+                config, lane.role(), lane.components(), replicas, controller, log, store, this::publishProgress);
         workers = new WorkerPool(
                 Runtime.getRuntime().availableProcessors(),
                 lane.maxBatchSize(),

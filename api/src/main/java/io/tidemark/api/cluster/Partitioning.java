@@ -20,6 +20,11 @@ public final class Partitioning {
                 .toArray();
     }
 
+    public static boolean hasPartition(Collection collection, int partition, int clusterPartitionCount) {
+        return Math.floorMod(partition - collection.getFirstPartition(), clusterPartitionCount)
+                < collection.getPartitionCount();
+    }
+
     private static int getPartitionAt(Collection collection, int offset, int clusterPartitionCount) {
         return (collection.getFirstPartition() + offset) % clusterPartitionCount;
     }

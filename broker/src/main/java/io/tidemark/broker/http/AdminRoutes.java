@@ -23,6 +23,7 @@ public record AdminRoutes(ControllerClient controller, ReaderPool readers, Snaps
                 new Route(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing)));
         routes.addAll(new TopologyRoutes(controller).listRoutes());
         routes.addAll(new PurgeRoutes(controller).listRoutes());
+        routes.addAll(new LossRoutes(controller).listRoutes());
         return routes;
     }
 

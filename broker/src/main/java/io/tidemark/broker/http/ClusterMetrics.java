@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Tags;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.GroupStatus;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Gauges of the controller's status. It is read at a scrape, so a cluster that nobody monitors pays nothing. While the
@@ -79,6 +81,7 @@ final class ClusterMetrics {
             samples.addValue(
                     "tidemark.raft.replacing", Memberships.isReplacing(group.getMembership()) ? 1 : 0, "group", name);
         }
+        addDamage(samples, view);
         // The horizon of a new cluster is 0.
         long horizonAgeMicros = view.getGcHorizonTs() == 0 ? 0 : status.getLatestTs() - view.getGcHorizonTs();
         samples.addValue("tidemark.gc.horizon.age.seconds", TimeUnit.MICROSECONDS.toSeconds(horizonAgeMicros));
@@ -101,6 +104,23 @@ final class ClusterMetrics {
                         String.join(",", info.getRolesList()));
             }
         }
+    }
+
+    private static void addDamage(Samples samples, ClusterView view) {
+        List<DamagedSegment> segments = DamagedSegment.listSegments(view);
+        samples.addValue(
+                "tidemark.damaged.objects",
+                segments.stream()
+                        .mapToLong(segment -> segment.damage().getObjectsCount())
+                        .sum());
+        samples.addValue(
+                "tidemark.lost.segments",
+                segments.stream().filter(DamagedSegment::isLost).count());
+        samples.addValue(
+                "tidemark.damaged.objects.detected",
+                IntStream.range(0, view.getPartitionCount())
+                        .mapToLong(partition -> view.getManifest(partition).getDetectedDamageCount())
+                        .sum());
     }
 
     private record Samples(Map<String, List<MultiGauge.Row<?>>> rowsByName) {

@@ -91,6 +91,7 @@ public final class StatusResponse implements JsonBody {
                     writeLag(json, partition);
                 });
         new RaftGroupsResponse(status).writeFields(json);
+        DamageWriter.writeDamagedObjects(json, view);
         Responses.writeObjects(json, "partitions", partitions, partition -> writePartition(json, partition));
         new StorageStatus(status).writeFields(json);
         Map<String, Integer> assignedCounts = view.getAssignments().stream()

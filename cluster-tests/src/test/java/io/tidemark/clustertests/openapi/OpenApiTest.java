@@ -113,6 +113,8 @@ class OpenApiTest {
         String reader = status.at("/partitions/0/keyword_readers/0").asString();
         callOperation("set_indexing", "", "{'paused': false}");
         callOperation("drain_node", "", "{'node': '" + reader + "', 'draining': false}");
+        callOperation("list_losses", "", "");
+        callOperation("accept_loss", "", "{'segments': [], 'older_documents': 'keep'}");
         callOperation("set_replicas", "", "{'keyword': 1, 'vector': 1}");
         callOperation("set_log_shards", "", "{'count': " + status.get("log_shard_count") + "}");
         // MemberReplacementTest has the spare node that this operation needs to succeed.
@@ -124,11 +126,21 @@ class OpenApiTest {
                 JSON.readTree(api.callOperation("get_collection", "b", "").body()));
 
         assertThat(calledOperationIds).isEqualTo(api.operations.keySet());
-        // The two that remain appear only during a fault.
+        // Those that remain appear only during a fault.
         assertThat(api.document.findValues("properties").stream()
                         .flatMap(properties -> properties.propertyNames().stream())
                         .filter(name -> !observedFieldNames.contains(name)))
-                .isSubsetOf("commit_deadline_ts", "lane");
+                .isSubsetOf(
+                        "commit_deadline_ts",
+                        "lane",
+                        "key",
+                        "state",
+                        "reason",
+                        "segment",
+                        "after_ts",
+                        "history_only",
+                        "older_row_count",
+                        "stopped_nodes");
     }
 
     @Test

@@ -211,7 +211,8 @@ public final class ControllerMember {
                 .setSnapshotRetentionMicros(
                         TimeUnit.MICROSECONDS.convert(config.settings().snapshotRetention()))
                 .setLogRetentionMicros(
-                        TimeUnit.MICROSECONDS.convert(config.settings().logRetention()))
+                        TimeUnit.MICROSECONDS.convert(config.settings().logRetention())
+                                + (state == null ? 0 : state.computeLogRetentionExtensionMicros()))
                 .setMaxPinnedLogBytes(config.settings().maxPinnedLogBytes())
                 .addAllMemberships(current.newMemberships)
                 .addAllNewLogShards(current.newLogShards);

@@ -40,6 +40,7 @@ public final class ControllerState {
     private final Catalog catalog;
     private final CutLog cutLog;
     private final ObjectLedger ledger;
+    private final MergeLineage lineage;
     private final Manifests manifests;
     private final Retention retention;
     private final Erasures erasures;
@@ -59,7 +60,8 @@ public final class ControllerState {
         catalog = new Catalog(snapshot);
         cutLog = new CutLog(snapshot);
         ledger = new ObjectLedger(snapshot);
-        manifests = new Manifests(snapshot, ledger);
+        lineage = new MergeLineage(snapshot);
+        manifests = new Manifests(snapshot, ledger, lineage);
         retention = new Retention(snapshot);
         erasures = new Erasures(snapshot);
         outcomes = new CommandOutcomes(snapshot);
@@ -132,6 +134,7 @@ public final class ControllerState {
         catalog.writeSnapshot(snapshot);
         cutLog.writeSnapshot(snapshot);
         ledger.writeSnapshot(snapshot);
+        lineage.writeSnapshot(snapshot);
         retention.writeSnapshot(snapshot);
         erasures.writeSnapshot(snapshot);
         outcomes.writeSnapshot(snapshot);
@@ -152,7 +155,13 @@ public final class ControllerState {
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));
         }
+        lineage.withholdRepairSources(garbage, manifests.listManifests(), request);
         return garbage.build();
+    }
+
+    /** Returns what the leader adds to {@code log_retention} in the next entry. */
+    public long computeLogRetentionExtensionMicros() {
+        return RepairLogRetention.computeExtensionMicros(latestCut.getTs(), manifests.computeMinimumFlushedTs());
     }
 
     public ClusterStatus buildStatus(List<ClusterStatus.Node> nodes, Settings settings) {
@@ -272,6 +281,14 @@ public final class ControllerState {
             case SET_PIN -> result.setPin(retention.setPin(command.getSetPin(), ts, cutLog.getTruncatedTs()));
             case CHANGE_TOPOLOGY ->
                 topology = TopologyChanges.applyChange(topology, command.getChangeTopology(), cutLog);
+            case REPORT_DAMAGE ->
+                manifests.updateManifests(
+                        manifest -> DamageRecords.applyReport(manifest, command.getReportDamage(), ts), ts, changes);
+            case ACCEPT_LOSS -> {
+                DamageRecords.checkLost(manifests.listManifests(), command.getAcceptLoss());
+                manifests.updateManifests(
+                        manifest -> DamageRecords.acceptLoss(manifest, command.getAcceptLoss()), ts, changes);
+            }
             case KIND_NOT_SET ->
                 throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The command's kind is missing or unknown");
         }
@@ -289,8 +306,11 @@ public final class ControllerState {
         long unpinnedTs = retention.holdChanges(
                 truncationLimitTs,
                 pinnedTs -> cutLog.measureBytes(pinnedTs, truncationLimitTs) > entry.getMaxPinnedLogBytes());
-        cutLog.truncateCuts(unpinnedTs);
-        catalog.expireDrops(unpinnedTs);
+        if (!RepairLogRetention.isLogHeld(manifests.listManifests(), ts)) {
+            cutLog.truncateCuts(unpinnedTs);
+            catalog.expireDrops(unpinnedTs);
+            lineage.expireRecords(truncationLimitTs);
+        }
     }
 
     private ViewUpdate buildUpdate(ViewUpdate.Builder update) {

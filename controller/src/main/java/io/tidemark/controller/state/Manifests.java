@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,14 +19,16 @@ final class Manifests {
             Comparator.comparing(Manifests::isHistory).thenComparingLong(SegmentInfo::getAfterTs);
 
     private final ObjectLedger ledger;
+    private final MergeLineage lineage;
     private final List<PartitionManifest> manifests;
     private long version;
     private long mergeCount;
     /** A lower bound on every {@code expires_ts}, so that most cuts scan no segments. */
     private long nextExpiryTs;
 
-    Manifests(StateSnapshot snapshot, ObjectLedger ledger) {
+    Manifests(StateSnapshot snapshot, ObjectLedger ledger, MergeLineage lineage) {
         this.ledger = ledger;
+        this.lineage = lineage;
         manifests = new ArrayList<>(snapshot.getView().getManifestsList());
         version = snapshot.getView().getCut().getManifestVersion();
         mergeCount = snapshot.getMergeCount();
@@ -66,8 +69,19 @@ final class Manifests {
             mergeCount++;
         }
         newSegments.forEach(this::trackExpiry);
-        replaceManifest(edited, ts, changes);
+        lineage.recordEdit(edit, manifest, ts);
+        replaceManifest(DamageRecords.applyHorizons(edited, edit, ts), ts, changes);
         return true;
+    }
+
+    /** Applies {@code update}, which adds no segment, to every manifest. */
+    void updateManifests(UnaryOperator<PartitionManifest> update, long ts, ViewUpdate.Builder changes) {
+        for (PartitionManifest manifest : listManifests()) {
+            PartitionManifest updated = update.apply(manifest);
+            if (!updated.equals(manifest)) {
+                replaceManifest(updated, ts, changes);
+            }
+        }
     }
 
     void expireHistorySegments(long gcHorizonTs, long ts, ViewUpdate.Builder changes) {
@@ -125,9 +139,10 @@ final class Manifests {
     private void replaceManifest(PartitionManifest edited, long ts, ViewUpdate.Builder changes) {
         List<SegmentInfo> previousSegments =
                 manifests.get(edited.getPartition()).getSegmentsList();
-        PartitionManifest manifest = previousSegments.equals(edited.getSegmentsList())
-                ? edited
-                : edited.toBuilder().setVersion(++version).build();
+        PartitionManifest manifest = DamageRecords.removeObsoleteRecords(
+                previousSegments.equals(edited.getSegmentsList())
+                        ? edited
+                        : edited.toBuilder().setVersion(++version).build());
         previousSegments.stream()
                 .filter(segment -> !edited.getSegmentsList().contains(segment))
                 .forEach(segment -> ledger.retireSegment(segment, ts));

@@ -148,6 +148,10 @@ final class RowsFileWriter {
         return minEndTs;
     }
 
+    NativeLongList getCollectionIds() {
+        return collectionIds;
+    }
+
     long getMaxEndTs() {
         return maxEndTs;
     }

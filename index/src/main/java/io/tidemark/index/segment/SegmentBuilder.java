@@ -2,6 +2,7 @@ package io.tidemark.index.segment;
 
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
@@ -9,12 +10,14 @@ import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IOUtils;
 
 /** Writes the files of one segment. Closing it before {@link #keepFiles()} deletes them. */
 final class SegmentBuilder implements AutoCloseable {
     private static final int COLLECTION_SAMPLE_COUNT = 16;
+    private static final int MAX_LISTED_COLLECTION_COUNT = 128;
 
     private final Path directory;
     private final String name;
@@ -54,6 +57,12 @@ final class SegmentBuilder implements AutoCloseable {
                 .setKeyCount(rowsWriter.getKeyCount())
                 .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION));
         rowsOutput.close();
+        NativeLongList collectionIds = rowsWriter.getCollectionIds();
+        if (collectionIds.size() <= MAX_LISTED_COLLECTION_COUNT) {
+            IntStream.range(0, collectionIds.size())
+                    .mapToLong(collectionIds::get)
+                    .forEach(info::addCollectionIds);
+        }
         if (info.getRowCount() > 0) {
             Rows rows = new SegmentRows(SegmentFiles.mapRowsBody(directory, info.build(), arena), 0, arena);
             for (int sample = 0; sample < COLLECTION_SAMPLE_COUNT; sample++) {

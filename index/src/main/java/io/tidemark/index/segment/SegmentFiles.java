@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.Columns;
@@ -11,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -25,7 +27,7 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /** Names, writes, maps and verifies segment files: a 64-byte header, a body and a CRC-32 footer. */
 public final class SegmentFiles {
-    static final String ROWS_EXTENSION = "rows";
+    static final String ROWS_EXTENSION = SegmentObject.ROWS_EXTENSION;
 
     private static final int HEADER_BYTES = 64;
     private static final int CRC32_ALGORITHM_ID = 0;
@@ -76,9 +78,16 @@ public final class SegmentFiles {
      * @param chunkListener gets the size of each chunk that was read, and may block
      */
     public static void verifyFile(Path path, SegmentFile file, IntConsumer chunkListener) throws IOException {
-        try (FileChannel channel = FileChannel.open(path);
-                Arena arena = Arena.ofConfined()) {
+        try (FileChannel channel = FileChannel.open(path)) {
             checkSize(path, channel, file);
+            verifyContent(path, channel, file, chunkListener);
+        }
+    }
+
+    /** As {@link #verifyFile}, for the content of {@code channel}; {@code path} only names it in an exception. */
+    public static void verifyContent(
+            Path path, ReadableByteChannel channel, SegmentFile file, IntConsumer chunkListener) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
             long length = file.getSizeBytes() - Long.BYTES;
             ByteBuffer chunk = arena.allocate(Math.min(CHECKSUM_CHUNK_BYTES, file.getSizeBytes()))
                     .asByteBuffer();
@@ -94,22 +103,25 @@ public final class SegmentFiles {
                         "computed checksum " + crc.getValue() + ", footer " + stored + ", expected "
                                 + file.getChecksum());
             }
+            if (channel.read(chunk.clear()) >= 0) {
+                throw new CorruptSegmentException(path, "it is longer than " + file.getSizeBytes() + " bytes");
+            }
         }
     }
 
-    private static ByteBuffer readChunk(Path path, FileChannel channel, ByteBuffer chunk, int sizeBytes)
+    private static ByteBuffer readChunk(Path path, ReadableByteChannel channel, ByteBuffer chunk, int sizeBytes)
             throws IOException {
         chunk.clear().limit(sizeBytes);
         while (chunk.hasRemaining()) {
             if (channel.read(chunk) < 0) {
-                throw new CorruptSegmentException(path, "it was truncated while it was read");
+                throw new CorruptSegmentException(path, "it is truncated");
             }
         }
         return chunk.flip();
     }
 
     static String getFileName(String segmentName, String extension) {
-        return segmentName + "." + extension;
+        return SegmentObject.formatKey(segmentName, extension);
     }
 
     /** Opens a new file at the start of its body. Nothing is fsynced: a local file is only a cache. */

@@ -1,11 +1,18 @@
 package io.tidemark.indexer.fake;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.index.partition.PartitionOptions;
+import io.tidemark.index.partition.PartitionSnapshot;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.Settings;
 import java.io.IOException;
@@ -16,14 +23,17 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,8 +55,12 @@ public final class FakeCluster {
     private final Random random = new Random(1);
 
     public FakeCluster(Path directory, int partitionCount) throws IOException {
+        this(directory, log -> new FakeController(log, partitionCount));
+    }
+
+    public FakeCluster(Path directory, Function<FakeLog, FakeController> controllerFactory) throws IOException {
         this.directory = directory;
-        this.controller = new FakeController(log, partitionCount);
+        this.controller = controllerFactory.apply(log);
         this.store = new FaultyStore(directory.resolve("store"));
     }
 
@@ -63,7 +77,8 @@ public final class FakeCluster {
                     List.of(),
                     directory.resolve("store").toString(),
                     controller.getPartitionCount(),
-                    Settings.parseOverrides(Map.of("flush_interval", "100ms", "max_delta_row_count", "500")));
+                    Settings.parseOverrides(Map.of(
+                            "flush_interval", "100ms", "scrub_interval", "200ms", "max_delta_row_count", "500")));
         }
     }
 
@@ -136,6 +151,34 @@ public final class FakeCluster {
             }
         }
         return List.copyOf(documents.values());
+    }
+
+    /** Checks that the store's segments give the expected documents at old and new snapshots. */
+    public void verifySnapshots() throws IOException {
+        long latestTs = log.getLatestTs();
+        for (long snapshotTs : List.of(latestTs / 3, latestTs / 2, latestTs)) {
+            List<StoredDocument> documents = new ArrayList<>();
+            for (int partition : listPartitions()) {
+                documents.addAll(readDocuments(partition, snapshotTs));
+            }
+            assertThat(documents).containsExactlyInAnyOrderElementsOf(listDocuments(snapshotTs));
+        }
+    }
+
+    /** Reads the documents that the store's segments have, by id ascending. */
+    public List<StoredDocument> readDocuments(int partition, long snapshotTs) throws IOException {
+        PartitionOptions options = new PartitionOptions(
+                List.of(StoredTextComponent.INSTANCE), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, 1);
+        try (PartitionIndex index =
+                new PartitionIndex(directory.resolve("store"), directory.resolve("runs"), options)) {
+            index.installManifest(controller.getManifest(partition));
+            try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
+                return IntStream.range(0, DOCUMENT_COUNT)
+                        .mapToObj(number -> snapshot.fetchDocument(COLLECTION_ID, getId(number)))
+                        .filter(Objects::nonNull)
+                        .toList();
+            }
+        }
     }
 
     public void waitUntilFlushed() throws Exception {

@@ -37,9 +37,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Keeps manifests and attempts in memory. A segment that leaves a manifest is garbage at once. */
-public final class FakeController implements ControllerClient, ClusterView {
+public class FakeController implements ControllerClient, ClusterView {
     public final List<Command> commands = new CopyOnWriteArrayList<>();
     /** This many edit commands are applied, but their replies are lost. */
     public final AtomicInteger lostReplyCount = new AtomicInteger();
@@ -58,7 +59,7 @@ public final class FakeController implements ControllerClient, ClusterView {
     private long nextAttemptId = 1;
     private long manifestVersion;
 
-    FakeController(FakeLog log, int partitionCount) {
+    protected FakeController(FakeLog log, int partitionCount) {
         this.log = log;
         for (int partition = 0; partition < partitionCount; partition++) {
             manifests.add(PartitionManifest.newBuilder().setPartition(partition).build());
@@ -80,7 +81,8 @@ public final class FakeController implements ControllerClient, ClusterView {
     }
 
     public List<SegmentInfo> listSegments() {
-        return manifests.stream()
+        return IntStream.range(0, getPartitionCount())
+                .mapToObj(this::getManifest)
                 .flatMap(manifest -> manifest.getSegmentsList().stream())
                 .toList();
     }

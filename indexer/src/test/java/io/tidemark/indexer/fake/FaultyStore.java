@@ -18,6 +18,10 @@ public final class FaultyStore implements ObjectStore {
     public final AtomicInteger failureCount = new AtomicInteger();
     public volatile Set<String> undeletableKeys = Set.of();
     public volatile boolean isAbortFailing;
+    /** This many uploads have a bit flipped in a source file first. */
+    public final AtomicInteger corruptUploadCount = new AtomicInteger();
+
+    public volatile boolean isStreamingFailing;
     public volatile boolean isUploadFailing;
     public volatile boolean isDownloadFailing;
 
@@ -29,6 +33,9 @@ public final class FaultyStore implements ObjectStore {
 
     @Override
     public void putObjects(Map<String, Path> sourceByKey) throws IOException {
+        if (!sourceByKey.isEmpty() && corruptUploadCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+            FakeCluster.corruptFile(sourceByKey.values().iterator().next());
+        }
         delegate.putObjects(sourceByKey);
         injectFailure(isUploadFailing && sourceByKey.keySet().stream().noneMatch(key -> key.startsWith("catalog-")));
     }
@@ -64,7 +71,7 @@ public final class FaultyStore implements ObjectStore {
 
     @Override
     public InputStream openObject(String key) throws IOException {
-        injectFailure(isDownloadFailing);
+        injectFailure(isStreamingFailing);
         return delegate.openObject(key);
     }
 

@@ -21,8 +21,11 @@ final class DeltaCheckpoint {
 
     private final int partition;
     private final ClusterView view;
+    private final long lossTs;
 
-    DeltaCheckpoint(int partition, ClusterView view) {
+    /** @param lossTs that of the manifest against which the runs' patches and versions are resolved */
+    DeltaCheckpoint(int partition, ClusterView view, long lossTs) {
+        this.lossTs = lossTs;
         this.partition = partition;
         this.view = view;
     }
@@ -33,6 +36,7 @@ final class DeltaCheckpoint {
                 .setPartition(partition)
                 .setVersion(view.getLatestCut().getTs())
                 .setFlushedTs(flushedTs)
+                .setLossTs(lossTs)
                 .addAllSegments(runs)
                 .build()
                 .toByteArray();
@@ -59,6 +63,9 @@ final class DeltaCheckpoint {
         if (checkpoint.getFlushedTs() > flushedTs
                 || checkpoint.getVersion() > view.getLatestCut().getTs()) {
             throw new IOException(file + " is newer than this node's view of the cluster");
+        }
+        if (checkpoint.getLossTs() != lossTs) {
+            throw new IOException(file + " precedes the loss that was applied at " + lossTs);
         }
         return checkpoint.getSegmentsList();
     }

@@ -1,6 +1,7 @@
 package io.tidemark.reader.replica;
 
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
@@ -8,16 +9,17 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.CorruptSegmentException;
+import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.platform.CpuBudget;
-import io.tidemark.storage.ObjectCache;
-import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -35,10 +37,12 @@ final class Replica {
     private final int partition;
     private final ClusterView view;
     private final PartitionOptions options;
-    private final ObjectCache cache;
+    private final VerifiedStore store;
+    private final Path segmentDirectory;
     private final PartitionIndex index;
     private final DeltaCheckpoint checkpoint;
     private final long catchUpTs;
+    private final long lossTs;
     /** Holds the runs of the previous process, until they are restored. */
     private volatile @Nullable Path previousRunDirectory;
 
@@ -55,7 +59,7 @@ final class Replica {
     Replica(
             int partition,
             ClusterView view,
-            ObjectStore store,
+            VerifiedStore store,
             PartitionOptions options,
             Path segmentDirectory,
             Path runDirectory,
@@ -63,15 +67,19 @@ final class Replica {
             throws IOException {
         this.partition = partition;
         this.view = view;
-        this.options = options;
-        this.cache = new ObjectCache(store, segmentDirectory);
+        this.options = options.withRetention(() -> new Retention(
+                Math.max(view.getGcHorizonTs(), view.getManifest(partition).getGcHorizonTs()),
+                view::isCollectionDropped));
+        this.store = store;
+        this.segmentDirectory = segmentDirectory;
+        this.lossTs = view.getManifest(partition).getLossTs();
         this.previousRunDirectory = previousRunDirectory;
-        DeltaCheckpoint checkpoint = new DeltaCheckpoint(partition, view);
+        DeltaCheckpoint checkpoint = new DeltaCheckpoint(partition, view, lossTs);
         this.checkpoint = checkpoint;
         this.index = new PartitionIndex(
                 segmentDirectory,
                 runDirectory,
-                options,
+                this.options,
                 (flushedTs, runs) -> checkpoint.writeRuns(runDirectory, flushedTs, runs));
         this.catchUpTs = view.getLatestCut().getTs();
     }
@@ -90,7 +98,12 @@ final class Replica {
     }
 
     private boolean isLoaded() {
-        return installedVersion != NOT_LOADED && !isRetired;
+        return installedVersion != NOT_LOADED && !isRetired && !precedesLoss();
+    }
+
+    /** Returns true if the index may have documents that an accepted loss has removed from the partition. */
+    boolean precedesLoss() {
+        return view.getManifest(partition).getLossTs() != lossTs;
     }
 
     /** A replica behind the truncated log waits for a manifest, which moves it forward. */
@@ -212,24 +225,25 @@ final class Replica {
     }
 
     private void installManifest(PartitionManifest manifest, boolean isPaced) throws IOException {
-        Set<String> keys = new LinkedHashSet<>();
+        Map<String, SegmentObject> objectsByKey = new LinkedHashMap<>();
         for (SegmentInfo segment : manifest.getSegmentsList()) {
             for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, options.components())) {
-                keys.add(SegmentFiles.getFileName(segment, file));
+                objectsByKey.put(
+                        SegmentFiles.getFileName(segment, file), new SegmentObject(partition, segment.getName(), file));
             }
         }
         // Deleting first frees a full disk of abandoned downloads. Installed segments stay mapped.
-        cache.retainObjects(keys::contains);
+        store.getCache(segmentDirectory).retainObjects(objectsByKey::containsKey);
         Set<Path> corruptFiles = new HashSet<>();
         while (!isRetired) {
             if (isPaced) {
                 // Only the download waits for the budget, because the installation holds the partition's locks.
                 new CpuBudget().callTask(() -> {
-                    fetchObjects(keys);
+                    fetchObjects(objectsByKey.values());
                     return true;
                 });
             } else {
-                fetchObjects(keys);
+                fetchObjects(objectsByKey.values());
             }
             try {
                 index.installManifest(manifest);
@@ -245,9 +259,9 @@ final class Replica {
         }
     }
 
-    private void fetchObjects(Set<String> keys) throws IOException {
-        for (String key : keys) {
-            cache.fetchObject(key, isServing());
+    private void fetchObjects(Iterable<SegmentObject> objects) throws IOException {
+        for (SegmentObject object : objects) {
+            store.fetchObject(object, segmentDirectory, isServing());
         }
     }
 

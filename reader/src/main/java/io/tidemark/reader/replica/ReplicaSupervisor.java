@@ -6,12 +6,15 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.integrity.CacheUploader;
+import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.platform.BackgroundThreads;
@@ -55,7 +58,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final Role role;
     private final ReplicaSet replicas;
     private final ClusterView view;
-    private final ObjectStore store;
+    private final VerifiedStore store;
+    private final CacheUploader uploader;
     private final LogFeeds feeds;
     private final Path segmentDirectory;
     private final Path runDirectory;
@@ -101,7 +105,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             Role role,
             List<IndexComponent<?>> components,
             ReplicaSet replicas,
-            ClusterView view,
+            ControllerClient controller,
             LogClient log,
             ObjectStore store,
             Runnable progressListener)
@@ -109,14 +113,20 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.nodeName = config.name();
         this.role = role;
         this.replicas = replicas;
+        ClusterView view = controller.getView();
         this.view = view;
-        this.store = store;
+        this.store = new VerifiedStore(store, controller);
         Path directory = config.dataDirectory().resolve(role.getWireName());
         this.restartPacer = new RestartPacer(Files.exists(directory), new CpuBudget()::runStep);
         this.feeds = new LogFeeds(log, view, bulkPool, restartPacer, progressListener);
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
         this.erasureTracker = new CacheErasureTracker(
                 directory, view, replicas, () -> Assignments.getPartitions(view, config.name(), role));
+        this.uploader = new CacheUploader(
+                this.store,
+                controller,
+                segmentDirectory,
+                () -> Assignments.getPartitions(view, config.name(), role).stream());
         this.runDirectory = directory.resolve("runs");
         this.previousRunDirectory = directory.resolve("previous-runs");
         IOUtils.rm(previousRunDirectory);
@@ -161,6 +171,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         sealExecutor.prestartAllCoreThreads();
         thread.start();
         erasureLoop.repeatTask(erasureTracker, TimeUnit.MICROSECONDS.convert(ERASURE_CHECK_INTERVAL));
+        uploader.start();
         long pauseMillis = Scrubber.PAUSE.toMillis();
         var _ = scrubExecutor.scheduleWithFixedDelay(
                 new Scrubber(replicas), pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
@@ -187,7 +198,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         int headOperationLimit = Ints.saturatedCast(
                 Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HEAD_OPERATION / Math.max(1, assigned.cardinality()));
         for (Replica replica : replicas.getReplicas()) {
-            if (!assigned.get(replica.getPartition())) {
+            if (!assigned.get(replica.getPartition()) || replica.precedesLoss()) {
                 replica.retire();
             }
             if (replica.canClose()) {
@@ -256,6 +267,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        uploader.close();
         wakeups.release();
         Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
         for (ExecutorService executor : List.of(

@@ -1,0 +1,75 @@
+package io.tidemark.broker.json;
+
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.DamagedObject;
+import io.tidemark.api.proto.SegmentInfo;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes damaged objects, and what the loss of their segments covers. */
+public final class DamageWriter {
+    private DamageWriter() {}
+
+    static void writeDamagedObjects(JsonGenerator json, ClusterView view) {
+        json.writeArrayPropertyStart("damaged_objects");
+        for (DamagedSegment segment : DamagedSegment.listSegments(view)) {
+            for (DamagedObject object : segment.damage().getObjectsList()) {
+                json.writeStartObject();
+                json.writeStringProperty("key", object.getKey());
+                json.writeNumberProperty("partition", segment.partition());
+                writeState(json, segment);
+                json.writeStringProperty("reason", object.getReason());
+                json.writeEndObject();
+            }
+        }
+        json.writeEndArray();
+    }
+
+    public static JsonBody describeLosses(List<DamagedSegment> segments, ClusterView view, ClusterStatus status) {
+        Set<String> liveNodes = status.getNodesList().stream()
+                .filter(ClusterStatus.Node::getIsAlive)
+                .map(node -> node.getReport().getNode().getName())
+                .collect(Collectors.toSet());
+        return json -> Responses.writeObjects(json, "losses", segments, segment -> {
+            SegmentInfo info = segment.info();
+            json.writeStringProperty("segment", info.getName());
+            json.writeNumberProperty("partition", segment.partition());
+            writeState(json, segment);
+            json.writeNumberProperty("after_ts", info.getAfterTs());
+            json.writeNumberProperty("through_ts", info.getThroughTs());
+            json.writeNumberProperty("row_count", info.getRowCount());
+            json.writeBooleanProperty("history_only", segment.isHistory());
+            json.writeNumberProperty(
+                    "older_row_count",
+                    segment.listUnresolvedSegments(view.getManifest(segment.partition())).stream()
+                            .mapToLong(SegmentInfo::getRowCount)
+                            .sum());
+            writeNames(json, "collections", segment.streamCollections(view).map(Collection::getName));
+            writeNames(
+                    json,
+                    "stopped_nodes",
+                    view.getAssignments().stream()
+                            .filter(assignment -> assignment.getPartitionsList().contains(segment.partition()))
+                            .map(assignment -> assignment.getNode().getName())
+                            .filter(name -> !liveNodes.contains(name))
+                            .distinct());
+        });
+    }
+
+    private static void writeState(JsonGenerator json, DamagedSegment segment) {
+        json.writeStringProperty("state", segment.damage().getState().name().toLowerCase(Locale.ROOT));
+    }
+
+    private static void writeNames(JsonGenerator json, String fieldName, Stream<String> names) {
+        json.writeArrayPropertyStart(fieldName);
+        names.forEachOrdered(json::writeString);
+        json.writeEndArray();
+    }
+}

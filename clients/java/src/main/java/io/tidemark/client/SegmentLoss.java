@@ -1,0 +1,31 @@
+package io.tidemark.client;
+
+import java.util.List;
+
+/**
+ * A segment that cannot be repaired, which holds one partition's writes in {@code (afterTs, throughTs]}.
+ *
+ * @param historyOnly whether only past snapshots have its rows
+ * @param olderRowCount an upper bound on the older rows of which it is unknown whether the segment deleted or replaced them
+ * @param stoppedNodes the partition's readers and indexer that are down, and may have a copy
+ */
+public record SegmentLoss(
+        String segment,
+        int partition,
+        long afterTs,
+        long throughTs,
+        long rowCount,
+        boolean historyOnly,
+        long olderRowCount,
+        List<String> collections,
+        List<String> stoppedNodes) {
+    /** What becomes of the rows that {@link #olderRowCount} counts. */
+    public enum OlderDocuments {
+        /** No deleted or replaced document reappears, but intact ones are deleted too. */
+        DELETE,
+        /** Documents that the segment deleted or replaced reappear in their older version. */
+        KEEP
+    }
+
+    record Listing(List<SegmentLoss> losses) {}
+}

@@ -1,0 +1,239 @@
+package io.tidemark.clustertests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.DenseVector;
+import io.tidemark.client.Document;
+import io.tidemark.client.Hit;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.WriteRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The manual's procedure for a damaged object store, on segments that have left the log. */
+class DamagedStoreTest {
+    private static final String COLLECTION = "articles";
+    private static final SearchRequest SEARCH = SearchRequest.of("refund w3")
+            .withVector(DenseVector.of(1, 2))
+            .withExact(true)
+            .withLimit(50);
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path directory;
+
+    private static ManagedCluster cluster;
+    private static TidemarkClient client;
+    private static List<Hit> expectedHits;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = ManagedCluster.start(
+                TestLauncher.writeScript(directory),
+                directory.resolve("cluster"),
+                List.of(
+                        "--partitions=1",
+                        "--replicas=1",
+                        "--set=flush_interval=200ms",
+                        "--set=log_retention=500ms",
+                        "--set=scrub_interval=500ms"),
+                List.of());
+        client = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+        client.createCollection(
+                COLLECTION,
+                CollectionSettings.DEFAULT.withAnalyzer(Analyzer.ENGLISH).withVectorDimensions(2));
+        writeAndTruncate(
+                COLLECTION,
+                WriteRequest.ofUpserts(IntStream.range(0, 4000)
+                        .mapToObj(index -> new Document(
+                                        "a" + index, "Refunds w" + index % 7, Map.of("index", (long) index))
+                                .withVector(DenseVector.of(index, 100)))
+                        .toList()));
+        expectedHits = client.search(COLLECTION, SEARCH).hits();
+        assertThat(expectedHits).hasSize(50);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void aStoppedAndDrainedReaderRepairsFromTheLastCopy() throws IOException {
+        String reader = "keyword-reader-0";
+        waitUntilAsserted(() -> assertThat(listFiles(getReaderCache(reader), "*.text"))
+                .containsExactlyInAnyOrderElementsOf(listFiles(getIndexerCache(), "*.text")));
+        cluster.killNode(reader);
+        deleteFiles(List.of(getIndexerCache(), getStore()), "*.text");
+        cluster.addNode("keyword-reader");
+        client.setNodeDraining(reader, true);
+        waitUntilAsserted(() -> assertThat(runAcceptLoss().requireSuccess())
+                .contains("Stopped nodes that may have a copy: " + reader, "Nothing was changed"));
+
+        cluster.restartNode(reader);
+        waitUntilRepaired();
+        cluster.killNode(reader);
+        assertThat(client.search(COLLECTION, SEARCH).hits()).isEqualTo(expectedHits);
+    }
+
+    @Test
+    void rebuildsIndexFilesWithoutAnyCopy() throws IOException {
+        deleteAllCopies("*.{keyword,vec}");
+        waitUntilAsserted(() -> assertThat(getDamagedObjects()).isNotEmpty());
+        waitUntilRepaired();
+
+        for (String lane : List.of("keyword", "vector")) {
+            String reader = client.getStatusJson()
+                    .at("/partitions/0/" + lane + "_readers")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .filter(cluster::isAlive)
+                    .findFirst()
+                    .orElseThrow();
+            cluster.restartNode(reader);
+        }
+        waitUntilAsserted(
+                () -> assertThat(client.search(COLLECTION, SEARCH).hits()).isEqualTo(expectedHits));
+    }
+
+    @Test
+    void anAcceptedLossRevivesNoDocumentAndSparesOtherCollections() throws IOException {
+        WriteRequest upserts = WriteRequest.ofUpserts(IntStream.range(0, 400)
+                .mapToObj(index -> new Document("t" + index, "ticket").withVersion(1L))
+                .toList());
+        client.createCollection("tickets");
+        long loadTs = writeAndTruncate("tickets", upserts);
+        List<String> olderKeys = listFiles(getStore(), "*.rows");
+        writeAndTruncate("tickets", WriteRequest.ofDeletes(List.of("t0")));
+        String key = listFiles(getStore(), "*.rows").stream()
+                .filter(name -> !olderKeys.contains(name))
+                .findFirst()
+                .orElseThrow();
+        waitUntilAsserted(() -> assertThat(client.getStatus().deltaRowCount()).isZero());
+        deleteAllCopies(key);
+
+        waitUntilAsserted(() -> assertThat(getDamagedObjects().toString()).contains(key, "\"lost\"", "it is missing"));
+        try (InputStream metrics =
+                cluster.getBrokers().getFirst().resolve("/metrics").toURL().openStream()) {
+            assertThat(metrics)
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("tidemark_damaged_objects 1", "tidemark_lost_segments 1");
+        }
+        assertThat(runAcceptLoss().requireSuccess()).contains("Collections: tickets\n", "replaced: up to 400\n");
+        assertThat(runAcceptLoss("--all").errors()).contains("--older-documents");
+        assertThat(runAcceptLoss("a9-p0-9").errors()).contains("'a9-p0-9' is not lost");
+        assertThatThrownBy(() -> client.acceptLoss(List.of(key.replace(".rows", "")), null))
+                .hasMessageContaining("'older_documents' is required");
+        assertThat(client.getCollection("tickets").documentCount()).isEqualTo(399);
+
+        runAcceptLoss("--all", "--older-documents=delete").requireSuccess();
+        waitUntilRepaired();
+        waitUntilAsserted(() ->
+                assertThat(client.getCollection("tickets").documentCount()).isZero());
+        assertThat(client.search(COLLECTION, SEARCH).hits()).isEqualTo(expectedHits);
+        assertThatThrownBy(() ->
+                        client.search("tickets", SearchRequest.of("ticket").withSnapshotTs(loadTs)))
+                .isInstanceOfSatisfying(
+                        TidemarkClientException.class,
+                        e -> assertThat(e.getCode()).isEqualTo("snapshot_expired"));
+        client.write("tickets", upserts);
+        waitUntilAsserted(() ->
+                assertThat(client.getCollection("tickets").documentCount()).isEqualTo(400));
+    }
+
+    private static long writeAndTruncate(String collection, WriteRequest request) {
+        long commitTs = client.write(collection, request.withTimeoutMs(30_000));
+        waitUntilAsserted(() -> assertThatThrownBy(() -> client.getChanges(collection, commitTs - 1, 1))
+                .isInstanceOfSatisfying(
+                        TidemarkClientException.class,
+                        e -> assertThat(e.getCode()).isEqualTo("snapshot_expired")));
+        return commitTs;
+    }
+
+    private static CommandResult runAcceptLoss(String... arguments) {
+        return CommandResult.runCommand(cluster.getBrokers().getFirst(), "accept-loss", arguments);
+    }
+
+    private static JsonNode getDamagedObjects() {
+        return client.getStatusJson().get("damaged_objects");
+    }
+
+    private static void waitUntilRepaired() {
+        waitUntilAsserted(() -> assertThat(getDamagedObjects()).isEmpty());
+    }
+
+    private static void waitUntilAsserted(ThrowingRunnable assertion) {
+        await().atMost(Duration.ofMinutes(2))
+                .ignoreException(TidemarkClientException.class)
+                .untilAsserted(assertion);
+    }
+
+    /** Readers keep serving a deleted file from its mapping. */
+    private static void deleteAllCopies(String glob) throws IOException {
+        List<Path> directories = new ArrayList<>();
+        for (String role : List.of("keyword-reader", "vector-reader")) {
+            cluster.listNodeNames(role).stream()
+                    .filter(cluster::isAlive)
+                    .map(DamagedStoreTest::getReaderCache)
+                    .forEach(directories::add);
+        }
+        directories.addAll(List.of(getIndexerCache(), getStore()));
+        deleteFiles(directories, glob);
+    }
+
+    private static void deleteFiles(List<Path> directories, String glob) throws IOException {
+        for (Path parent : directories) {
+            for (String name : listFiles(parent, glob)) {
+                Files.deleteIfExists(parent.resolve(name));
+            }
+        }
+    }
+
+    private static List<String> listFiles(Path parent, String glob) throws IOException {
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(parent, glob)) {
+            files.forEach(file -> names.add(file.getFileName().toString()));
+        }
+        return names;
+    }
+
+    private static Path getStore() {
+        return cluster.getDirectory().resolve("objects");
+    }
+
+    private static Path getIndexerCache() {
+        return Path.of(cluster.getNode("indexer-0").dataDirectory(), "indexer", "0");
+    }
+
+    private static Path getReaderCache(String name) {
+        return Path.of(
+                cluster.getNode(name).dataDirectory(),
+                cluster.getNode(name).roles().getFirst(),
+                "segments",
+                "0");
+    }
+}

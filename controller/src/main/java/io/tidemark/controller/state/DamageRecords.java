@@ -1,0 +1,119 @@
+package io.tidemark.controller.state;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.AcceptLoss;
+import io.tidemark.api.proto.DamagedObject;
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.ReportDamage;
+import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The transitions of a manifest's damage records: REPAIRING to LOST by an indexer's report, LOST to LOSS_ACCEPTED by an
+ * operator, and back to REPAIRING when another object is damaged, because an acceptance covers only what was listed. A
+ * record is removed with its last damaged object or with its segment.
+ */
+final class DamageRecords {
+    private DamageRecords() {}
+
+    static PartitionManifest applyReport(PartitionManifest manifest, ReportDamage report, long ts) {
+        if (manifest.getPartition() != report.getPartition()) {
+            return manifest;
+        }
+        PartitionManifest.Builder updated = manifest.toBuilder().clearDamage();
+        for (SegmentInfo segment : manifest.getSegmentsList()) {
+            SegmentDamage previous = manifest.getDamageList().stream()
+                    .filter(damage -> damage.getSegmentName().equals(segment.getName()))
+                    .findFirst()
+                    .orElseGet(() -> SegmentDamage.newBuilder()
+                            .setSegmentName(segment.getName())
+                            .setDetectedTs(ts)
+                            .build());
+            List<DamagedObject> objects = mergeObjects(segment, previous, report);
+            long newCount = objects.stream()
+                    .filter(object -> !previous.getObjectsList().contains(object))
+                    .count();
+            SegmentDamage.Builder damage = previous.toBuilder().clearObjects().addAllObjects(objects);
+            if (newCount > 0) {
+                damage.clearState().clearKeepsOlderDocuments();
+                updated.setDetectedDamageCount(updated.getDetectedDamageCount() + newCount);
+            } else if (previous.getState() == SegmentDamage.State.REPAIRING
+                    && report.getLostSegmentsList().contains(segment.getName())) {
+                damage.setState(SegmentDamage.State.LOST);
+            }
+            if (!objects.isEmpty()) {
+                updated.addDamage(damage);
+            }
+        }
+        return updated.build();
+    }
+
+    private static List<DamagedObject> mergeObjects(SegmentInfo segment, SegmentDamage previous, ReportDamage report) {
+        return segment.getFilesList().stream()
+                .map(SegmentFile::getExtension)
+                .map(extension -> SegmentObject.formatKey(segment.getName(), extension))
+                .filter(key -> !report.getValidKeysList().contains(key))
+                .flatMap(
+                        key -> findObject(previous.getObjectsList(), key)
+                                .or(() -> findObject(report.getDamagedObjectsList(), key))
+                                .stream())
+                .toList();
+    }
+
+    private static Optional<DamagedObject> findObject(List<DamagedObject> objects, String key) {
+        return objects.stream().filter(object -> object.getKey().equals(key)).findFirst();
+    }
+
+    static void checkLost(List<PartitionManifest> manifests, AcceptLoss command) {
+        Set<String> lostNames = manifests.stream()
+                .flatMap(manifest -> DamagedSegment.listSegments(manifest).stream())
+                .filter(DamagedSegment::isLost)
+                .map(segment -> segment.info().getName())
+                .collect(Collectors.toSet());
+        for (String name : command.getSegmentNamesList()) {
+            if (!lostNames.contains(name)) {
+                throw new TidemarkException(
+                        ErrorCode.INVALID_REQUEST,
+                        "Segment '" + name + "' is not lost, so no loss was accepted; list the lost segments again");
+            }
+        }
+    }
+
+    /** The first acceptance decides, because an indexer may already be applying it. */
+    static PartitionManifest acceptLoss(PartitionManifest manifest, AcceptLoss command) {
+        PartitionManifest.Builder updated = manifest.toBuilder();
+        for (SegmentDamage.Builder damage : updated.getDamageBuilderList()) {
+            if (damage.getState() == SegmentDamage.State.LOST
+                    && command.getSegmentNamesList().contains(damage.getSegmentName())) {
+                damage.setState(SegmentDamage.State.LOSS_ACCEPTED)
+                        .setKeepsOlderDocuments(command.getKeepsOlderDocuments());
+            }
+        }
+        return updated.build();
+    }
+
+    static PartitionManifest applyHorizons(PartitionManifest manifest, ManifestEdit edit, long ts) {
+        return manifest.toBuilder()
+                .setGcHorizonTs(edit.getIsLoss() ? ts : Math.max(manifest.getGcHorizonTs(), edit.getGcHorizonTs()))
+                .setLossTs(edit.getIsLoss() ? ts : manifest.getLossTs())
+                .build();
+    }
+
+    static PartitionManifest removeObsoleteRecords(PartitionManifest manifest) {
+        return manifest.toBuilder()
+                .clearDamage()
+                .addAllDamage(DamagedSegment.listSegments(manifest).stream()
+                        .map(DamagedSegment::damage)
+                        .toList())
+                .build();
+    }
+}

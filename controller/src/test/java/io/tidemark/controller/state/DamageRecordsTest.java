@@ -1,0 +1,158 @@
+package io.tidemark.controller.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.AcceptLoss;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.DamagedObject;
+import io.tidemark.api.proto.Garbage;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.ReportDamage;
+import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.api.proto.ShardReport;
+import io.tidemark.controller.ControllerFixtures;
+import io.tidemark.controller.proto.CommandId;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.Genesis;
+import io.tidemark.controller.proto.IdentifiedCommand;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.Request;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One record is flushed to a1-input and merged into a1-output. Every entry is applied to a restored snapshot. */
+class DamageRecordsTest {
+    private static final long LOG_RETENTION_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+    private ControllerState state = ControllerState.createCluster(
+            Genesis.newBuilder().setPartitionCount(1).build());
+    private long clockTs = 1_800_000_000_000_000L;
+    private long nextRequestId;
+
+    @BeforeEach
+    void flushAndMerge() {
+        applyEntry(Entry.newBuilder()
+                .addNewLogShards(LogShard.newBuilder().setSequencedIndex(-1))
+                .addShardReports(ShardReport.newBuilder().setNextSequence(1)));
+        executeCommand(ControllerFixtures.beginAttempt("indexer"));
+        long ts = state.getLatestTs();
+        applyEdit(ManifestEdit.newBuilder()
+                .setFlushedTs(ts)
+                .addAddedSegments(ControllerFixtures.createSegment("a1-input", 0, ts)));
+        var output = ControllerFixtures.createSegment("a1-output", 0, ts);
+        output.addFilesBuilder().setExtension("text");
+        applyEdit(ManifestEdit.newBuilder().addRemovedSegments("a1-input").addAddedSegments(output));
+    }
+
+    @Test
+    void damageHoldsTheLogAndTheMergeInputsUntilItIsRepaired() {
+        reportDamagedObject("a1-output.rows");
+        runForMinutes(120);
+        assertThat(isLogTruncated()).isFalse();
+        assertThat(getGarbage().getObjectKeysList()).isEmpty();
+        assertThat(getGarbage().getDamagedLineage(0).getInputs(0).getName()).isEqualTo("a1-input");
+
+        submitReport(ReportDamage.newBuilder().addValidKeys("a1-output.rows"));
+        assertThat(isLogTruncated()).isTrue();
+        assertThat(getGarbage().getObjectKeysList()).containsExactly("a1-input.rows");
+        assertThat(state.buildSnapshot().getMergeRecordsList()).isEmpty();
+    }
+
+    @Test
+    void aLostSegmentHoldsTheLogForAnHour() {
+        reportDamagedObject("a1-output.rows");
+        submitReport(ReportDamage.newBuilder().addLostSegments("a1-output"));
+        runForMinutes(59);
+        assertThat(isLogTruncated()).isFalse();
+        runForMinutes(2);
+        assertThat(isLogTruncated()).isTrue();
+    }
+
+    @Test
+    void theLogDoesNotAgeWhileNothingIsFlushed() {
+        for (int minute = 0; minute < 120; minute++) {
+            clockTs += TimeUnit.MINUTES.toMicros(1);
+            applyEntry(Entry.newBuilder());
+        }
+        assertThat(isLogTruncated()).isFalse();
+        runForMinutes(2);
+        assertThat(isLogTruncated()).isTrue();
+    }
+
+    @Test
+    void ignoresAnObjectThatLeftTheManifest() {
+        reportDamagedObject("a1-input.rows");
+        assertThat(state.getManifest(0).getDamageList()).isEmpty();
+    }
+
+    @Test
+    void anAcceptanceCoversOnlyWhatWasLost() {
+        Command acceptance = Command.newBuilder()
+                .setAcceptLoss(AcceptLoss.newBuilder().addSegmentNames("a1-output"))
+                .build();
+        reportDamagedObject("a1-output.text");
+        assertThat(executeCommand(acceptance).getFailure().getMessage()).contains("'a1-output' is not lost");
+        submitReport(ReportDamage.newBuilder().addLostSegments("a1-output"));
+        executeCommand(acceptance);
+        reportDamagedObject("a1-output.text");
+        assertThat(state.getManifest(0).getDamage(0).getState()).isEqualTo(SegmentDamage.State.LOSS_ACCEPTED);
+
+        reportDamagedObject("a1-output.rows");
+        assertThat(state.getManifest(0).getDamage(0).getState()).isEqualTo(SegmentDamage.State.REPAIRING);
+    }
+
+    private boolean isLogTruncated() {
+        return state.buildFullView(0).getLogTruncatedTs() > 0;
+    }
+
+    private Garbage getGarbage() {
+        return state.listGarbage(
+                Request.GetGarbage.newBuilder().setIncludeReferences(true).build());
+    }
+
+    private void runForMinutes(int minuteCount) {
+        for (int minute = 0; minute < minuteCount; minute++) {
+            clockTs += TimeUnit.MINUTES.toMicros(1);
+            applyEdit(ManifestEdit.newBuilder()
+                    .setExpectedFlushedTs(state.getManifest(0).getFlushedTs())
+                    .setFlushedTs(clockTs - 1));
+        }
+    }
+
+    private void reportDamagedObject(String key) {
+        submitReport(ReportDamage.newBuilder()
+                .addDamagedObjects(DamagedObject.newBuilder().setKey(key)));
+    }
+
+    private void submitReport(ReportDamage.Builder report) {
+        assertThat(executeCommand(Command.newBuilder().setReportDamage(report).build())
+                        .hasFailure())
+                .isFalse();
+    }
+
+    private void applyEdit(ManifestEdit.Builder edit) {
+        Reply reply = executeCommand(ControllerFixtures.editManifest(edit.setAttemptId(1)));
+        assertThat(reply.getCommandResult().getEditApplied(0)).isTrue();
+    }
+
+    private Reply executeCommand(Command command) {
+        return applyEntry(Entry.newBuilder()
+                        .addCommands(IdentifiedCommand.newBuilder()
+                                .setId(CommandId.newBuilder().setRequestId(nextRequestId++))
+                                .setIssuedTs(clockTs)
+                                .setCommand(command)))
+                .replies()
+                .getFirst();
+    }
+
+    private ControllerState.Transition applyEntry(Entry.Builder entry) {
+        state = new ControllerState(state.buildSnapshot());
+        return state.applyEntry(
+                1,
+                entry.setClockTs(clockTs)
+                        .setLogRetentionMicros(LOG_RETENTION_MICROS + state.computeLogRetentionExtensionMicros())
+                        .build());
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.keyword.KeywordComponent;
+import io.tidemark.index.segment.CorruptSegmentException;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.stored.StoredTextComponent;
+import io.tidemark.index.vector.VectorComponent;
+import io.tidemark.integrity.VerifiedStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.apache.lucene.util.IOSupplier;
+
+/** The indexer's local segment files, in one directory for each partition. Thread-safe; every method may block. */
+final class SegmentCache {
+    static final List<IndexComponent<?>> COMPONENTS =
+            List.of(KeywordComponent.INSTANCE, VectorComponent.INSTANCE, StoredTextComponent.INSTANCE);
+
+    private final Path directory;
+    private final VerifiedStore store;
+    private final Map<Integer, OpenSegments> openSegments = new ConcurrentHashMap<>();
+
+    SegmentCache(Path directory, VerifiedStore store) {
+        this.directory = directory;
+        this.store = store;
+    }
+
+    Path getDirectory(int partition) {
+        return directory.resolve(Integer.toString(partition));
+    }
+
+    /** Returns a segment that the caller closes. */
+    Segment openSegment(int partition, SegmentInfo info, List<IndexComponent<?>> components) throws IOException {
+        return readSegments(
+                partition,
+                List.of(info),
+                components,
+                () -> Segment.openSegment(getDirectory(partition), info, components));
+    }
+
+    /** As {@link #openSegment}, for a flush: the segment stays open for the next one. */
+    Segment acquireSegment(int partition, SegmentInfo info) throws IOException {
+        return getOpenSegments(partition).acquireSegment(info, () -> openSegment(partition, info, COMPONENTS));
+    }
+
+    /** Runs {@code reader} once the files that {@code components} need are present. */
+    <T> T readSegments(
+            int partition, List<SegmentInfo> segments, List<IndexComponent<?>> components, IOSupplier<T> reader)
+            throws IOException {
+        for (SegmentInfo segment : segments) {
+            for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, components)) {
+                store.fetchObject(
+                        new SegmentObject(partition, segment.getName(), file), getDirectory(partition), false);
+            }
+        }
+        try {
+            return reader.get();
+        } catch (CorruptSegmentException e) {
+            // The retry of the task downloads it again.
+            Files.deleteIfExists(e.getFile());
+            retainOpenSegments(partition, List.of());
+            throw e;
+        }
+    }
+
+    /**
+     * Throws unless each copy exists and is valid. A task calls it after reading its inputs: a bit that flipped meanwhile would be in
+     * its output, under a valid checksum.
+     */
+    void verifyCopies(List<SegmentObject> objects) throws IOException {
+        for (SegmentObject object : objects) {
+            try {
+                VerifiedStore.verifyCopy(object, getDirectory(object.partition()));
+            } catch (NoSuchFileException | CorruptSegmentException e) {
+                retainOpenSegments(object.partition(), List.of());
+                throw e;
+            }
+        }
+    }
+
+    void retainFiles(int partition, Predicate<String> isKeyRetained) throws IOException {
+        store.getCache(getDirectory(partition)).retainObjects(isKeyRetained);
+    }
+
+    /** Closes the partition's other segments, once no flush reads them. */
+    void retainOpenSegments(int partition, List<SegmentInfo> segments) {
+        getOpenSegments(partition).retainSegments(segments);
+    }
+
+    boolean isOpen(int partition, SegmentInfo segment) {
+        return getOpenSegments(partition).isOpen(segment);
+    }
+
+    void closeSegments() {
+        openSegments.values().forEach(segments -> segments.retainSegments(List.of()));
+    }
+
+    private OpenSegments getOpenSegments(int partition) {
+        return openSegments.computeIfAbsent(partition, _ -> new OpenSegments());
+    }
+}

@@ -1,0 +1,84 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
+import io.tidemark.api.proto.Garbage;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.controller.proto.CommandId;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.Genesis;
+import io.tidemark.controller.proto.IdentifiedCommand;
+import io.tidemark.controller.proto.Reply;
+import io.tidemark.controller.proto.Request;
+import io.tidemark.controller.state.ControllerState;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.indexer.fake.FakeController;
+import io.tidemark.indexer.fake.FakeLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A fake controller whose manifests, damage records and garbage come from the real state machine. */
+final class StateMachineController extends FakeController {
+    /** While this is large, no history segment expires and no replaced object becomes garbage. */
+    volatile long snapshotRetentionMicros = Integer.MAX_VALUE;
+
+    private final ControllerState state;
+
+    StateMachineController(FakeLog log, int partitionCount) {
+        super(log, partitionCount);
+        state = ControllerState.createCluster(
+                Genesis.newBuilder().setPartitionCount(partitionCount).build());
+    }
+
+    @Override
+    public synchronized CompletableFuture<CommandResult> submitCommand(Command command) {
+        commands.add(command);
+        long ts = getLatestCut().getTs() + 1;
+        Entry entry = Entry.newBuilder()
+                .setClockTs(ts)
+                .setSnapshotRetentionMicros(snapshotRetentionMicros)
+                .setLogRetentionMicros(Integer.MAX_VALUE)
+                .addCommands(IdentifiedCommand.newBuilder()
+                        .setId(CommandId.newBuilder().setRequestId(commands.size()))
+                        .setIssuedTs(ts)
+                        .setCommand(command))
+                .build();
+        Reply reply = state.applyEntry(1, entry).replies().getFirst();
+        return reply.hasFailure()
+                ? CompletableFuture.failedFuture(
+                        new IllegalStateException(reply.getFailure().getMessage()))
+                : CompletableFuture.completedFuture(reply.getCommandResult());
+    }
+
+    @Override
+    public synchronized PartitionManifest getManifest(int partition) {
+        return state.getManifest(partition);
+    }
+
+    @Override
+    public synchronized CompletableFuture<Garbage> getGarbage(boolean includeReferences) {
+        return CompletableFuture.completedFuture(state.listGarbage(Request.GetGarbage.newBuilder()
+                .setIncludeReferences(includeReferences)
+                .build()));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatus() {
+        return CompletableFuture.completedFuture(ClusterStatus.newBuilder()
+                .addNodes(ClusterStatus.Node.newBuilder().setIsAlive(true).setReport(buildReport()))
+                .build());
+    }
+
+    @Override
+    public List<Collection> listCollections(String afterName) {
+        return List.of(FakeCluster.COLLECTION_ID, FakeCluster.COLLECTION_ID + 1).stream()
+                .filter(id -> !isCollectionDropped(id))
+                .map(id -> Collection.newBuilder()
+                        .setId(id)
+                        .setPartitionCount(getPartitionCount())
+                        .build())
+                .toList();
+    }
+}

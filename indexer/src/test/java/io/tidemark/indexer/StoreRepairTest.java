@@ -1,0 +1,336 @@
+package io.tidemark.indexer;
+
+import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.AcceptLoss;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.DamagedObject;
+import io.tidemark.api.proto.ReportDamage;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.index.segment.CorruptSegmentException;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.integrity.VerifiedStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damages the store under a real indexer, whose workload has deletes, patches and client versions. */
+@Timeout(120)
+class StoreRepairTest {
+    /** Small, so that a rebuild has several parts and a blocked partition would fill the buffer. */
+    private static final long BUFFER_BYTES = 400_000;
+
+    @TempDir
+    Path directory;
+
+    private final List<Indexer> indexers = new ArrayList<>();
+    private FakeCluster cluster;
+    private StateMachineController controller;
+
+    @BeforeEach
+    void loadDocuments() throws Exception {
+        cluster = new FakeCluster(directory, log -> new StateMachineController(log, 2));
+        controller = (StateMachineController) cluster.controller;
+        cluster.isWorkloadConditional = true;
+        cluster.writeRecords(600);
+        startIndexer();
+        waitUntilMerged();
+    }
+
+    @AfterEach
+    void stopIndexer() {
+        indexers.forEach(Indexer::close);
+        indexers.clear();
+    }
+
+    @Test
+    void commitsNoUploadThatDiffersFromItsChecksum() throws Exception {
+        cluster.store.corruptUploadCount.set(2);
+        cluster.writeRecords(5);
+        waitUntilMerged();
+
+        assertThat(cluster.store.corruptUploadCount).hasValue(0);
+        assertThat(isStoreValid()).isTrue();
+        assertThat(controller.commands).noneMatch(Command::hasReportDamage);
+    }
+
+    @Test
+    void failsAMergeWhoseInputChangesAfterItWasOpened() throws Exception {
+        stopIndexer();
+        VerifiedStore store = new VerifiedStore(cluster.store, controller);
+        SegmentCache cache = new SegmentCache(directory.resolve("cache"), store);
+        SegmentBuilder builder = new SegmentBuilder(cache, controller, store, _ -> {});
+        MergePolicy.Merge merge = new MergePolicy.Merge(listSegments(), true);
+        Path input = cache.getDirectory(0).resolve(listSegments().getFirst().getName() + ".text");
+        Retention corruptingRetention = new Retention(0, _ -> {
+            try (FileChannel channel = FileChannel.open(input, StandardOpenOption.WRITE)) {
+                channel.write(ByteBuffer.wrap(new byte[] {'X'}), 70);
+                return false;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        assertThatThrownBy(() -> builder.mergeSegments("a9-p0-0", 0, merge, corruptingRetention))
+                .isInstanceOf(CorruptSegmentException.class);
+        assertThat(builder.mergeSegments("a9-p0-1", 0, merge)).isNotEmpty();
+    }
+
+    @Test
+    void repairsFlippedTruncatedSwappedAndMissingObjectsFromItsCache() throws Exception {
+        truncateLog();
+        SegmentInfo segment = listSegments().getFirst();
+        byte[] rows = Files.readAllBytes(getObject(segment, "rows"));
+        Files.write(getObject(segment, "rows"), Arrays.copyOf(rows, rows.length - 1));
+        Files.write(getObject(segment, "vec"), rows);
+        FakeCluster.corruptFile(getObject(segment, "text"));
+        Files.delete(getObject(segment, "keyword"));
+
+        verifyRepair();
+        assertThat(listSegments()).contains(segment);
+        assertThat(controller.getManifest(0).getDetectedDamageCount()).isGreaterThanOrEqualTo(4);
+    }
+
+    @Test
+    void rebuildsAnEmptiedStoreFromTheLogWithItsHistoryWhileIndexingIsPaused() throws Exception {
+        while (controller.listSegments().stream().allMatch(segment -> segment.getExpiresTs() == 0)) {
+            cluster.writeRecords(1500);
+            waitUntilMerged();
+        }
+        controller.isIndexingPaused = true;
+        wipeIndexer();
+        restoreStore(Map.of());
+        startIndexer();
+
+        verifyRepair();
+        assertThat(controller.getManifest(0).getGcHorizonTs()).isZero();
+    }
+
+    @Test
+    void completesARestoredCopyWhoseSegmentsWereMergedAndLeftTheLog() throws Exception {
+        Map<Path, byte[]> copy = copyStore();
+        SegmentInfo copiedSegment = listSegments().getFirst();
+        truncateLog();
+        while (listSegments().contains(copiedSegment)) {
+            cluster.writeRecords(300);
+            waitUntilMerged();
+        }
+        wipeIndexer();
+        restoreStore(copy);
+        // All of the copy is now garbage.
+        controller.snapshotRetentionMicros = 0;
+        startIndexer();
+
+        verifyRepair();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"keyword", "vec"})
+    void rebuildsAnIndexFileFromRowsAndText(String extension) throws Exception {
+        loseObject(writeNewerSegment(), extension);
+        verifyRepair();
+        loseObject(listSegments().getFirst(), extension);
+        verifyRepair();
+
+        // These depend on the client versions, also those of deleted documents.
+        cluster.writeRecords(600);
+        waitUntilMerged();
+        verifyRepair();
+    }
+
+    @Test
+    void takesNeitherFailedReadsNorAWrongReportForLoss() throws Exception {
+        truncateLog();
+        wipeIndexer();
+        List<SegmentInfo> segments = listSegments();
+        submitCommand(Command.newBuilder()
+                .setReportDamage(ReportDamage.newBuilder()
+                        .addDamagedObjects(DamagedObject.newBuilder()
+                                .setKey(segments.getFirst().getName() + ".rows"))));
+        cluster.store.isStreamingFailing = true;
+        startIndexer();
+        waitUntil(() -> cluster.store.failureCount.get() >= 20);
+        cluster.store.isStreamingFailing = false;
+
+        verifyRepair();
+        assertThat(listSegments()).isEqualTo(segments);
+        assertThat(controller.getManifest(0).getDetectedDamageCount()).isOne();
+        assertThat(controller.commands)
+                .allMatch(command -> command.getReportDamage().getLostSegmentsCount() == 0);
+    }
+
+    @Test
+    void aLostSegmentBlocksNoOtherPartitionAndRecoversWhenItIsRestored() throws Exception {
+        Path object = getObject(listSegments().getFirst(), "rows");
+        byte[] content = Files.readAllBytes(object);
+        loseObject(listSegments().getFirst(), "rows");
+        waitUntilLost();
+        long latestTs = cluster.writeRecords(4000);
+        waitUntil(() -> controller.getManifest(1).getFlushedTs() == latestTs);
+
+        Files.write(object, content);
+        waitUntilMerged();
+        verifyRepair();
+    }
+
+    @Test
+    void removesALostSegmentOnceItsCollectionsAreDropped() throws Exception {
+        loseObject(listSegments().getFirst(), "rows");
+        waitUntilLost();
+        controller.droppedCollectionIds.add(FakeCluster.COLLECTION_ID);
+
+        waitUntil(() -> listSegments().isEmpty());
+        assertThat(controller.getManifest(0).getLossTs()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"text, false", "rows, false", "rows, true"})
+    void anAcceptedLossRevivesDocumentsOnlyOnRequest(String extension, boolean keepsOlderDocuments) throws Exception {
+        List<StoredDocument> olderDocuments = cluster.readDocuments(0, cluster.log.getLatestTs());
+        SegmentInfo segment = writeNewerSegment();
+        List<StoredDocument> unchangedDocuments = new ArrayList<>(olderDocuments);
+        assertThat(unchangedDocuments.retainAll(cluster.listDocuments(cluster.log.getLatestTs())))
+                .isTrue();
+        loseObject(segment, extension);
+        waitUntilLost();
+
+        submitCommand(Command.newBuilder()
+                .setAcceptLoss(AcceptLoss.newBuilder()
+                        .addSegmentNames(segment.getName())
+                        .setKeepsOlderDocuments(keepsOlderDocuments)));
+        waitUntil(this::isStoreValid);
+
+        List<StoredDocument> expected =
+                extension.equals("text") ? unchangedDocuments : keepsOlderDocuments ? olderDocuments : List.of();
+        assertThat(cluster.readDocuments(0, cluster.log.getLatestTs())).isEqualTo(expected);
+        assertThat(controller.getManifest(0).getGcHorizonTs()).isGreaterThan(segment.getThroughTs());
+    }
+
+    private void startIndexer() throws IOException {
+        controller.assignPartitions(Role.INDEXER, "indexer", cluster.listPartitions());
+        indexers.add(new Indexer(
+                        cluster.createConfig("indexer", Role.INDEXER),
+                        controller,
+                        cluster.log,
+                        cluster.store,
+                        BUFFER_BYTES)
+                .startThreads());
+    }
+
+    private void wipeIndexer() throws IOException {
+        stopIndexer();
+        IOUtils.rm(directory.resolve("indexer"));
+    }
+
+    private void truncateLog() {
+        cluster.log.truncatedTs = cluster.log.getLatestTs();
+    }
+
+    /** Leaves no copy of the object, and neither the log nor an input of its merges. */
+    private void loseObject(SegmentInfo segment, String extension) throws IOException {
+        truncateLog();
+        wipeIndexer();
+        List<String> retainedKeys = ObjectKeys.listKeys(controller.listSegments());
+        cluster.store.deleteObjects(cluster.store.listKeys(ObjectKeys.PREFIX).stream()
+                .filter(key -> !retainedKeys.contains(key))
+                .toList());
+        Files.delete(getObject(segment, extension));
+        startIndexer();
+    }
+
+    private SegmentInfo writeNewerSegment() throws Exception {
+        // Merges the partition into one segment, so that the new one stays separate.
+        while (listSegments().size() > 1) {
+            cluster.writeRecords(300);
+            waitUntilMerged();
+        }
+        stopIndexer();
+        cluster.writeRecords(16);
+        startIndexer();
+        waitUntilMerged();
+        assertThat(listSegments()).hasSize(2);
+        return listSegments().getLast();
+    }
+
+    private Map<Path, byte[]> copyStore() throws IOException {
+        Map<Path, byte[]> copy = new HashMap<>();
+        for (Path file : FakeCluster.listFiles(directory.resolve("store"))) {
+            copy.put(file, Files.readAllBytes(file));
+        }
+        return copy;
+    }
+
+    private void restoreStore(Map<Path, byte[]> copy) throws IOException {
+        cluster.store.deleteObjects(cluster.store.listKeys(ObjectKeys.PREFIX));
+        for (Map.Entry<Path, byte[]> file : copy.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+    }
+
+    private Path getObject(SegmentInfo segment, String extension) {
+        return directory.resolve("store").resolve(segment.getName() + "." + extension);
+    }
+
+    private List<SegmentInfo> listSegments() {
+        return MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList());
+    }
+
+    private void submitCommand(Command.Builder command) {
+        controller.submitCommand(command.build()).join();
+    }
+
+    private void waitUntilMerged() throws Exception {
+        cluster.waitUntilFlushed();
+        waitUntil(() -> cluster.listPartitions().stream()
+                .map(partition -> controller.getManifest(partition).getSegmentsList())
+                .allMatch(segments ->
+                        MergePolicy.selectMerge(segments, Retention.KEEP_ALL).isEmpty()));
+    }
+
+    private void waitUntilLost() throws Exception {
+        waitUntil(() -> DamagedSegment.listSegments(controller).stream().anyMatch(DamagedSegment::isLost));
+    }
+
+    private boolean isStoreValid() throws IOException {
+        try {
+            for (SegmentInfo segment : controller.listSegments()) {
+                SegmentFiles.verifyFiles(directory.resolve("store"), segment, SegmentCache.COMPONENTS);
+            }
+            return DamagedSegment.listSegments(controller).isEmpty();
+        } catch (CorruptSegmentException _) {
+            return false;
+        }
+    }
+
+    private void verifyRepair() throws Exception {
+        waitUntil(this::isStoreValid);
+        cluster.verifySnapshots();
+        assertThat(controller.getManifest(0).getLossTs()).isZero();
+    }
+}

@@ -1,0 +1,188 @@
+package io.tidemark.integrity;
+
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Striped;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.DamagedObject;
+import io.tidemark.api.proto.ReportDamage;
+import io.tidemark.index.segment.CorruptSegmentException;
+import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.storage.ObjectCache;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Transfers and checks segment objects, and reports findings to the controller. A failed request is not a finding.
+ * Thread-safe; every method blocks.
+ */
+public final class VerifiedStore {
+    private static final Logger LOG = LoggerFactory.getLogger(VerifiedStore.class);
+    /** The locks exist only while they are in use, so there can be enough to make collisions rare. */
+    private static final int DOWNLOAD_LOCK_COUNT = 1 << 20;
+    /** Bounds the downloads of objects that are recorded as damaged, which callers retry every second. */
+    private static final int RETRY_KIB_PER_SECOND = 4 << 10;
+
+    private final ObjectStore store;
+    private final ControllerClient controller;
+    private final ClusterView view;
+    private final RateLimiter retryRate = RateLimiter.create(RETRY_KIB_PER_SECOND);
+    private final Striped<Lock> downloadLocks = Striped.lazyWeakLock(DOWNLOAD_LOCK_COUNT);
+
+    public VerifiedStore(ObjectStore store, ControllerClient controller) {
+        this.store = store;
+        this.controller = controller;
+        this.view = controller.getView();
+    }
+
+    public ObjectCache getCache(Path directory) {
+        return new ObjectCache(store, directory);
+    }
+
+    /** Uploads files of {@code directory} and reads them back, which covers the local disk, the network and the store. */
+    public void uploadObjects(List<SegmentObject> objects, Path directory) throws IOException {
+        store.putObjects(
+                objects.stream().map(SegmentObject::getKey).collect(Collectors.toMap(key -> key, directory::resolve)));
+        for (SegmentObject object : objects) {
+            verifyObject(object, _ -> {});
+        }
+    }
+
+    /**
+     * Downloads and verifies the object, unless {@code directory} has a copy, which the caller verifies.
+     *
+     * @param isBackground see {@link ObjectStore#getObjectInBackground}
+     * @throws DamagedObjectException after reporting it
+     */
+    public void fetchObject(SegmentObject object, Path directory, boolean isBackground) throws IOException {
+        Path file = directory.resolve(object.getKey());
+        Lock lock = downloadLocks.get(file);
+        lock.lock();
+        try {
+            if (!Files.exists(file)) {
+                boolean wasDamaged = object.isDamaged(view);
+                if (wasDamaged
+                        && !retryRate.tryAcquire(
+                                Ints.saturatedCast(1 + (object.file().getSizeBytes() >> 10)))) {
+                    throw new DamagedObjectException(object.getKey(), "it is not repaired yet");
+                }
+                getCache(directory).fetchObject(object.getKey(), isBackground);
+                verifyCopy(object, directory);
+                if (wasDamaged) {
+                    reportValid(object);
+                }
+            }
+        } catch (NoSuchFileException | CorruptSegmentException e) {
+            // The local disk may be at fault, so only a read that bypasses it counts.
+            try {
+                verifyObject(object, _ -> {});
+            } catch (DamagedObjectException damage) {
+                reportDamage(object, damage.getFinding().getReason());
+                throw damage;
+            }
+            throw e;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Verifies the copy in {@code directory}. Deletes a corrupt one, so that it is downloaded again, and throws. */
+    public static void verifyCopy(SegmentObject object, Path directory) throws IOException {
+        try {
+            SegmentFiles.verifyFile(directory.resolve(object.getKey()), object.file(), _ -> {});
+        } catch (CorruptSegmentException e) {
+            Files.deleteIfExists(e.getFile());
+            throw e;
+        }
+    }
+
+    /**
+     * Reads objects of one partition from the store, and returns once the view's damage records agree with the result.
+     *
+     * @param chunkListener gets the size of each chunk that was read, and may block
+     */
+    public void checkObjects(List<SegmentObject> objects, IntConsumer chunkListener) throws IOException {
+        ReportDamage.Builder report = ReportDamage.newBuilder();
+        for (SegmentObject object : objects) {
+            report.setPartition(object.partition());
+            boolean wasDamaged = object.isDamaged(view);
+            try {
+                verifyObject(object, chunkListener);
+                if (wasDamaged) {
+                    report.addValidKeys(object.getKey());
+                }
+            } catch (DamagedObjectException e) {
+                if (!wasDamaged && object.isReferenced(view)) {
+                    report.addDamagedObjects(e.getFinding());
+                }
+            }
+        }
+        if (report.getValidKeysCount() + report.getDamagedObjectsCount() > 0) {
+            submitReport(report);
+        }
+    }
+
+    /** Does nothing if the object has left the manifest, or its damage is known. */
+    private void reportDamage(SegmentObject object, String reason) throws IOException {
+        if (object.isReferenced(view) && !object.isDamaged(view)) {
+            submitReport(ReportDamage.newBuilder()
+                    .setPartition(object.partition())
+                    .addDamagedObjects(
+                            DamagedObject.newBuilder().setKey(object.getKey()).setReason(reason)));
+        }
+    }
+
+    private void reportValid(SegmentObject object) throws IOException {
+        submitReport(ReportDamage.newBuilder().setPartition(object.partition()).addValidKeys(object.getKey()));
+    }
+
+    public void submitReport(ReportDamage.Builder report) throws IOException {
+        for (DamagedObject object : report.getDamagedObjectsList()) {
+            LOG.warn(
+                    "Object {} of partition {} is damaged in the object store: {}",
+                    object.getKey(),
+                    report.getPartition(),
+                    object.getReason());
+        }
+        report.getValidKeysList().forEach(key -> LOG.info("Object {} is valid again", key));
+        var _ = ControllerCalls.awaitResult(controller.submitCommand(
+                Command.newBuilder().setReportDamage(report).build()));
+    }
+
+    /** Replaces a damaged object with the copy in {@code directory}, if that is valid. */
+    void repairObject(SegmentObject object, Path directory) throws IOException {
+        verifyCopy(object, directory);
+        LOG.info("Repairing object {} from this node's cache", object.getKey());
+        uploadObjects(List.of(object), directory);
+        reportValid(object);
+        if (!object.isReferenced(view)) {
+            // Garbage collection may have passed the key during the upload.
+            store.deleteObjects(List.of(object.getKey()));
+        }
+    }
+
+    private void verifyObject(SegmentObject object, IntConsumer chunkListener) throws IOException {
+        String key = object.getKey();
+        try (InputStream content = store.openObject(key)) {
+            SegmentFiles.verifyContent(Path.of(key), Channels.newChannel(content), object.file(), chunkListener);
+        } catch (NoSuchFileException _) {
+            throw new DamagedObjectException(key, "it is missing");
+        } catch (CorruptSegmentException e) {
+            throw new DamagedObjectException(key, e.getReason());
+        }
+    }
+}

@@ -77,9 +77,8 @@ public record VerificationReport(
     }
 
     private static Availability countSuccesses(Stream<? extends Exchange<?, ?>> exchanges) {
-        LongSummaryStatistics successes = exchanges
-                .mapToLong(exchange -> exchange.error() == null ? 1 : 0)
-                .summaryStatistics();
+        LongSummaryStatistics successes =
+                exchanges.mapToLong(exchange -> exchange.isAnswered() ? 1 : 0).summaryStatistics();
         return new Availability(successes.getSum(), successes.getCount());
     }
 
@@ -89,7 +88,7 @@ public record VerificationReport(
 
     private static List<Gap> findGaps(Stream<? extends Exchange<?, ?>> exchanges, long stopNanos) {
         long[] successNanos = exchanges
-                .filter(exchange -> exchange.error() == null)
+                .filter(exchange -> exchange.isAnswered())
                 .mapToLong(Exchange::receivedNanos)
                 .sorted()
                 .toArray();

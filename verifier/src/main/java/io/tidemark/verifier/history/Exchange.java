@@ -1,6 +1,7 @@
 package io.tidemark.verifier.history;
 
 import io.tidemark.client.ApiError;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,8 +25,12 @@ public record Exchange<Q, R>(
         return matcher.find() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }
 
+    public boolean isAnswered() {
+        return error == null || findTypeRefusalTs().isPresent();
+    }
+
     /** Returns the error code, or {@code ok} for an answer. */
     public String getOutcome() {
-        return error == null || findTypeRefusalTs().isPresent() ? "ok" : error.code();
+        return isAnswered() ? "ok" : Objects.requireNonNull(error).code();
     }
 }

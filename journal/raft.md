@@ -17,7 +17,7 @@ under an idle leader), and that its linearizable read came from a deposed leader
 | Our own Raft | Not tried: elections, the segmented log and snapshot transfer are what a library is for. |
 
 Each group is its own Ratis server. A peer id is the member's index, so a dead member is replaced by starting an empty
-node at its address. The guard makes that safe, and no membership change is needed. A leadership transfer needs no rule of
+node at its address. The guard makes that safe; only a new address needs a [membership change](member-replacement.md). A leadership transfer needs no rule of
 its own: the election that it starts sends ordinary vote requests through the guard.
 
 ## What reading the source of Ratis showed
@@ -47,6 +47,20 @@ it is gone. A consumer that can reach only a follower is up to one heartbeat (15
 The appender first called the inherited `onFollowerTerm`, which takes the server's lock. A deposed leader holds that lock while
 it waits for its appenders to stop, so a leader that resumed from SIGSTOP froze for 5 s, and a second fault in that time gave
 gaps of 3.6 to 3.9 s. With the call moved to `LeaderState`, the worst gap in 12 faults was 1.3 s.
+
+## Directory fsyncs
+
+Ratis fsyncs file content, but no directory. The guard covers one member's loss, not a power loss that strikes all three.
+
+| Not durable in Ratis | Consequence | Where `StorageSync` syncs |
+|---|---|---|
+| A new or renamed segment | Acknowledged entries vanish | `DataApi.flush`, which the log worker calls before each fsync. It costs one `stat` a flush and one fsync a segment. |
+| The rename of `raft-meta` | A term is used twice | Before a vote is requested or granted, and at the first append of a term |
+| A truncation | The new open segment can have the old one's name, which the `stat` would miss | Before the reply to the append |
+| The rename of `raft-meta.conf` | The configuration is lost with a compacted entry | Before a compaction, and after a snapshot is installed |
+| The group's directories, and entries that a killed process left in the page cache | The log vanishes, or is shorter than reported | At start-up |
+
+`StorageSyncTest` checks the fsync calls and their order with the flight recorder. No power was cut.
 
 ## Compaction
 

@@ -6,13 +6,15 @@ import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.raft.MembershipFile;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Where a node finds the controllers, which may all have been replaced since its command line was written. */
-final class ControllerAddresses {
+public final class ControllerAddresses {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerAddresses.class);
 
     private final NodeConfig config;
@@ -23,6 +25,18 @@ final class ControllerAddresses {
         this.config = config;
         this.file = new MembershipFile(config.dataDirectory(), Memberships.CONTROLLER_GROUP_NAME);
         this.membershipAtStart = file.readMembership();
+    }
+
+    /**
+     * Returns the stored controllers if {@code commandLineAddresses} has only current and former ones, because a former
+     * address may by now belong to another cluster. A command line with an unknown address is the more recent one.
+     */
+    public static List<String> resolveControllers(Path dataDirectory, List<String> commandLineAddresses)
+            throws IOException {
+        GroupMembership stored = new MembershipFile(dataDirectory, Memberships.CONTROLLER_GROUP_NAME).readMembership();
+        return commandLineAddresses.stream().allMatch(address -> Memberships.findMemberId(stored, address) >= 0)
+                ? Memberships.listAddresses(stored, Memberships.ACTIVE)
+                : commandLineAddresses;
     }
 
     /**

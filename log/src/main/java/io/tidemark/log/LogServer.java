@@ -4,7 +4,9 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.log.ShardRpcService.HostedShard;
+import io.tidemark.node.LogShardCapacity;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.RaftHost;
 import java.io.IOException;
@@ -27,6 +29,7 @@ public final class LogServer implements AutoCloseable {
     private static final int ERASURE_INTERVAL_MS = 500;
 
     private final String address;
+    private final int maxShardCount;
     private final RaftHost raftHost;
     private final ControllerClient controller;
     private final Map<Integer, HostedShard> shards = new ConcurrentHashMap<>();
@@ -40,15 +43,16 @@ public final class LogServer implements AutoCloseable {
     private final ScheduledExecutorService maintainer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("log-maintainer").daemon().factory());
 
-    private LogServer(String address, RaftHost raftHost, ControllerClient controller) {
-        this.address = address;
+    private LogServer(NodeInfo node, RaftHost raftHost, ControllerClient controller) {
+        this.address = node.getAddress();
+        this.maxShardCount = node.getMaxLogShardCount();
         this.raftHost = raftHost;
         this.controller = controller;
     }
 
     /** Returns at once; members start in the background as their shards appear in the view. */
     public static LogServer start(NodeContext context, RaftHost raftHost, ControllerClient controller) {
-        LogServer server = new LogServer(context.getConfig().getAddress(), raftHost, controller);
+        LogServer server = new LogServer(context.getConfig().toNodeInfo(), raftHost, controller);
         context.addService(new ShardRpcService(server.shards));
         controller.addCutListener(
                 _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
@@ -104,6 +108,13 @@ public final class LogServer implements AutoCloseable {
 
     private void startMember(LogShard shard) throws IOException {
         if (!shards.containsKey(shard.getId())) {
+            if (shards.size() >= maxShardCount) {
+                LOGGER.warn(
+                        "Log shard {} exceeds the {} that this node has memory for. {}",
+                        shard.getId(),
+                        maxShardCount,
+                        LogShardCapacity.ADVICE);
+            }
             ShardMember member = ShardMember.start(shard, raftHost, controller);
             member.setReportCondition(() -> pauseDetector.isRunningSteadily(System.nanoTime()));
             shards.put(shard.getId(), new HostedShard(member, EntryPublisher.start(member)));

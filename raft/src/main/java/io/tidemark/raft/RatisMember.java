@@ -2,6 +2,8 @@ package io.tidemark.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMember;
@@ -51,6 +53,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +66,8 @@ final class RatisMember implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(2);
     private static final String BOOTSTRAP_CONFIGURATION_FILE_NAME = "raft-meta.bootstrap";
-    private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration STORAGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
@@ -376,7 +380,7 @@ final class RatisMember implements AutoCloseable {
             // A log that Ratis closes meanwhile never completes the purge.
             division.getRaftLog()
                     .purge(snapshot.getIndex())
-                    .orTimeout(PURGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .orTimeout(STORAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         } catch (CompletionException | IllegalArgumentException failure) {
             throw new IOException("Cannot purge " + groupName + " through index " + snapshot.getIndex(), failure);
@@ -392,5 +396,14 @@ final class RatisMember implements AutoCloseable {
         pollerThread.interrupt();
         inboundExecutor.shutdown();
         server.close();
+        // If Ratis was already stopping the member, that call returned while another thread still held the directory's
+        // lock.
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+            if (stopwatch.elapsed().compareTo(STORAGE_TIMEOUT) > 0) {
+                throw new IOException(groupName + " did not close within " + STORAGE_TIMEOUT.toSeconds() + " s");
+            }
+            Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
+        }
     }
 }

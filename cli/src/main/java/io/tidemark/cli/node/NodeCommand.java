@@ -7,6 +7,7 @@ import io.tidemark.broker.Broker;
 import io.tidemark.cli.identity.ClusterHandshake;
 import io.tidemark.cli.identity.IdentityException;
 import io.tidemark.cli.identity.StoreOwnership;
+import io.tidemark.controller.ControllerAddresses;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
 import io.tidemark.indexer.Indexer;
@@ -21,6 +22,7 @@ import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.reader.ReaderServer;
 import io.tidemark.security.NodeCredentials;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -140,7 +142,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private NodeConfig createConfig() {
+    private NodeConfig createConfig() throws IOException {
         Set<Role> roles = roleNames.stream().map(Role::parseWireName).collect(Collectors.toUnmodifiableSet());
         if (roles.containsAll(Set.of(Role.KEYWORD_READER, Role.VECTOR_READER))) {
             throw new IllegalArgumentException("--roles has both reader roles; run one process for each lane");
@@ -156,9 +158,11 @@ public final class NodeCommand implements Callable<Integer> {
                 rpcPort,
                 httpPort,
                 dataDirectory.toAbsolutePath(),
-                controllers.stream()
-                        .map(address -> NodeAddresses.normalizeAddress("--controllers", address))
-                        .toList(),
+                ControllerAddresses.resolveControllers(
+                        dataDirectory,
+                        controllers.stream()
+                                .map(address -> NodeAddresses.normalizeAddress("--controllers", address))
+                                .toList()),
                 objectStore,
                 partitionCount,
                 Settings.parseOverrides(settings));

@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.LogShard;
@@ -166,7 +167,11 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     }
 
     private boolean hasManySubscribers() {
-        return controller.getView().getAssignments().size() > MAX_LEADER_SUBSCRIBER_COUNT;
+        return controller.getView().getAssignments().stream()
+                .filter(assignment -> !Assignments.isBroker(assignment))
+                .skip(MAX_LEADER_SUBSCRIBER_COUNT)
+                .findAny()
+                .isPresent();
     }
 
     int getShardId() {

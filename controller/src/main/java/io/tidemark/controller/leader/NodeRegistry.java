@@ -129,15 +129,21 @@ final class NodeRegistry {
         return List.copyOf(statuses.values());
     }
 
+    /** Returns true if this leader has had no heartbeat with {@code role} from the node for the replica timeout. */
+    boolean isDead(String nodeName, Role role) {
+        NodeRecord node = nodes.get(nodeName);
+        long heardMicros = node == null || !hasRole(node, role)
+                ? graceStartMicros
+                : Math.max(graceStartMicros, node.heartbeatMicros);
+        return monotonicMicros.getAsLong() - heardMicros > replicaTimeoutMicros;
+    }
+
     /** Classifies an assigned replica. Its lag timeout starts at the first call that finds it behind. */
     ReplicaHealth assessReplica(String nodeName, Role role, int partition) {
         long nowMicros = monotonicMicros.getAsLong();
         NodeRecord node = nodes.get(nodeName);
         if (node == null || !isAlive(node) || !hasRole(node, role)) {
-            long heardMicros = node == null || !hasRole(node, role)
-                    ? graceStartMicros
-                    : Math.max(graceStartMicros, node.heartbeatMicros);
-            return nowMicros - heardMicros > replicaTimeoutMicros ? ReplicaHealth.DEAD : ReplicaHealth.PENDING;
+            return isDead(nodeName, role) ? ReplicaHealth.DEAD : ReplicaHealth.PENDING;
         }
         Replica replica = new Replica(role, partition);
         if (role == Role.INDEXER || node.loadedReplicas.getOrDefault(replica, false)) {

@@ -1,6 +1,8 @@
 package io.tidemark.controller.leader;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.leader.ReplicaLayout.Host;
@@ -10,6 +12,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -43,7 +47,24 @@ final class PlacementPlanner {
             new PlacementPlanner(layout, replicaCount).updateLayout();
             placement.addAllAssignments(layout.listAssignments());
         }
-        return placement.build();
+        return placement.addAllAssignments(listBrokers(current, registry)).build();
+    }
+
+    /** Brokers hold no partitions. They are listed, by name, so that each one knows the others. */
+    private static List<Assignment> listBrokers(Placement current, NodeRegistry registry) {
+        String roleName = Role.BROKER.getWireName();
+        Map<String, NodeInfo> brokers = new TreeMap<>();
+        for (Assignment assignment : current.getAssignmentsList()) {
+            String name = assignment.getNode().getName();
+            if (assignment.getRole().equals(roleName) && !registry.isDead(name, Role.BROKER)) {
+                brokers.put(name, assignment.getNode());
+            }
+        }
+        registry.listLiveNodes(Role.BROKER).forEach(node -> brokers.put(node.getName(), node));
+        return brokers.values().stream()
+                .map(node ->
+                        Assignment.newBuilder().setNode(node).setRole(roleName).build())
+                .toList();
     }
 
     private PlacementPlanner(ReplicaLayout layout, int replicaCount) {

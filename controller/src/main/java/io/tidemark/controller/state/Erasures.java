@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ErasurePlans;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
@@ -116,8 +117,8 @@ final class Erasures {
     }
 
     void recordPlacement(Placement placement) {
-        placement
-                .getAssignmentsList()
+        placement.getAssignmentsList().stream()
+                .filter(assignment -> !Assignments.isBroker(assignment))
                 .forEach(assignment -> cacheNodes.add(assignment.getNode().getName()));
     }
 

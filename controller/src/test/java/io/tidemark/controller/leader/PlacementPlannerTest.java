@@ -99,6 +99,25 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void brokerIsListedUntilItIsDeadForTheReplicaTimeout() {
+        addNode("x", "broker", "");
+        addNode("y", "broker", "");
+        placement = planRound();
+        assertThat(countPartitions()).isEqualTo(Map.of("x", 0, "y", 0));
+        liveNodes.clear();
+        registry = createRegistry();
+        runSeconds(9);
+        assertThat(countPartitions()).as("a new leader without heartbeats").containsOnlyKeys("x", "y");
+        addNode("y", "broker", "");
+        runSeconds(2);
+        assertThat(placement.getAssignmentsList())
+                .containsExactly(Assignment.newBuilder()
+                        .setNode(liveNodes.get("y"))
+                        .setRole("broker")
+                        .build());
+    }
+
+    @Test
     void placementConvergesToBalanceAcrossZones() {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);

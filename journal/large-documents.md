@@ -39,6 +39,5 @@ With a 448 MiB heap in every process, two writes of 15 MiB of random Han charact
 partition, and after 6.8 and 3.0 s on eight. One patch of all 30 documents took 11.8 and 6.7 s. The indexer flushed and merged
 them. That is one run on a busy shared machine.
 
-## What remains
-
-The reader's other partitions wait while such a request is applied, because they share its log subscription.
+[collection-backlogs.md](collection-backlogs.md) moves that work to the background, because the other collections
+share the reader's log subscription.

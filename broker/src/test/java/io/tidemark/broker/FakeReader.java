@@ -7,6 +7,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.CollectionLag;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.Lane;
@@ -55,6 +56,7 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
     volatile long maxAppliedTs = Long.MAX_VALUE;
     volatile List<Integer> overloadedPartitions = List.of();
     volatile List<Integer> floodedPartitions = List.of();
+    volatile List<CollectionLag> collectionLags = List.of();
 
     private final String name;
     private final List<Integer> partitions;
@@ -98,6 +100,7 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
                 .setProgress(ReaderProgress.newBuilder()
                         .addAllOverloadedPartitions(overloadedPartitions)
                         .addAllFloodedPartitions(floodedPartitions)
+                        .addAllCollectionLags(collectionLags)
                         .addPartitions(PartitionProgress.newBuilder()
                                 .setLane(lane)
                                 .addAllPartitions(partitions)

@@ -178,10 +178,11 @@ class SearchOptionsTest extends BrokerFixture {
             if (request.hasKeyword()) {
                 String value = Integer.toString(request.getPartitions(0)).repeat(1 << 20);
                 changed.getHitsBuilder()
-                        .addFacetsBuilder()
-                        .addCounts(1)
-                        .addValuesBuilder()
-                        .setStringValue(value);
+                        .addFacets(Facet.newBuilder()
+                                .addCounts(1)
+                                .addValues(Value.newBuilder().setStringValue(value))
+                                .build()
+                                .toByteString());
             }
             return changed.build();
         });
@@ -245,6 +246,8 @@ class SearchOptionsTest extends BrokerFixture {
                 .addValues(Value.newBuilder().setIntegerValue(-1))
                 .addValues(Value.newBuilder().setBooleanValue(true))
                 .addValues(Value.newBuilder().setStringValue("z"))
-                .addAllCounts(List.of(1L, 1L, 1L, 1L, 2L)));
+                .addAllCounts(List.of(1L, 1L, 1L, 1L, 2L))
+                .build()
+                .toByteString());
     }
 }

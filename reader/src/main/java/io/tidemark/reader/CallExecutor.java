@@ -51,7 +51,10 @@ public final class CallExecutor {
                     if (call.getRequest().hasVector()) {
                         vectorCalls.add(new VectorCall(call, createVectorQuery(call.getRequest(), scope), fieldTypes));
                     } else {
-                        call.complete(answerKeywordLane(call, scope).addAllFieldTypes(fieldTypes));
+                        ReaderResponse.Builder response = answerKeywordLane(call, scope);
+                        call.checkResponseSize((long) response.getDocuments().getSerializedSize()
+                                + response.getHits().getSerializedSize());
+                        call.complete(response.addAllFieldTypes(fieldTypes));
                     }
                 } catch (RuntimeException e) {
                     failCall(call, e);
@@ -70,7 +73,7 @@ public final class CallExecutor {
                     ErrorCode.INVALID_REQUEST,
                     "A " + lane.role().getWireName() + " cannot answer a request of kind " + request.getKindCase());
         }
-        if (call.getSink().isCongested()) {
+        if (call.getSink().isCongested(request.getCollectionId())) {
             throw new TidemarkException(ErrorCode.OVERLOADED, "The broker has not read the reader's earlier responses");
         }
         if (call.isExpired(System.nanoTime())) {
@@ -124,7 +127,8 @@ public final class CallExecutor {
                         collectionId,
                         snapshotTs,
                         request.getKeyword(),
-                        () -> call.isCancelled() || call.isExpired(System.nanoTime())));
+                        () -> call.isCancelled() || call.isExpired(System.nanoTime()),
+                        call::checkResponseSize));
     }
 
     private static StoredDocuments.Builder fetchDocuments(ReaderRequest request, SnapshotScope scope) {

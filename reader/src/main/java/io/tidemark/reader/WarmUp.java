@@ -189,7 +189,7 @@ final class WarmUp implements ResponseSink {
     public void flushResponses() {}
 
     @Override
-    public boolean isCongested() {
+    public boolean isCongested(long collectionId) {
         return false;
     }
 }

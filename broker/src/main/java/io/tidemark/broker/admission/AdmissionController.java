@@ -1,5 +1,7 @@
 package io.tidemark.broker.admission;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -29,6 +31,9 @@ public final class AdmissionController {
 
     private static final long MAX_RESUMED_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** The other collections may always run this many reads, however many the busiest one runs. */
+    private static final int RESERVED_READ_COUNT = 8;
+
     private final Semaphore resumedReads = new Semaphore(MAX_RESUMED_READ_COUNT);
     private final ReentrantLock lock = new ReentrantLock();
     // Guarded by lock.
@@ -36,6 +41,8 @@ public final class AdmissionController {
     private final SequencedSet<Permit> queue = new LinkedHashSet<>();
     private final OverloadDetector detector = new OverloadDetector(System.nanoTime());
     private final WriteBudget writeBudget = new WriteBudget(System.nanoTime());
+    private final Multiset<Long> runningCollectionIds = HashMultiset.create();
+    private long busiestCollectionId;
     private int runningCount;
     /** Written under the lock. */
     private volatile boolean isOverloaded;
@@ -59,15 +66,15 @@ public final class AdmissionController {
     }
 
     /** Blocks until the read may run, or throws {@code overloaded}. The caller closes the permit. */
-    public Permit acquirePermit(Deadline deadline) {
-        Permit permit = new Permit(deadline.getTimeoutNanos());
+    public Permit acquirePermit(long collectionId, Deadline deadline) {
+        Permit permit = new Permit(collectionId, deadline.getTimeoutNanos());
         long nowNanos = permit.requestNanos;
         long waitNanos = deadline.getRemainingNanos() / 4 * 3;
         lock.lock();
         try {
             detector.recordArrival();
             updateOverload(nowNanos);
-            if (runningCount < limit.getLimit()) {
+            if (runningCount < limit.getLimit() || hasReservedPermit(collectionId)) {
                 permit.markGranted(nowNanos);
                 return permit;
             }
@@ -95,14 +102,14 @@ public final class AdmissionController {
      * As {@link #acquirePermit}, for a read that has waited for a replica. Those reads all resume at the same instant, so they
      * run a few at a time for as long as their timeouts allow.
      */
-    public Permit acquirePermitAfterOutage(Deadline deadline) {
+    public Permit acquirePermitAfterOutage(long collectionId, Deadline deadline) {
         long waitNanos = deadline.getRemainingNanos() - deadline.getTimeoutNanos() / RESUMED_TIMEOUT_DIVISOR;
         if (!Uninterruptibles.tryAcquireUninterruptibly(
                 resumedReads, Duration.ofNanos(Math.min(waitNanos, MAX_RESUMED_WAIT_NANOS)))) {
-            return acquirePermit(deadline);
+            return acquirePermit(collectionId, deadline);
         }
         try {
-            Permit permit = acquirePermit(deadline);
+            Permit permit = acquirePermit(collectionId, deadline);
             permit.isResumed = true;
             return permit;
         } catch (TidemarkException e) {
@@ -132,6 +139,11 @@ public final class AdmissionController {
         } finally {
             lock.unlock();
         }
+    }
+
+    private boolean hasReservedPermit(long collectionId) {
+        return collectionId != busiestCollectionId
+                && runningCount - runningCollectionIds.count(busiestCollectionId) < RESERVED_READ_COUNT;
     }
 
     private void updateOverload(long nowNanos) {
@@ -188,6 +200,7 @@ public final class AdmissionController {
     public final class Permit implements AutoCloseable {
         private final Thread owner = Thread.currentThread();
         private final long requestNanos = System.nanoTime();
+        private final long collectionId;
         private final long timeoutNanos;
         private final long overloadWaitNanos;
         private boolean isResumed;
@@ -196,7 +209,8 @@ public final class AdmissionController {
         private volatile boolean isQueued;
         private volatile boolean isHeld;
 
-        private Permit(long timeoutNanos) {
+        private Permit(long collectionId, long timeoutNanos) {
+            this.collectionId = collectionId;
             this.timeoutNanos = timeoutNanos;
             this.overloadWaitNanos = timeoutNanos / OVERLOAD_TIMEOUT_DIVISOR;
         }
@@ -218,6 +232,10 @@ public final class AdmissionController {
 
         private void markGranted(long nowNanos) {
             runningCount++;
+            runningCollectionIds.add(collectionId);
+            if (runningCollectionIds.count(collectionId) > runningCollectionIds.count(busiestCollectionId)) {
+                busiestCollectionId = collectionId;
+            }
             grantNanos = nowNanos;
             limitAtGrant = limit.getLimit();
             isHeld = true;
@@ -239,6 +257,7 @@ public final class AdmissionController {
                     limit.recordRead(grantNanos, nowNanos, timeoutNanos, limitAtGrant, runningCount);
                 }
                 runningCount--;
+                runningCollectionIds.remove(collectionId);
                 updateOverload(nowNanos);
                 while (runningCount < limit.getLimit() && !queue.isEmpty()) {
                     Permit next = removeNextRead(nowNanos);

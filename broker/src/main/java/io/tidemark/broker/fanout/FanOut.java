@@ -23,6 +23,7 @@ public final class FanOut implements AutoCloseable {
     private final long snapshotTs;
     private final Deadline deadline;
     private final Runnable stallListener;
+    private final ResponseSizeLimit sizeLimit;
     private final Thread owner = Thread.currentThread();
     private final List<Round> rounds = new ArrayList<>();
     private final BitSet readPartitions = new BitSet();
@@ -38,6 +39,7 @@ public final class FanOut implements AutoCloseable {
         this.snapshotTs = snapshotTs;
         this.deadline = deadline;
         this.stallListener = stallListener;
+        this.sizeLimit = pool.createResponseSizeLimit();
     }
 
     public long getSnapshotTs() {
@@ -84,6 +86,19 @@ public final class FanOut implements AutoCloseable {
     @Override
     public void close() {
         rounds.forEach(Round::cancelCalls);
+        sizeLimit.restoreLimit();
+    }
+
+    boolean allowsLargeResponses() {
+        return sizeLimit.isRemoved();
+    }
+
+    /** Blocks until the calls of the current rounds may have responses of any size. */
+    void allowLargeResponses() {
+        reportStall();
+        sizeLimit.removeLimit(deadline);
+        // The wait can have consumed the wake-up of a response.
+        LockSupport.unpark(owner);
     }
 
     void countRound() {
@@ -116,6 +131,7 @@ public final class FanOut implements AutoCloseable {
                 partition = partitions.nextSetBit(partition + 1)) {
             request.addPartitions(partition);
         }
+        sizeLimit.applyLimit(request);
         return request.setSnapshotTs(snapshotTs).setCollectionId(collectionId).setTimeoutMs((int)
                 Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadline.getRemainingNanos()) + 1));
     }
@@ -143,6 +159,9 @@ public final class FanOut implements AutoCloseable {
     }
 
     private Round addRound(Round round) {
+        if (rounds.isEmpty()) {
+            sizeLimit.restoreLimit();
+        }
         rounds.add(round);
         round.advanceCalls(System.nanoTime());
         rounds.removeIf(Round::isFinished);

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,6 +40,7 @@ public final class ReaderPool implements AutoCloseable {
     private final HedgePolicy keywordHedgePolicy = new HedgePolicy();
     private final HedgePolicy vectorHedgePolicy = new HedgePolicy();
     private final TargetSplitter targetSplitter = new TargetSplitter();
+    private final Semaphore largeResponsePermits = ResponseSizeLimit.createPermits();
     private final LongAdder roundCount = new LongAdder();
 
     // Guarded by this.
@@ -61,6 +63,10 @@ public final class ReaderPool implements AutoCloseable {
 
     public List<ReplicaSet> getReplicaSets() {
         return replicaSets;
+    }
+
+    ResponseSizeLimit createResponseSizeLimit() {
+        return new ResponseSizeLimit(largeResponsePermits);
     }
 
     TargetSplitter getTargetSplitter() {

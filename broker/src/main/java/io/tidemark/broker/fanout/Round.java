@@ -201,9 +201,15 @@ public final class Round {
                 || code == ErrorCode.INVALID_REQUEST) {
             throw describeFailure(call, code);
         }
+        if (code == ErrorCode.PAYLOAD_TOO_LARGE && repeatWithoutSizeLimit(call)) {
+            return;
+        }
         List<Target> targets = chooseTargets(call, candidate -> !call.hasTried(candidate));
         if (targets.isEmpty()) {
-            if ((code == ErrorCode.OVERLOADED || code == ErrorCode.INTERNAL) && !hasPendingAncestor(call)) {
+            // Large responses congest a reader's stream by themselves, so the others of their round wait for their
+            // turn.
+            boolean isOverloaded = code == ErrorCode.OVERLOADED && !fanOut.allowsLargeResponses();
+            if ((isOverloaded || code == ErrorCode.INTERNAL) && !hasPendingAncestor(call)) {
                 throw describeFailure(call, code);
             }
             if (call.isBackingOff && nowNanos - call.reviewNanos < 0) {
@@ -224,6 +230,14 @@ public final class Round {
             }
             replaceCall(call, targets, nowNanos);
         }
+    }
+
+    /** Returns false if no reader can take the call now. */
+    private boolean repeatWithoutSizeLimit(Call call) {
+        fanOut.allowLargeResponses();
+        List<Target> targets = chooseTargets(call, _ -> true);
+        replaceCall(call, targets, System.nanoTime());
+        return !targets.isEmpty();
     }
 
     private void reportStall(Call call, long nowNanos) {

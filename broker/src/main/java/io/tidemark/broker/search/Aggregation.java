@@ -2,6 +2,7 @@ package io.tidemark.broker.search;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.FacetLimits;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Hits;
@@ -45,11 +46,21 @@ public record Aggregation(boolean countsMatches, List<String> facetFields, int f
         return new Counts(countsMatches ? OptionalLong.of(matchCount) : OptionalLong.empty(), facets);
     }
 
+    private static Facet parseFacet(ByteString serialized) {
+        try {
+            return Facet.parseFrom(serialized);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A reader's facet is not a serialized Facet message", e);
+        }
+    }
+
     private List<FacetCount> mergeFacet(List<Hits> responses, int index) {
         Map<Value, Long> counts = new HashMap<>();
         long stringBytes = 0;
         for (Hits response : responses) {
-            Facet facet = index < response.getFacetsCount() ? response.getFacets(index) : Facet.getDefaultInstance();
+            Facet facet = index < response.getFacetsCount()
+                    ? parseFacet(response.getFacets(index))
+                    : Facet.getDefaultInstance();
             for (int i = 0; i < facet.getValuesCount(); i++) {
                 Value value = facet.getValues(i);
                 stringBytes += counts.containsKey(value)

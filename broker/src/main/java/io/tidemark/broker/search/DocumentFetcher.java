@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 
 /**
  * Reads stored documents in rounds of bounded size. Sizes are unknown before a fetch, so a reader stops at a byte limit,
@@ -45,7 +45,7 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
     /** Returns the live documents among the distinct {@code ids}, in that order. */
     List<StoredDocument> fetchDocuments(List<ByteString> ids, Reservation memory) {
         List<StoredDocument> documents = new ArrayList<>(ids.size());
-        fetchBatches(ids, batch -> {
+        fetchBatches(ids, (batch, retainedBytes) -> {
             long batchBytes = 0;
             for (StoredDocument stored : batch) {
                 StoredDocument document = fields.trimDocument(stored);
@@ -54,22 +54,28 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
                         + document.getAttributes().size()
                         + document.getVector().size();
             }
-            memory.reserveBytes(batchBytes);
+            memory.reserveBytes(estimateHeapBytes(retainedBytes + batchBytes) - estimateHeapBytes(retainedBytes));
             return batchBytes;
         });
         return documents;
     }
 
+    /** G1 rounds a large array up to whole regions, which can double it. The next round's responses are included. */
+    private static long estimateHeapBytes(long retainedBytes) {
+        long largeBytes = Math.max(0, retainedBytes - MIN_ROUND_BYTES);
+        return retainedBytes + largeBytes + 4 * Math.min(largeBytes, MAX_ROUND_BYTES);
+    }
+
     /** Passes the live documents among the distinct {@code ids} to {@code visitor}, and retains none. */
     void visitDocuments(List<ByteString> ids, Consumer<StoredDocument> visitor) {
-        fetchBatches(ids, batch -> {
+        fetchBatches(ids, (batch, _) -> {
             batch.forEach(visitor);
             return 0;
         });
     }
 
-    /** {@code consumer} receives the documents in order, and returns the bytes that it retains. */
-    private void fetchBatches(List<ByteString> ids, ToLongFunction<List<StoredDocument>> consumer) {
+    /** {@code consumer} receives the documents in order and the bytes retained so far, and returns the bytes that it adds. */
+    private void fetchBatches(List<ByteString> ids, ToLongBiFunction<List<StoredDocument>, Long> consumer) {
         long totalBytes = 0;
         int roundCount = 1;
         for (int start = 0; start < ids.size(); ) {
@@ -86,7 +92,7 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
             for (PendingBatch pending : pendingBatches) {
                 Batch batch = mergeResults(pending.round().getResults(), pending.ids(), pending.partitions());
                 start += batch.readIdCount();
-                totalBytes += consumer.applyAsLong(batch.documents());
+                totalBytes += consumer.applyAsLong(batch.documents(), totalBytes);
                 checkResultSize(totalBytes);
                 if (batch.readIdCount() < pending.ids().size()) {
                     roundCount = 1;

@@ -84,17 +84,19 @@ public final class ReadOpener {
                         "Collection '" + name + "' was dropped after snapshot_ts " + snapshotTs
                                 + " and created again; read the new one at " + collection.getCreatedTs() + " or later");
             }
-            Permit permit = acquirePermit(partitions, deadline);
+            Permit permit = acquirePermit(collection.getId(), partitions, deadline);
             FanOut fanOut = new FanOut(readers, collection.getId(), snapshotTs, deadline, permit::releaseEarly);
             return new SnapshotRead(collection, partitions, view.getPartitionCount(), fanOut, permit);
         }
     }
 
-    private Permit acquirePermit(BitSet partitions, Deadline deadline) {
+    private Permit acquirePermit(long collectionId, BitSet partitions, Deadline deadline) {
         try {
             boolean isResumed = System.nanoTime() - deadline.arrivalNanos() > ReplicaSet.MIN_OUTAGE_NANOS
                     && !readers.listOutages(partitions, deadline).isEmpty();
-            return isResumed ? admission.acquirePermitAfterOutage(deadline) : admission.acquirePermit(deadline);
+            return isResumed
+                    ? admission.acquirePermitAfterOutage(collectionId, deadline)
+                    : admission.acquirePermit(collectionId, deadline);
         } catch (TidemarkException e) {
             throw readers.addOutages(e, partitions, deadline);
         }

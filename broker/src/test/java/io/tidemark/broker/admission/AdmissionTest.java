@@ -98,7 +98,7 @@ class AdmissionTest {
     @Test
     void readsAfterAnOutageAreAdmittedBeforeTheirTimeout() {
         AdmissionController admission = new AdmissionController();
-        List<Permit> permits = Stream.generate(() -> admission.acquirePermitAfterOutage(Deadline.startNow(10)))
+        List<Permit> permits = Stream.generate(() -> admission.acquirePermitAfterOutage(1, Deadline.startNow(10)))
                 .limit(10)
                 .toList();
         assertThat(admission.getRunningCount()).isEqualTo(10);
@@ -138,14 +138,31 @@ class AdmissionTest {
     }
 
     @Test
+    void oneCollectionDoesNotTakeEveryPermit() {
+        AdmissionController admission = new AdmissionController();
+        for (int count = admission.getLimit(); count > 0; count--) {
+            admission.acquirePermit(1, Deadline.startNow(1));
+        }
+
+        for (long collectionId = 2; collectionId < 10; collectionId++) {
+            admission.acquirePermit(collectionId, Deadline.startNow(1));
+        }
+
+        assertThat(admission.getRunningCount()).isEqualTo(admission.getLimit() + 8);
+        assertThatThrownBy(() -> admission.acquirePermit(10, Deadline.startNow(1)))
+                .hasMessageContaining("at capacity");
+    }
+
+    @Test
     void queuesAtTheLimitAndRefusesAtTheTimeout() {
         AdmissionController admission = new AdmissionController();
-        List<Permit> permits = Stream.generate(() -> admission.acquirePermit(Deadline.startNow(1)))
+        List<Permit> permits = Stream.generate(() -> admission.acquirePermit(1, Deadline.startNow(1)))
                 .limit(admission.getLimit())
                 .toList();
-        assertThatThrownBy(() -> admission.acquirePermit(Deadline.startNow(5))).hasMessageContaining("at capacity");
+        assertThatThrownBy(() -> admission.acquirePermit(1, Deadline.startNow(5)))
+                .hasMessageContaining("at capacity");
         CompletableFuture<Permit> queued = CompletableFuture.supplyAsync(
-                () -> admission.acquirePermit(Deadline.startNow(600_000)), Thread::startVirtualThread);
+                () -> admission.acquirePermit(1, Deadline.startNow(600_000)), Thread::startVirtualThread);
 
         permits.getFirst().releaseEarly();
 

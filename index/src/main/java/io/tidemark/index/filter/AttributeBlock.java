@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The attribute index of up to {@link #MAX_ROW_COUNT} consecutive rows: sorted terms, their postings, and a column of
- * term ordinals for each dense single-valued field. The row limit keeps rows and ordinals in 16 bits and bounds the
- * writer's heap.
+ * term ordinals for each dense single-valued field. The row limit keeps rows and ordinals in 16 bits. A block of large rows
+ * ends earlier, which bounds the writer's heap and keeps offsets in 32 bits.
  */
 final class AttributeBlock {
     static final int MAX_ROW_COUNT = 1 << 15;

@@ -18,6 +18,11 @@ final class AttributeBlockWriter {
     /** A field gets a column if at least one in this many rows has it. */
     private static final int COLUMN_DENSITY_DIVISOR = 16;
 
+    /** Holds a full block of rows with 70 values each, or with 10 that are unique. */
+    private static final long MAX_HEAP_BYTES = 24 << 20;
+
+    private static final int HEAP_BYTES_PER_TERM = 40;
+
     private final BytesRefHash terms;
     private final AttributeTerms encoder = new AttributeTerms();
     private final AttributeTermCache cache;
@@ -29,6 +34,7 @@ final class AttributeBlockWriter {
     private int[] lastRows = new int[64];
 
     private int rowCount;
+    private long termHeapBytes;
 
     AttributeBlockWriter(int expectedRowCount) {
         int capacity = 4 * Integer.highestOneBit(expectedRowCount);
@@ -57,6 +63,15 @@ final class AttributeBlockWriter {
         rowCount++;
     }
 
+    /** Returns true if the block must end, whatever its row count. The limits of a document bound the excess. */
+    boolean isFull() {
+        return termHeapBytes + (long) (Long.BYTES + Short.BYTES) * occurrenceCount >= MAX_HEAP_BYTES;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
     private void addTerms(BytesRef encoded, boolean isCacheable) {
         BytesRef term = new BytesRef(encoded.bytes);
         for (int start = 0; start < encoded.length; start = term.offset + term.length) {
@@ -64,6 +79,7 @@ final class AttributeBlockWriter {
             term.length = Byte.toUnsignedInt(encoded.bytes[start]);
             int result = terms.add(term);
             int termId = result < 0 ? -result - 1 : result;
+            termHeapBytes += result < 0 ? 0 : HEAP_BYTES_PER_TERM + term.length;
             if (termId == lastRows.length) {
                 lastRows = Arrays.copyOf(lastRows, 2 * termId);
             }
@@ -89,7 +105,8 @@ final class AttributeBlockWriter {
         int[] sortedIds = Arrays.copyOf(terms.sort(), termCount);
         int[] postingStarts = new int[termCount + 1];
         short[] postings = invertOccurrences(sortedIds, postingStarts);
-        List<Column> columns = buildColumns(sortedIds, postingStarts, postings);
+        short[] ordinals = new short[rowCount];
+        List<Column> columns = findColumns(sortedIds, postingStarts, postings, ordinals);
 
         output.writeInt(termCount);
         output.writeInt(columns.size());
@@ -111,7 +128,8 @@ final class AttributeBlockWriter {
             output.writeInt(column.endTerm());
         }
         for (Column column : columns) {
-            writeShorts(column.ordinals(), output);
+            fillColumn(column, postingStarts, postings, ordinals);
+            writeShorts(ordinals, output);
         }
         writeShorts(postings, output);
         for (int termId : sortedIds) {
@@ -150,14 +168,14 @@ final class AttributeBlockWriter {
         return postings;
     }
 
-    private List<Column> buildColumns(int[] sortedIds, int[] postingStarts, short[] postings) {
+    private List<Column> findColumns(int[] sortedIds, int[] postingStarts, short[] postings, short[] scratch) {
         List<Column> columns = new ArrayList<>();
         for (int firstTerm = 0; firstTerm < sortedIds.length; ) {
             int endTerm = findFieldEnd(sortedIds, firstTerm);
             int postingCount = postingStarts[endTerm] - postingStarts[firstTerm];
             if (postingCount <= rowCount && postingCount * COLUMN_DENSITY_DIVISOR >= rowCount) {
-                Column column = new Column(firstTerm, endTerm, new short[rowCount]);
-                if (fillColumn(column, postingStarts, postings)) {
+                Column column = new Column(firstTerm, endTerm);
+                if (fillColumn(column, postingStarts, postings, scratch)) {
                     columns.add(column);
                 }
             }
@@ -179,8 +197,7 @@ final class AttributeBlockWriter {
     }
 
     /** Returns false if a row has several values. */
-    private static boolean fillColumn(Column column, int[] postingStarts, short[] postings) {
-        short[] ordinals = column.ordinals();
+    private static boolean fillColumn(Column column, int[] postingStarts, short[] postings, short[] ordinals) {
         Arrays.fill(ordinals, (short) -1);
         for (int term = column.firstTerm(); term < column.endTerm(); term++) {
             for (int index = postingStarts[term]; index < postingStarts[term + 1]; index++) {
@@ -199,6 +216,5 @@ final class AttributeBlockWriter {
         output.writeBytes(bytes.array(), bytes.capacity());
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Column(int firstTerm, int endTerm, short[] ordinals) {}
+    private record Column(int firstTerm, int endTerm) {}
 }

@@ -53,17 +53,26 @@ public final class AttributeIndex {
 
     private final long indexId = NEXT_INDEX_ID.getAndIncrement();
     private final AttributeBlock[] blocks;
+
+    /** By block, and then the row count. */
+    private final int[] firstRows;
     /** By field and block, filled on first use. A race only repeats a search: a record's final fields publish it safely. */
     private final Map<String, @Nullable IntegerTerms[]> integerFields = new ConcurrentHashMap<>();
 
     public AttributeIndex(MemorySegment data, int rowCount) {
-        blocks = new AttributeBlock[Math.ceilDiv(rowCount, MAX_ROW_COUNT)];
-        MemorySegment offsets = data.asSlice(data.byteSize() - (long) Long.BYTES * blocks.length);
+        blocks = AttributeBlockDirectory.openBlocks(data, rowCount).toArray(AttributeBlock[]::new);
+        firstRows = new int[blocks.length + 1];
         for (int block = 0; block < blocks.length; block++) {
-            blocks[block] = new AttributeBlock(
-                    data.asSlice(Columns.getLong(offsets, block)),
-                    Math.min(MAX_ROW_COUNT, rowCount - block * MAX_ROW_COUNT));
+            firstRows[block + 1] = firstRows[block] + blocks[block].getRowCount();
         }
+    }
+
+    private int findBlock(int row) {
+        // Most segments have only full blocks.
+        int first = row / MAX_ROW_COUNT;
+        return first == blocks.length || row < firstRows[first + 1]
+                ? first
+                : Columns.findFirst(first, blocks.length, block -> row < firstRows[block + 1]);
     }
 
     /** Returns a filter that evaluates all of {@code range} on first use. */
@@ -77,7 +86,7 @@ public final class AttributeIndex {
      */
     boolean isFasterThanRows(int startRow, FixedBitSet bits) {
         int rowCount = 0;
-        for (int block = startRow / MAX_ROW_COUNT; block * MAX_ROW_COUNT < startRow + bits.length(); block++) {
+        for (int block = findBlock(startRow); firstRows[block] < startRow + bits.length(); block++) {
             rowCount += blocks[block].getRowCount();
         }
         return bits.cardinality() > rowCount / POSTINGS_PER_ROW_READ;
@@ -91,29 +100,24 @@ public final class AttributeIndex {
             int startRow,
             FixedBitSet bits,
             Function<AttributeBlock, PostingVisitor> visitors) {
-        for (int block = startRow / MAX_ROW_COUNT; block * MAX_ROW_COUNT < startRow + bits.length(); block++) {
+        for (int block = findBlock(startRow); firstRows[block] < startRow + bits.length(); block++) {
             blocks[block].visitPostings(
-                    minimum,
-                    maximum,
-                    isAscending,
-                    bits,
-                    block * MAX_ROW_COUNT - startRow,
-                    visitors.apply(blocks[block]));
+                    minimum, maximum, isAscending, bits, firstRows[block] - startRow, visitors.apply(blocks[block]));
         }
     }
 
     /** Calls {@link AttributeBlock#countRows} on each block that overlaps {@code bits}. Bit 0 is {@code startRow}. */
     void countRows(byte[] minimum, byte[] maximum, int startRow, FixedBitSet bits, CountVisitor visitor) {
-        for (int block = startRow / MAX_ROW_COUNT; block * MAX_ROW_COUNT < startRow + bits.length(); block++) {
-            blocks[block].countRows(minimum, maximum, bits, block * MAX_ROW_COUNT - startRow, visitor);
+        for (int block = findBlock(startRow); firstRows[block] < startRow + bits.length(); block++) {
+            blocks[block].countRows(minimum, maximum, bits, firstRows[block] - startRow, visitor);
         }
     }
 
     /** Returns true if {@code predicate} holds for a row in {@code range} with a term of one field and type. */
     boolean hasMatchingRow(byte[] typePrefix, RowRange range, IntPredicate predicate) {
         for (int row = range.startRow(); row < range.endRow(); ) {
-            int block = row / MAX_ROW_COUNT;
-            int baseRow = block * MAX_ROW_COUNT;
+            int block = findBlock(row);
+            int baseRow = firstRows[block];
             int endRow = Math.min(range.endRow(), baseRow + blocks[block].getRowCount());
             if (blocks[block].hasMatchingRow(
                     typePrefix, row - baseRow, endRow - baseRow, blockRow -> predicate.test(baseRow + blockRow))) {
@@ -191,8 +195,8 @@ public final class AttributeIndex {
     }
 
     private void addTermRows(byte[] value, RowRange range, FixedBitSet bits) {
-        int firstBlock = range.startRow() / MAX_ROW_COUNT;
-        int lastBlock = (range.endRow() - 1) / MAX_ROW_COUNT;
+        int firstBlock = findBlock(range.startRow());
+        int lastBlock = findBlock(range.endRow() - 1);
         int hash = AttributeBlock.hashTerm(new BytesRef(value));
         Prefetcher prefetcher = Prefetcher.getForThread();
         for (int step = 0; step < AttributeBlock.LOOKUP_STEP_COUNT; step++) {
@@ -211,7 +215,7 @@ public final class AttributeIndex {
 
     private void addIntegerRows(Condition.IntegerRange condition, RowRange range, FixedBitSet bits) {
         IntFunction<IntegerTerms> termsByBlock = findIntegerTerms(condition);
-        for (int block = range.startRow() / MAX_ROW_COUNT; block <= (range.endRow() - 1) / MAX_ROW_COUNT; block++) {
+        for (int block = findBlock(range.startRow()); block <= findBlock(range.endRow() - 1); block++) {
             IntegerTerms terms = termsByBlock.apply(block);
             int firstTerm = condition.minimum() == Long.MIN_VALUE
                     ? terms.firstTerm()
@@ -220,7 +224,7 @@ public final class AttributeIndex {
             if (firstTerm >= endTerm) {
                 continue;
             }
-            int firstBit = block * MAX_ROW_COUNT - range.startRow();
+            int firstBit = firstRows[block] - range.startRow();
             int rowCount = blocks[block].getRowCount();
             if (firstBit >= 0 && firstBit + rowCount <= bits.length()) {
                 FixedBitSet.orRange(blocks[block].findIntegerRows(firstTerm, endTerm), 0, bits, firstBit, rowCount);
@@ -232,7 +236,7 @@ public final class AttributeIndex {
 
     private boolean overlapsAnyBlock(Condition.IntegerRange condition, RowRange range) {
         IntFunction<IntegerTerms> termsByBlock = findIntegerTerms(condition);
-        for (int block = range.startRow() / MAX_ROW_COUNT; block <= (range.endRow() - 1) / MAX_ROW_COUNT; block++) {
+        for (int block = findBlock(range.startRow()); block <= findBlock(range.endRow() - 1); block++) {
             IntegerTerms terms = termsByBlock.apply(block);
             if (terms.termCount() > 0
                     && terms.minimum() <= condition.maximum()
@@ -261,7 +265,7 @@ public final class AttributeIndex {
     }
 
     private void addBlockRows(int block, int firstTerm, int endTerm, RowRange range, FixedBitSet bits) {
-        int baseRow = block * MAX_ROW_COUNT;
+        int baseRow = firstRows[block];
         blocks[block].addRows(
                 firstTerm,
                 endTerm,

@@ -2,11 +2,12 @@ package io.tidemark.index.filter;
 
 import static io.tidemark.index.filter.AttributeBlock.MAX_ROW_COUNT;
 
+import com.google.common.primitives.ImmutableLongArray;
 import java.io.IOException;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRefBuilder;
 
-/** Writes what {@link AttributeIndex} reads: the blocks, then their offsets. */
+/** Writes what {@link AttributeIndex} reads: the blocks, then their {@link AttributeBlockDirectory}. */
 public final class AttributeIndexWriter {
     private AttributeIndexWriter() {}
 
@@ -18,21 +19,22 @@ public final class AttributeIndexWriter {
 
     public static void writeIndex(int rowCount, AttributeReader reader, IndexOutput output) throws IOException {
         long start = output.getFilePointer();
-        long[] offsets = new long[Math.ceilDiv(rowCount, MAX_ROW_COUNT)];
+        ImmutableLongArray.Builder directory = ImmutableLongArray.builder();
         BytesRefBuilder attributes = new BytesRefBuilder();
-        for (int block = 0; block < offsets.length; block++) {
-            int startRow = block * MAX_ROW_COUNT;
-            int blockRowCount = Math.min(MAX_ROW_COUNT, rowCount - startRow);
-            AttributeBlockWriter writer = new AttributeBlockWriter(blockRowCount);
-            for (int row = startRow; row < startRow + blockRowCount; row++) {
-                reader.copyAttributes(row, attributes);
+        for (int row = 0; row < rowCount; ) {
+            int endRow = row + Math.min(MAX_ROW_COUNT, rowCount - row);
+            AttributeBlockWriter writer = new AttributeBlockWriter(endRow - row);
+            do {
+                reader.copyAttributes(row++, attributes);
                 writer.appendRow(attributes);
-            }
-            offsets[block] = output.alignFilePointer(Long.BYTES) - start;
+            } while (row < endRow && !writer.isFull());
+            int missingRowCount = row == rowCount ? 0 : MAX_ROW_COUNT - writer.getRowCount();
+            directory.add(
+                    AttributeBlockDirectory.encodeEntry(output.alignFilePointer(Long.BYTES) - start, missingRowCount));
             writer.writeBlock(output);
         }
-        for (long offset : offsets) {
-            output.writeLong(offset);
+        for (long entry : directory.build().toArray()) {
+            output.writeLong(entry);
         }
     }
 }

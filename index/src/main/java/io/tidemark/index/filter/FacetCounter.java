@@ -1,23 +1,25 @@
 package io.tidemark.index.filter;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.FacetLimits;
-import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Value;
 import io.tidemark.index.spi.Rows;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
-/** Counts the rows that have each value of one field. The rows must stay open until {@link #toFacet()}. Not thread-safe. */
+/** Counts the rows that have each value of one field. The rows must stay open until {@link #toFacet}. Not thread-safe. */
 public final class FacetCounter {
     private final String field;
     private final byte[] fieldPrefix;
     private final byte[] maximumTerm;
     private final Map<ByteString, ValueCount> countsByTerm = new HashMap<>();
+    private final Facet.Builder facet = Facet.newBuilder();
+    private long stringBytes;
 
     public FacetCounter(String field) {
         this.field = field;
@@ -46,17 +48,30 @@ public final class FacetCounter {
         }
     }
 
-    /** Throws {@code invalid_request} if the values are too large together. */
-    public Facet toFacet() {
-        Facet.Builder facet = Facet.newBuilder();
-        long stringBytes = 0;
+    /**
+     * Throws {@code invalid_request} if the values are too large together.
+     *
+     * @param deadlineCheck runs before each row is read, and throws if the caller no longer waits
+     */
+    public Facet toFacet(Runnable deadlineCheck) {
         for (Map.Entry<ByteString, ValueCount> entry : countsByTerm.entrySet()) {
-            Value value = decodeValue(entry.getKey().toByteArray(), entry.getValue());
-            facet.addValues(value).addCounts(entry.getValue().rowCount);
-            stringBytes += value.getStringValueBytes().size();
-            FacetLimits.checkFacet(field, facet.getValuesCount(), stringBytes);
+            ValueCount count = entry.getValue();
+            Value value = AttributeTerms.decodeValue(entry.getKey().toByteArray());
+            if (value != null) {
+                addValue(value, count);
+            } else if (!count.isAdded) {
+                deadlineCheck.run();
+                addLongStrings(count.rows, count.row);
+            }
         }
         return facet.build();
+    }
+
+    private void addValue(Value value, ValueCount count) {
+        count.isAdded = true;
+        facet.addValues(value).addCounts(count.rowCount);
+        stringBytes += value.getStringValueBytes().size();
+        FacetLimits.checkFacet(field, facet.getValuesCount(), stringBytes);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -81,30 +96,21 @@ public final class FacetCounter {
         return count;
     }
 
-    /** A long string is indexed as a digest, so it is read from a row that has it. */
-    private Value decodeValue(byte[] term, ValueCount count) {
-        Value value = AttributeTerms.decodeValue(term);
-        if (value != null) {
-            return value;
+    /** A long string is indexed as a digest, so it is read from a row that has it, together with all its others. */
+    private void addLongStrings(Rows rows, int row) {
+        AttributeIterator attributes = new AttributeIterator(rows.getAttributes(row));
+        checkState(attributes.advanceToName(ByteString.copyFromUtf8(field)), "Row %s lacks the field %s", row, field);
+        Value stored = attributes.decodeValue();
+        for (String string :
+                stored.hasStringList() ? stored.getStringList().getValuesList() : List.of(stored.getStringValue())) {
+            Value value = Value.newBuilder().setStringValue(string).build();
+            if (value.getStringValueBytes().size() >= AttributeTerms.DIGEST_THRESHOLD) {
+                ValueCount count = countsByTerm.get(ByteString.copyFrom(AttributeTerms.encodeTerm(field, value)));
+                if (count != null && !count.isAdded) {
+                    addValue(value, count);
+                }
+            }
         }
-        try {
-            return Attributes.parseFrom(count.rows.getAttributes(count.row)).getEntriesList().stream()
-                    .filter(attribute -> attribute.getName().equals(field))
-                    .flatMap(attribute -> listScalars(attribute.getValue()))
-                    .filter(scalar -> Arrays.equals(AttributeTerms.encodeTerm(field, scalar), term))
-                    .findFirst()
-                    .orElseThrow();
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("Row " + count.row + " has malformed attributes", exception);
-        }
-    }
-
-    private static Stream<Value> listScalars(Value value) {
-        return value.hasStringList()
-                ? value.getStringList().getValuesList().stream()
-                        .map(element ->
-                                Value.newBuilder().setStringValue(element).build())
-                : Stream.of(value);
     }
 
     /** The number of rows with one value, and one of those rows. */
@@ -112,6 +118,7 @@ public final class FacetCounter {
         Rows rows;
         int row;
         long rowCount;
+        boolean isAdded;
 
         ValueCount(Rows rows, int row) {
             this.rows = rows;

@@ -1,5 +1,8 @@
 package io.tidemark.index.keyword;
 
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.TextConditions;
@@ -10,6 +13,7 @@ import io.tidemark.text.Bm25Formula;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -33,13 +37,14 @@ final class ConditionalSearch {
             long collectionId,
             Bm25 scorer,
             KeywordRequest request,
-            BooleanSupplier isAbandoned) {
+            BooleanSupplier isAbandoned,
+            LongConsumer responseSizeCheck) {
         ConditionMatcher matcher = new ConditionMatcher(request.getConditions(), request.getTermsCount(), isAbandoned);
         List<BlockMatches> blocks = matchBlocks(sources, collectionId, request, matcher, isAbandoned);
         Hits.Builder hits = Hits.newBuilder();
         if (isAggregated(request)) {
             blocks.forEach(BlockMatches::verifyAllRows);
-            aggregateMatches(blocks, request, hits);
+            aggregateMatches(blocks, request, isAbandoned, responseSizeCheck, hits);
         }
         if (request.getHitCount() > 0) {
             hits.mergeFrom(
@@ -81,15 +86,34 @@ final class ConditionalSearch {
         return blocks;
     }
 
-    private static void aggregateMatches(List<BlockMatches> blocks, KeywordRequest request, Hits.Builder hits) {
+    private static void aggregateMatches(
+            List<BlockMatches> blocks,
+            KeywordRequest request,
+            BooleanSupplier isAbandoned,
+            LongConsumer responseSizeCheck,
+            Hits.Builder hits) {
         if (request.getReturnsMatchCount()) {
             hits.setMatchCount(
                     blocks.stream().mapToLong(block -> block.rows.cardinality()).sum());
         }
+        Runnable deadlineCheck = () -> {
+            if (isAbandoned.getAsBoolean()) {
+                throw new TidemarkException(
+                        ErrorCode.DEADLINE_EXCEEDED,
+                        "The search exceeded timeout_ms while it counted 'facets'; request fewer, or narrow the query");
+            }
+        };
+        long sizeBytes = 0;
         for (String field : request.getFacetFieldsList()) {
             FacetCounter counter = new FacetCounter(field);
-            blocks.forEach(block -> counter.countRows(block.toRowSet()));
-            hits.addFacets(counter.toFacet());
+            for (BlockMatches block : blocks) {
+                deadlineCheck.run();
+                counter.countRows(block.toRowSet());
+            }
+            ByteString facet = counter.toFacet(deadlineCheck).toByteString();
+            sizeBytes += facet.size();
+            responseSizeCheck.accept(sizeBytes);
+            hits.addFacets(facet);
         }
     }
 

@@ -10,6 +10,7 @@ import io.tidemark.index.spi.PartitionSources;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /** Exact BM25 statistics and top-k over any number of partitions. Its methods run on the calling thread. */
 public final class KeywordSearch {
@@ -30,18 +31,21 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             KeywordRequest request) {
-        return searchHits(partitions, collectionId, snapshotTs, request, () -> false);
+        return searchHits(partitions, collectionId, snapshotTs, request, () -> false, _ -> {});
     }
 
     /**
      * Throws {@code deadline_exceeded} if {@code isAbandoned} becomes true during a step that can visit every document.
+     *
+     * @param responseSizeCheck receives the bytes of the facets so far, and may throw
      */
     public static Hits searchHits(
             List<PartitionSources<KeywordIndex>> partitions,
             long collectionId,
             long snapshotTs,
             KeywordRequest request,
-            BooleanSupplier isAbandoned) {
+            BooleanSupplier isAbandoned,
+            LongConsumer responseSizeCheck) {
         int termCount = request.getTermsCount();
 
         List<SourceTerms> sources = SourceTerms.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
@@ -54,7 +58,8 @@ public final class KeywordSearch {
                 statistics.getDocumentFrequenciesCount());
         Hits hits;
         if (ConditionalSearch.isRequired(request)) {
-            hits = ConditionalSearch.searchHits(sources, collectionId, new Bm25(statistics), request, isAbandoned);
+            hits = ConditionalSearch.searchHits(
+                    sources, collectionId, new Bm25(statistics), request, isAbandoned, responseSizeCheck);
         } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
             return Hits.getDefaultInstance();
         } else {

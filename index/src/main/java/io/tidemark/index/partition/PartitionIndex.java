@@ -45,6 +45,8 @@ public final class PartitionIndex implements AutoCloseable {
     /** The operations in runs that a deferred manifest covers. */
     private volatile long deferredOperationCount;
 
+    private volatile long maxHeadHeapBytes = HeadSource.MAX_HEAP_BYTES;
+
     /**
      * @param segmentDirectory where the caller downloads segment files; never modified here, and may be shared
      * @param runDirectory private to this partition; emptied now and on close, and created on first use
@@ -116,7 +118,7 @@ public final class PartitionIndex implements AutoCloseable {
     }
 
     private boolean exceedsHeapLimit() {
-        return HeadSource.estimateHeapBytes(state.peekSources().heads) >= HeadSource.MAX_HEAP_BYTES;
+        return HeadSource.estimateHeapBytes(state.peekSources().heads) >= maxHeadHeapBytes;
     }
 
     /**
@@ -172,6 +174,11 @@ public final class PartitionIndex implements AutoCloseable {
     /** Lets a head exceed the options' limit, up to {@code operationLimit}, where that saves CPU time. */
     public void allowLargeHeads(int operationLimit) {
         state.setLargeHeadOperationLimit(operationLimit);
+    }
+
+    /** Sets this partition's share of the heap. Heads that exceed it are sealed at once. */
+    public void limitHeadHeap(long heapBytes) {
+        maxHeadHeapBytes = Math.min(heapBytes, HeadSource.MAX_HEAP_BYTES);
     }
 
     /** Makes writes cheaper and queries slower: heads grow larger, and runs are merged lazily. */

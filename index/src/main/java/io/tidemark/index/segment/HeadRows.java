@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class HeadRows implements RowTable {
     private static final int INITIAL_CAPACITY = 8;
 
+    /** The attribute index takes up to five times the size of the terms, and is not part of a head's estimated heap. */
+    private static final int MAX_INDEXED_TERM_BYTES = 2 << 20;
+
     /** Ids and attributes. */
     private final BytePool values = new BytePool();
 
@@ -32,6 +35,9 @@ final class HeadRows implements RowTable {
     private volatile boolean hasVersions;
     private volatile int rowCount;
     private volatile int endedCount;
+
+    /** Published by {@link #rowCount}. */
+    private int termBytes;
 
     /** Returns true if the head had the key. */
     boolean appendUpsert(DocumentKey key, long commitTs, long clientVersion, ByteString attributes, byte[] terms) {
@@ -46,6 +52,7 @@ final class HeadRows implements RowTable {
         current.idHandles()[row] = values.appendValue(key.getId());
         current.attributeHandles()[row] = values.appendValue(attributes);
         current.terms()[row] = terms;
+        termBytes += terms.length;
         if (key.collectionId != current.collectionIds()[0] && !hasSeveralCollections) {
             hasSeveralCollections = true;
         }
@@ -188,7 +195,10 @@ final class HeadRows implements RowTable {
         Condition condition = CompiledFilter.compileFilter(filter).condition();
         int filteredRowCount = rowCount;
         // With several collections, a query tests only the few rows of its own.
-        FixedBitSet bits = filteredRowCount > 0 && !hasSeveralCollections && getCollectionId(0) == collectionId
+        FixedBitSet bits = filteredRowCount > 0
+                        && termBytes <= MAX_INDEXED_TERM_BYTES
+                        && !hasSeveralCollections
+                        && getCollectionId(0) == collectionId
                 ? attributeIndex.findMatches(condition, filteredRowCount)
                 : null;
         return new RowFilter() {
@@ -209,6 +219,10 @@ final class HeadRows implements RowTable {
                 return bits;
             }
         };
+    }
+
+    int getTermBytes() {
+        return termBytes;
     }
 
     boolean hasSeveralCollections() {

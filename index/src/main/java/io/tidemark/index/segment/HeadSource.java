@@ -21,7 +21,6 @@ public final class HeadSource extends RowSource {
     private volatile long throughTs;
     private volatile long operationCount;
     private long sizeBytes;
-    private long attributeTermBytes;
 
     public HeadSource(String name, long afterTs, List<IndexComponent<?>> components) {
         this.name = name;
@@ -50,7 +49,6 @@ public final class HeadSource extends RowSource {
             return rows.appendDelete(resolved.key(), commitTs, resolved.getClientVersion());
         }
         byte[] terms = AttributeTerms.encodeTerms(operation.getAttributes());
-        attributeTermBytes += terms.length;
         for (ComponentHead<?> componentHead : componentHeads) {
             componentHead.appendRow(resolved.mutation().collectionId(), operation, resolved.patchedRow());
         }
@@ -81,7 +79,7 @@ public final class HeadSource extends RowSource {
     }
 
     private long estimateHeapBytes() {
-        long heapBytes = sizeBytes + attributeTermBytes;
+        long heapBytes = sizeBytes + rows.getTermBytes();
         for (ComponentHead<?> componentHead : componentHeads) {
             heapBytes += componentHead.head().estimateHeapBytes();
         }

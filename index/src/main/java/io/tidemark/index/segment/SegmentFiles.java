@@ -165,7 +165,8 @@ public final class SegmentFiles {
             throw new CorruptSegmentException(path, "it does not start with the header of " + getCodecName(extension));
         }
         int formatVersion = ByteBuffer.wrap(header).getInt(prefix.length);
-        if (formatVersion != expectedVersion) {
+        int minVersion = extension.equals(ROWS_EXTENSION) ? RowsSection.MIN_FORMAT_VERSION : expectedVersion;
+        if (formatVersion < minVersion || formatVersion > expectedVersion) {
             throw new IOException(path + " has format version " + formatVersion + ", but this release reads version "
                     + expectedVersion);
         }

@@ -18,16 +18,21 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AttributeIndexTest {
     private static final int BLOCK_ROWS = AttributeBlock.MAX_ROW_COUNT;
     private static final int ROW_COUNT = 3 * BLOCK_ROWS + 100;
     private static final List<String> FIELDS = List.of("ascending", "descending", "mixed");
 
-    @Test
-    void evaluatesRangesThatContainSplitOrMissWholeBlocks() throws IOException {
-        AttributeIndex index = writeIndex();
+    /** Long arrays of distinct elements end a block early. */
+    @ParameterizedTest
+    @CsvSource({"0, 4", "40000, 6"})
+    void evaluatesRangesThatContainSplitOrMissWholeBlocks(int arrayLength, int expectedBlockCount) throws IOException {
+        MemorySegment data = writeIndex(arrayLength);
+        assertThat(AttributeBlockDirectory.openBlocks(data, ROW_COUNT)).hasSize(expectedBlockCount);
+        AttributeIndex index = new AttributeIndex(data, ROW_COUNT);
         Random random = new Random(1);
         for (int iteration = 0; iteration < 400; iteration++) {
             RowRange range = random.nextBoolean() ? new RowRange(0, ROW_COUNT) : new RowRange(1001, ROW_COUNT - 200);
@@ -58,19 +63,27 @@ class AttributeIndexTest {
         };
     }
 
-    private static AttributeIndex writeIndex() throws IOException {
+    private static MemorySegment writeIndex(int arrayLength) throws IOException {
         ByteBuffersDataOutput bytes = new ByteBuffersDataOutput();
         try (ByteBuffersIndexOutput output = new ByteBuffersIndexOutput(bytes, "test", "test")) {
             AttributeIndexWriter.writeIndex(
-                    ROW_COUNT, (row, destination) -> destination.copyBytes(encodeAttributes(row)), output);
+                    ROW_COUNT, (row, destination) -> destination.copyBytes(encodeAttributes(row, arrayLength)), output);
         }
-        return new AttributeIndex(
-                Arena.ofAuto().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toArrayCopy())),
-                ROW_COUNT);
+        return Arena.ofAuto().allocate(bytes.size(), 64).copyFrom(MemorySegment.ofArray(bytes.toArrayCopy()));
     }
 
-    private static BytesRef encodeAttributes(int row) {
+    private static BytesRef encodeAttributes(int row, int arrayLength) {
         Attributes.Builder attributes = Attributes.newBuilder();
+        if (row % 2000 == 0) {
+            attributes
+                    .addEntriesBuilder()
+                    .setName("tags")
+                    .getValueBuilder()
+                    .getStringListBuilder()
+                    .addAllValues(IntStream.range(0, arrayLength)
+                            .mapToObj(element -> row + "-" + element)
+                            .toList());
+        }
         for (String field : FIELDS) {
             attributes.addEntries(Attribute.newBuilder()
                     .setName(field)

@@ -140,7 +140,8 @@ class ConditionalSearchTest {
                                 1,
                                 1,
                                 request.build(),
-                                List.of(false, true).iterator()::next))
+                                List.of(false, true).iterator()::next,
+                                _ -> {}))
                         .isInstanceOf(TidemarkException.class)
                         .hasMessageContaining("timeout_ms while it checked phrases");
             }

@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.SortKey;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
@@ -90,7 +91,7 @@ final class NaiveConditionalSearch {
         aggregates = sortFacets(Hits.newBuilder()
                 .setMatchCount(request.getReturnsMatchCount() ? ranking.size() : 0)
                 .addAllFacets(request.getFacetFieldsList().stream()
-                        .map(this::countFacet)
+                        .map(field -> countFacet(field).toByteString())
                         .toList())
                 .build());
     }
@@ -98,16 +99,26 @@ final class NaiveConditionalSearch {
     /** Puts the values of each facet in a canonical order. */
     static Hits sortFacets(Hits hits) {
         Hits.Builder sorted = hits.toBuilder().clearFacets();
-        for (Facet facet : hits.getFacetsList()) {
-            Facet.Builder builder = sorted.addFacetsBuilder();
+        for (ByteString serialized : hits.getFacetsList()) {
+            Facet facet = parseFacet(serialized);
+            Facet.Builder builder = Facet.newBuilder();
             IntStream.range(0, facet.getValuesCount())
                     .boxed()
                     .sorted(Comparator.comparing(
                             index -> facet.getValues(index).toByteString(),
                             ByteString.unsignedLexicographicalComparator()))
                     .forEach(index -> builder.addValues(facet.getValues(index)).addCounts(facet.getCounts(index)));
+            sorted.addFacets(builder.build().toByteString());
         }
         return sorted.build();
+    }
+
+    private static Facet parseFacet(ByteString serialized) {
+        try {
+            return Facet.parseFrom(serialized);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new AssertionError(exception);
+        }
     }
 
     int getMatchCount() {

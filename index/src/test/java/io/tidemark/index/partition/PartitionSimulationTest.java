@@ -41,7 +41,8 @@ class PartitionSimulationTest {
     private record OpenSnapshot(PartitionSnapshot snapshot, long snapshotTs, List<Long> collectionIds) {}
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("tidemark.seedCount", 48));
+        // In seed 235, a manifest overtakes a backlog that has a later client version than a straddling run.
+        return LongStream.concat(LongStream.range(0, Long.getLong("tidemark.seedCount", 48)), LongStream.of(235));
     }
 
     @ParameterizedTest

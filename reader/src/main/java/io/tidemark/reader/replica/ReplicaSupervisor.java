@@ -54,6 +54,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     /** The heap that a reader needs for each operation in its heads: about 2 KiB, in a tenth of the heap. */
     private static final int HEAP_BYTES_PER_HEAD_OPERATION = 20 << 10;
 
+    /** Heads of large documents may take a third of the heap. */
+    private static final int HEAD_HEAP_DIVISOR = 3;
+
     private final String nodeName;
     private final Role role;
     private final ReplicaSet replicas;
@@ -195,8 +198,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     private void updateReplicas() throws IOException {
         BitSet assigned = Assignments.getPartitions(view, nodeName, role);
-        int headOperationLimit = Ints.saturatedCast(
-                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HEAD_OPERATION / Math.max(1, assigned.cardinality()));
+        long partitionHeapBytes = Runtime.getRuntime().maxMemory() / Math.max(1, assigned.cardinality());
+        int headOperationLimit = Ints.saturatedCast(partitionHeapBytes / HEAP_BYTES_PER_HEAD_OPERATION);
         for (Replica replica : replicas.getReplicas()) {
             if (!assigned.get(replica.getPartition()) || replica.precedesLoss()) {
                 replica.retire();
@@ -208,6 +211,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             }
             replica.refreshManifest(installExecutor, backlogExecutor, wakeups::release);
             replica.getIndex().allowLargeHeads(headOperationLimit);
+            replica.getIndex().limitHeadHeap(partitionHeapBytes / HEAD_HEAP_DIVISOR);
             replica.updateBulkLoad();
         }
         feeds.updateFeeds(replicas.getReplicas());

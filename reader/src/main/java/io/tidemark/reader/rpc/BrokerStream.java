@@ -9,6 +9,7 @@ import io.tidemark.api.proto.ReaderRequestBatch;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.ReaderResponseBatch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class BrokerStream implements StreamObserver<ReaderRequestBatch>, ResponseSink {
     private static final int TRANSPORT_BUFFER_BYTES = 1 << 20;
     private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+    /** A collection with less buffered is not refused because others have filled the buffer with large responses. */
+    private static final int COLLECTION_SHARE_BYTES = 1 << 20;
+
     private static final int REQUEST_WINDOW = 64;
 
     private final ServerCallStreamObserver<ReaderResponseBatch> output;
@@ -38,6 +43,9 @@ final class BrokerStream implements StreamObserver<ReaderRequestBatch>, Response
 
     @GuardedBy("this")
     private long bufferedBytes;
+
+    @GuardedBy("this")
+    private final Map<Long, Long> bufferedBytesByCollection = new HashMap<>();
 
     @GuardedBy("this")
     private boolean isSending;
@@ -127,13 +135,15 @@ final class BrokerStream implements StreamObserver<ReaderRequestBatch>, Response
 
     @Override
     public void addResponse(ReaderResponse response) {
-        if (calls.remove(response.getCallId()) == null) {
+        Call call = calls.remove(response.getCallId());
+        if (call == null) {
             return;
         }
         int sizeBytes = response.getSerializedSize();
         synchronized (this) {
             getPendingBatch().addResponses(response);
             bufferedBytes += sizeBytes;
+            bufferedBytesByCollection.merge(call.getRequest().getCollectionId(), (long) sizeBytes, Long::sum);
             isCongested = bufferedBytes > MAX_BUFFERED_BYTES;
         }
     }
@@ -191,6 +201,7 @@ final class BrokerStream implements StreamObserver<ReaderRequestBatch>, Response
         isSending = true;
         pendingBatch = null;
         bufferedBytes = 0;
+        bufferedBytesByCollection.clear();
         isCongested = false;
         ReaderProgress progress = pacer.takeProgress(System.nanoTime());
         if (progress != null) {
@@ -200,7 +211,15 @@ final class BrokerStream implements StreamObserver<ReaderRequestBatch>, Response
     }
 
     @Override
-    public boolean isCongested() {
-        return isCongested && !output.isReady();
+    public boolean isCongested(long collectionId) {
+        return isCongested && !output.isReady() && !hasUnusedShare(collectionId);
+    }
+
+    private synchronized boolean hasUnusedShare(long collectionId) {
+        long usedShareBytes = bufferedBytesByCollection.values().stream()
+                .mapToLong(bytes -> Math.min(bytes, COLLECTION_SHARE_BYTES))
+                .sum();
+        return usedShareBytes < MAX_BUFFERED_BYTES
+                && bufferedBytesByCollection.getOrDefault(collectionId, 0L) < COLLECTION_SHARE_BYTES;
     }
 }

@@ -44,6 +44,16 @@ public final class Call {
         return isCancelled;
     }
 
+    /** Throws {@code payload_too_large} if the broker has no memory for a response of {@code sizeBytes}. */
+    public void checkResponseSize(long sizeBytes) {
+        int maxBytes = request.getMaxResponseBytes();
+        if (maxBytes > 0 && sizeBytes > maxBytes) {
+            throw new TidemarkException(
+                    ErrorCode.PAYLOAD_TOO_LARGE,
+                    "The response has " + sizeBytes + " bytes, but max_response_bytes is " + maxBytes);
+        }
+    }
+
     /** Buffers the response until the sink's next flush. */
     public void complete(ReaderResponse.Builder response) {
         sink.addResponse(response.setCallId(request.getCallId()).build());

@@ -10,5 +10,5 @@ public interface ResponseSink {
     void flushResponses();
 
     /** Returns true if so many response bytes are unsent that no further call may run. */
-    boolean isCongested();
+    boolean isCongested(long collectionId);
 }

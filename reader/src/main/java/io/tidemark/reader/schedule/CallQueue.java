@@ -1,11 +1,14 @@
 package io.tidemark.reader.schedule;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Lookups (statistics and small fetches) go before searches. Search batches are paced: one starts when it is full, or
  * when a multiple of the mean batch duration has passed since the previous start. A query at light load therefore starts
  * at once, and batches grow with load long before the CPU is saturated.
+ *
+ * <p>While slow searches of one collection have all search threads, one more batch may run for the other collections.
  */
 final class CallQueue {
     static final long NO_WORK = Long.MAX_VALUE;
@@ -33,6 +38,7 @@ final class CallQueue {
     private static final int BATCH_INTERVAL_FACTOR = 4;
     private static final int MAX_LOOKUP_ID_COUNT = 128;
     private static final int MAX_LOOKUP_BATCH_SIZE = 32;
+    private static final int MAX_BYPASS_CALL_COUNT = 16;
     /** A queue that has not been empty for this long is overloaded; a shorter one is absorbing a burst. */
     private static final long STANDING_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(3);
     /** Under overload a search may spend this fraction of its timeout in the queue: 62 ms by default. */
@@ -44,7 +50,10 @@ final class CallQueue {
     private final IntSupplier searchConcurrency;
     private final Deque<Call> lookups = new ArrayDeque<>();
     private final Deque<Call> searches = new ArrayDeque<>();
-    private int runningSearchBatchCount;
+    private final Multiset<Long> queuedCollectionIds = HashMultiset.create();
+
+    /** Those that have calls, oldest first. */
+    private final List<Batch> runningSearchBatches = new ArrayList<>();
     /** The searches at the head that an earlier batch left for other threads. They do not wait for the interval. */
     private int dueCallCount;
 
@@ -72,7 +81,49 @@ final class CallQueue {
         double expectedWaitNanos = searches.size() * meanBatchNanos / meanBatchSize / searchConcurrency.getAsInt();
         boolean isStanding = nowNanos - lastEmptyNanos > STANDING_QUEUE_NANOS;
         long maxWaitNanos = call.getTimeoutNanos() / (isStanding ? OVERLOAD_TIMEOUT_DIVISOR : 1);
-        return searches.size() < MAX_CALL_COUNT && expectedWaitNanos <= maxWaitNanos && searches.add(call);
+        return searches.size() < MAX_CALL_COUNT
+                && (expectedWaitNanos <= maxWaitNanos || canBypassQueue(call))
+                && searches.add(call)
+                && queuedCollectionIds.add(call.getRequest().getCollectionId());
+    }
+
+    /** Returns a running call if its collection has every search thread, and otherwise null. */
+    private @Nullable Call findSaturatingCall() {
+        if (runningSearchBatches.size() < searchConcurrency.getAsInt()) {
+            return null;
+        }
+        Call oldest = runningSearchBatches.getFirst().calls().getFirst();
+        return runningSearchBatches.stream()
+                        .allMatch(batch -> isSameCollection(batch.calls().getFirst(), oldest))
+                ? oldest
+                : null;
+    }
+
+    private int countOtherSearches(Call saturating) {
+        return searches.size()
+                - queuedCollectionIds.count(saturating.getRequest().getCollectionId());
+    }
+
+    private boolean canBypassQueue(Call call) {
+        Call saturating = findSaturatingCall();
+        return saturating != null
+                && !isSameCollection(call, saturating)
+                && countOtherSearches(saturating) < MAX_BYPASS_CALL_COUNT;
+    }
+
+    /** Takes the oldest searches of the other collections. */
+    private List<Call> removeBypassingSearches(Call saturating) {
+        List<Call> calls = new ArrayList<>();
+        int count = Math.min(Math.min(maxBatchSize, MAX_BYPASS_CALL_COUNT), countOtherSearches(saturating));
+        for (Iterator<Call> queued = searches.iterator(); calls.size() < count; ) {
+            Call call = queued.next();
+            if (!isSameCollection(call, saturating)) {
+                queued.remove();
+                calls.add(call);
+            }
+        }
+        dueCallCount = 0;
+        return calls;
     }
 
     private static boolean isLookup(ReaderRequest request) {
@@ -85,8 +136,14 @@ final class CallQueue {
         if (!lookups.isEmpty()) {
             return 0;
         }
-        if (searches.isEmpty() || runningSearchBatchCount >= searchConcurrency.getAsInt()) {
+        if (searches.isEmpty()) {
             return NO_WORK;
+        }
+        if (runningSearchBatches.size() >= searchConcurrency.getAsInt()) {
+            Call saturating = findSaturatingCall();
+            return saturating == null || countOtherSearches(saturating) == 0
+                    ? NO_WORK
+                    : Math.max(0, runningSearchBatches.getFirst().startNanos() + MAX_BATCH_INTERVAL_NANOS - nowNanos);
         }
         return dueCallCount > 0 || isBatchFull() ? 0 : Math.max(0, nextBatchNanos - nowNanos);
     }
@@ -136,7 +193,9 @@ final class CallQueue {
         List<Call> skippedCalls = new ArrayList<>();
         for (int i = 0; i < candidateCount && calls.size() < maxBatchSize; i++) {
             Call call = searches.remove();
-            if (!call.isCancelled()) {
+            if (call.isCancelled()) {
+                recordRemoval(call);
+            } else {
                 boolean isTaken = isSameCollection(call, first) ? isSameScan(call, first) : i < unsharedCount;
                 (i == 0 || isTaken ? calls : skippedCalls).add(call);
             }
@@ -155,17 +214,28 @@ final class CallQueue {
         if (!lookups.isEmpty()) {
             return new Batch(removeCalls(lookups, MAX_LOOKUP_BATCH_SIZE), false, nowNanos);
         }
-        runningSearchBatchCount++;
+        Call saturating = findSaturatingCall();
         nextBatchNanos = nowNanos + Math.min(MAX_BATCH_INTERVAL_NANOS, (long) (BATCH_INTERVAL_FACTOR * meanBatchNanos));
-        return new Batch(removeSearches(), true, nowNanos);
+        Batch batch =
+                new Batch(saturating == null ? removeSearches() : removeBypassingSearches(saturating), true, nowNanos);
+        batch.calls().forEach(this::recordRemoval);
+        if (!batch.calls().isEmpty()) {
+            runningSearchBatches.add(batch);
+        }
+        return batch;
+    }
+
+    private void recordRemoval(Call call) {
+        if (!isLookup(call.getRequest())) {
+            queuedCollectionIds.remove(call.getRequest().getCollectionId());
+        }
     }
 
     void finishBatch(Batch batch, long nowNanos) {
         if (!batch.isSearch()) {
             return;
         }
-        runningSearchBatchCount--;
-        if (!batch.calls().isEmpty()) {
+        if (runningSearchBatches.remove(batch)) {
             // One pause of the process must not distort the estimate for many later batches.
             double durationNanos =
                     Math.min((double) (nowNanos - batch.startNanos()), 4 * meanBatchNanos + MAX_BATCH_INTERVAL_NANOS);
@@ -174,11 +244,13 @@ final class CallQueue {
         }
     }
 
-    private static List<Call> removeCalls(Deque<Call> queue, int maxCount) {
+    private List<Call> removeCalls(Deque<Call> queue, int maxCount) {
         List<Call> calls = new ArrayList<>(Math.min(maxCount, queue.size()));
         while (calls.size() < maxCount && !queue.isEmpty()) {
             Call call = queue.remove();
-            if (!call.isCancelled()) {
+            if (call.isCancelled()) {
+                recordRemoval(call);
+            } else {
                 calls.add(call);
             }
         }

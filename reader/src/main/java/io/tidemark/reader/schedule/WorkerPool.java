@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the batches of a {@link CallQueue}. It has one thread more than may run searches, so a lookup never waits for a
- * search. The most recently idle thread wakes first, because its scratch memory is still cached.
+ * Runs the batches of a {@link CallQueue}. It has one thread for the searches that bypass the queue, and one so that a
+ * lookup never waits for a search. The most recently idle thread wakes first, because its scratch memory is still cached.
  */
 public final class WorkerPool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
@@ -44,7 +44,7 @@ public final class WorkerPool implements AutoCloseable {
                 () -> isLogLagging.getAsBoolean() ? Math.ceilDiv(searchThreadCount, 4) : searchThreadCount,
                 System.nanoTime());
         ThreadFactory threads = BackgroundThreads.createSearchFactory("reader-worker-");
-        for (int i = 0; i <= searchThreadCount; i++) {
+        for (int i = 0; i < searchThreadCount + 2; i++) {
             threads.newThread(this::runWorker).start();
         }
     }

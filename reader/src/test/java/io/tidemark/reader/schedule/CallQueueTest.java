@@ -134,6 +134,22 @@ class CallQueueTest {
         assertThat(queue.startBatch(0).calls()).containsExactly(active);
     }
 
+    @Test
+    void otherCollectionsBypassTheSlowSearchesOfOne() {
+        CallQueue queue = new CallQueue(1, () -> 1, 0);
+        queue.offerCall(new Call(SEARCH, null, 0), 0);
+        queue.offerCall(new Call(SEARCH, null, 0), 0);
+        assertThat(queue.startBatch(0)).isNotNull();
+        Call other = new Call(SEARCH.toBuilder().setCollectionId(2).build(), null, 0);
+        queue.offerCall(other, 0);
+        queue.offerCall(new Call(other.getRequest(), null, 0), 0);
+
+        long slowNanos = CallQueue.MAX_BATCH_INTERVAL_NANOS;
+        assertThat(queue.getDelayNanos(0)).isEqualTo(slowNanos);
+        assertThat(queue.startBatch(slowNanos).calls()).containsExactly(other);
+        assertThat(queue.getDelayNanos(slowNanos)).isEqualTo(CallQueue.NO_WORK);
+    }
+
     /** A batch costs 1 ms, and 0.1 ms for each of its calls. */
     private static Outcome simulateLoad(int maxBatchSize, int callsPerSecond) {
         long halfNanos = 5000 * MILLISECOND;

@@ -1,0 +1,130 @@
+package io.tidemark.index.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Operation;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CollectionBacklogTest {
+    private static final long LARGE = 1;
+    private static final long NEIGHBOUR = 2;
+    private static final int DOCUMENT_COUNT = 64;
+
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Random random = new Random(1);
+    private PartitionFixture fixture;
+    private PartitionIndex index;
+
+    /** A request of over 16 KiB is large. At timestamp 1, each document gets a vector of 6 KiB and as much text. */
+    @BeforeEach
+    void loadDocuments(@TempDir Path directory) throws IOException {
+        fixture = new PartitionFixture(directory);
+        fixture.backlogExecutor = tasks::add;
+        index = fixture.openIndex(Runnable::run, Runnable::run, 16);
+        ByteString content = ByteString.copyFrom(new byte[6 << 10]);
+        applyRequest(1, Operation.newBuilder().setVector(content).setText(content));
+        runTasks();
+    }
+
+    @AfterEach
+    void closeIndex() {
+        index.close();
+    }
+
+    static List<Operation.Builder> listLargeOperations() {
+        return List.of(
+                Operation.newBuilder().setIsPatch(true),
+                Operation.newBuilder().setIsDelete(true),
+                Operation.newBuilder().setText(ByteString.copyFromUtf8("replaced")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLargeOperations")
+    void smallRequestOnLargeDocumentsHoldsBackOnlyItsCollection(Operation.Builder operation) throws IOException {
+        applyRequest(2, operation);
+        fixture.log.add(RandomData.createUpsert(random, 3, NEIGHBOUR, "d0"));
+        fixture.log.add(RandomData.createUpsert(random, 4, LARGE, "d0"));
+        index.applyMutations(fixture.log, 4);
+
+        assertThat(index.getAppliedTs(LARGE)).isEqualTo(1);
+        verifySnapshot(LARGE, 1);
+        verifySnapshot(NEIGHBOUR, 4);
+
+        runTasks();
+        for (long snapshotTs = 1; snapshotTs <= 4; snapshotTs++) {
+            verifySnapshot(LARGE, snapshotTs);
+        }
+        assertThat(fixture.runDirectory).isDirectoryNotContaining("glob:**.backlog");
+    }
+
+    @Test
+    void vectorsCountTowardsTheSizeOfARequest() throws IOException {
+        Operation upsert = Operation.newBuilder()
+                .setId(ByteString.copyFromUtf8("new"))
+                .setVector(ByteString.copyFrom(new byte[17 << 10]))
+                .build();
+        index.applyMutations(List.of(new Mutation(2, NEIGHBOUR, upsert)), 2);
+
+        assertThat(index.getBacklogs())
+                .extracting(CollectionBacklog::getCollectionId)
+                .containsExactly(NEIGHBOUR);
+    }
+
+    @Test
+    void damagedQueueFailsThePartitionInsteadOfBeingApplied() throws IOException {
+        applyRequest(2, Operation.newBuilder().setIsPatch(true));
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(fixture.runDirectory, "*.backlog")) {
+            Path file = Iterables.getOnlyElement(files);
+            byte[] content = Files.readAllBytes(file);
+            content[content.length / 2] ^= 1;
+            Files.write(file, content);
+        }
+        runTasks();
+
+        assertThat(index.getAppliedTs(LARGE)).isEqualTo(1);
+        assertThatIllegalStateException()
+                .isThrownBy(() -> index.applyMutations(List.of(), 3))
+                .withMessageContaining("is missing or damaged");
+    }
+
+    private void applyRequest(long commitTs, Operation.Builder operation) throws IOException {
+        for (int id = 0; id < DOCUMENT_COUNT; id++) {
+            fixture.log.add(new Mutation(
+                    commitTs,
+                    LARGE,
+                    operation.setId(ByteString.copyFromUtf8("d" + id)).build()));
+        }
+        index.applyMutations(fixture.log, commitTs);
+    }
+
+    private void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+    }
+
+    private void verifySnapshot(long collectionId, long snapshotTs) {
+        assertThat(index.getAppliedTs(collectionId)).isGreaterThanOrEqualTo(snapshotTs);
+        try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
+            PartitionModel.verifySnapshot(
+                    snapshot, fixture.log, collectionId, snapshotTs, RandomData.createFilter(random, 2));
+        }
+    }
+}

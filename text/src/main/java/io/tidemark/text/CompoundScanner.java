@@ -31,6 +31,15 @@ final class CompoundScanner {
 
     /** Accepts the next run of spaced token characters. Returns false if it is only a part of a word with "n't". */
     boolean addRun(int start, int end) {
+        // Most runs are words between spaces, which take part in no variant.
+        if (start > 0 && end < textLength && text[end] == ' ' && text[start - 1] == ' ' && text[start] >= 'a') {
+            consumer.acceptToken(TokenRole.WORD, text, start, end - start, start, end);
+            return true;
+        }
+        return addRunWithContext(start, end);
+    }
+
+    private boolean addRunWithContext(int start, int end) {
         // AsciiTokenizer may not have lower-cased the bytes after the run yet.
         if (end + 1 < textLength
                 && text[end] == '\''

@@ -46,9 +46,16 @@ public final class QueryParser {
         this.quotes = syntax.hasPhrases() ? QUOTES : CharMatcher.none();
     }
 
-    /** Returns the query in the default analyzer's tokens, or throws {@code invalid_request} if it has too many. */
+    /**
+     * Parses a query before its collection is known; {@link ParsedQuery#applyAnalyzer} must follow. Throws {@code
+     * invalid_request} if it has too many tokens under every analyzer.
+     */
     public static ParsedQuery parseQuery(ByteString text, QuerySyntax syntax) {
-        return parseQuery(text, syntax, AnalyzerKind.MULTILINGUAL);
+        try {
+            return parseQuery(text, syntax, AnalyzerKind.MULTILINGUAL);
+        } catch (TidemarkException _) {
+            return parseQuery(text, syntax, AnalyzerKind.STANDARD);
+        }
     }
 
     static ParsedQuery parseQuery(ByteString text, QuerySyntax syntax, AnalyzerKind analyzer) {

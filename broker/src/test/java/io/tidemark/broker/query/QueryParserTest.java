@@ -101,6 +101,18 @@ class QueryParserTest {
     }
 
     @Test
+    void appliesTheLimitUnderTheCollectionsAnalyzer() {
+        String text = IntStream.range(0, Limits.MAX_QUERY_TOKEN_COUNT)
+                .mapToObj(index -> "가" + Character.toString('각' + index) + "가")
+                .collect(Collectors.joining(" "));
+        ParsedQuery query = parseQuery(text, QuerySyntax.PLAIN);
+
+        assertThat(query.applyAnalyzer(AnalyzerKind.ENGLISH).terms()).hasSize(Limits.MAX_QUERY_TOKEN_COUNT);
+        assertThatThrownBy(() -> query.applyAnalyzer(AnalyzerKind.MULTILINGUAL))
+                .hasMessageContaining("distinct tokens");
+    }
+
+    @Test
     void everyTextIsAQueryWithConsistentParts() {
         List<String> parts =
                 List.of("\"", "“", "”", "-", " ", "\u00A0", "a", "runs", "東", "京", "😀", "\u0301", "½", "\0");

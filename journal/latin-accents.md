@@ -15,4 +15,4 @@ combining marks protected from stripping.
 Stripping explains the whole gap. Keeping the three marks that are mostly Vietnamese would just meet the target. We did not
 take it: `viet` would no longer match `Việt`, the promise that accents are stripped would hold for some letters only, and the
 gain would rest on a test set whose queries are all fully accented. We report the miss instead. The proper fix is a collection
-setting that keeps accents, which has not been built.
+setting that keeps accents, which has not been built. [multilingual-analyzer.md](multilingual-analyzer.md) has later attempts.

@@ -259,7 +259,7 @@ public final class StoreOwnership {
                         .limit(MAX_SAMPLED_FILE_COUNT)
                         .toList();
         for (Map.Entry<String, SegmentFile> sample : samples) {
-            Path copy = Files.createTempFile(config.dataDirectory(), "sample", null);
+            Path copy = config.dataDirectory().resolve("store-sample.tmp");
             try {
                 store.getObject(sample.getKey(), copy);
                 SegmentFiles.verifyFile(copy, sample.getValue(), _ -> {});
@@ -293,7 +293,7 @@ public final class StoreOwnership {
                 + (binding.getId() == 0 ? "" : ", which was first used at " + binding.getLocation())
                 + ". Correct the option, or mount or restore the store. If the store is lost and this location"
                 + " replaces it, create an empty object named " + new StoreMarker(clusterId, binding.getId()).getKey()
-                + " there");
+                + " there; segments that are in no manifest are then deleted");
     }
 
     private void repeatAttempt(Attempt attempt) throws InterruptedException {

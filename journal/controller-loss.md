@@ -1,0 +1,25 @@
+# The loss of all controllers
+
+## Problem
+
+Only the controllers knew the collections' names and which segments were current. Without them, an intact object store was unusable.
+
+## Options
+
+Only the last one was built.
+
+| Option | Finding |
+|---|---|
+| Rebuild manifests from the segments' files | They have no collection names, and nothing tells a committed segment from a rejected or replaced one. |
+| Store controller snapshots, and restart the same cluster from one | Fastest for a large cluster. But the log is normally on the same disks, and partitions flush at different times, so the result would hold half of some requests unless segments were rewritten. Surviving readers, log nodes and indexers would be ahead of the state, and attempt ids would be reused. |
+| Replay surviving log shards after the backup | The order between shards, and which records missed their deadline, were in the lost cuts. A replay could commit a write that a client had seen fail. |
+| **Store the catalog and manifests, and copy the documents into a new cluster** | Segments are multi-version, so reading them at the oldest flush gives an exact snapshot. It only reads the old store, and the new cluster id fences every survivor. It takes as long as an import. |
+
+The indexer that collects garbage writes the backup, because it can keep the objects that the newest backup names. Blocking all
+deletion after a failed backup was the first plan, but a full store would then never be collected.
+
+## Measured
+
+Default settings, four partitions, a busy machine, one run: 100,000 documents, then 2,272 requests of six operations over 80 s, with 21 merges. All nodes
+were killed and the controllers' disks deleted. `recover` copied 100,413 documents in 4.6 s. The 500 ids that those requests used
+equalled the history at the printed timestamp, which was 4.6 s before the last acknowledged write.

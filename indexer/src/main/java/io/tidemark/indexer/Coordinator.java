@@ -109,7 +109,7 @@ final class Coordinator {
         this.states = Stream.generate(PartitionState::new)
                 .limit(view.getPartitionCount())
                 .toList();
-        this.repairSchedules = Stream.generate(() -> new RepairSchedule(config.settings()))
+        this.repairSchedules = Stream.generate(() -> new RepairSchedule(config.settings(), view))
                 .limit(view.getPartitionCount())
                 .toList();
     }

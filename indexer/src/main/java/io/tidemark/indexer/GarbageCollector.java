@@ -1,8 +1,9 @@
 package io.tidemark.indexer;
 
+import static io.tidemark.integrity.ControllerCalls.awaitResult;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Futures;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ControllerClient;
@@ -33,7 +34,6 @@ final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
     private static final Duration MAX_INTERVAL = Duration.ofSeconds(5);
     private static final long ORPHAN_SCAN_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
-    private static final long CONTROLLER_TIMEOUT_SECONDS = 30;
     private static final int DELETION_BATCH_SIZE = 1000;
 
     private final String nodeName;
@@ -153,10 +153,6 @@ final class GarbageCollector {
                             && !referencedSegments.contains(ObjectKeys.getSegmentName(key));
                 })
                 .toList();
-    }
-
-    private static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
-        return Futures.getChecked(future, IOException.class, CONTROLLER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     void close() {

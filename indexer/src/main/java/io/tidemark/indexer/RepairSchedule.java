@@ -1,6 +1,7 @@
 package io.tidemark.indexer;
 
 import com.google.common.collect.Comparators;
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
@@ -19,16 +20,22 @@ final class RepairSchedule {
     private static final Duration CACHE_REPAIR_DELAY = Duration.ofSeconds(2);
 
     private final Settings settings;
-    /** A changed damage record is a new key, so it does not wait for the retry of its predecessor. */
-    private final Map<SegmentDamage, Long> dueNanosByDamage = new HashMap<>();
+    private final ClusterView view;
+    /** A changed condition is a new key, so it does not wait for the retry of its predecessor. */
+    private final Map<RepairCondition, Long> dueNanosByCondition = new HashMap<>();
 
-    RepairSchedule(Settings settings) {
+    private record RepairCondition(SegmentDamage damage, boolean hasOnlyDroppedCollections) {}
+
+    RepairSchedule(Settings settings, ClusterView view) {
         this.settings = settings;
+        this.view = view;
     }
 
     /** Returns the segment that has been due for the longest time, and of those the oldest. */
     Optional<DamagedSegment> selectDueSegment(PartitionManifest manifest, long nowNanos) {
-        dueNanosByDamage.keySet().retainAll(manifest.getDamageList());
+        dueNanosByCondition
+                .keySet()
+                .removeIf(condition -> !manifest.getDamageList().contains(condition.damage()));
         List<DamagedSegment> segments = DamagedSegment.listSegments(manifest);
         return segments.stream()
                 .filter(segment -> getWaitNanos(segment, nowNanos) <= 0)
@@ -44,11 +51,15 @@ final class RepairSchedule {
         Duration delay = Comparators.max(
                 segment.damage().getState() == SegmentDamage.State.LOST ? settings.scrubInterval() : CACHE_REPAIR_DELAY,
                 Duration.ofSeconds(sizeMib / settings.scrubMibPerSecond()));
-        dueNanosByDamage.put(segment.damage(), nowNanos + delay.toNanos());
+        dueNanosByCondition.put(getCondition(segment), nowNanos + delay.toNanos());
+    }
+
+    private RepairCondition getCondition(DamagedSegment segment) {
+        return new RepairCondition(segment.damage(), segment.hasOnlyDroppedCollections(view));
     }
 
     private long getWaitNanos(DamagedSegment segment, long nowNanos) {
-        return dueNanosByDamage.computeIfAbsent(segment.damage(), _ -> nowNanos + CACHE_REPAIR_DELAY.toNanos())
+        return dueNanosByCondition.computeIfAbsent(getCondition(segment), _ -> nowNanos + CACHE_REPAIR_DELAY.toNanos())
                 - nowNanos;
     }
 }

@@ -62,7 +62,7 @@ final class SegmentRepair {
     /** Returns null if the segment is lost, or a node is about to repair it from its cache. */
     @Nullable
     Replacement buildReplacement() throws IOException {
-        if (collectionsById.isEmpty() || MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
+        if (target.hasOnlyDroppedCollections(view) || MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
             return new Replacement("nothing, because no snapshot needs it", List.of(info), List.of(), 0, false);
         }
         Replacement replacement = rebuildFromLog();

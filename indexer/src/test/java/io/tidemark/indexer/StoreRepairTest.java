@@ -9,6 +9,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.DamagedObject;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.StoredDocument;
@@ -18,6 +19,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.integrity.VerifiedStore;
+import io.tidemark.node.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,6 +32,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -203,7 +206,14 @@ class StoreRepairTest {
     void removesALostSegmentOnceItsCollectionsAreDropped() throws Exception {
         loseObject(listSegments().getFirst(), "rows");
         waitUntilLost();
+        PartitionManifest manifest = controller.getManifest(0);
+        RepairSchedule schedule =
+                new RepairSchedule(Settings.parseOverrides(Map.of("scrub_interval", "1h")), controller);
+        schedule.recordAttempt(DamagedSegment.listSegments(manifest).getFirst(), 0);
         controller.droppedCollectionIds.add(FakeCluster.COLLECTION_ID);
+        assertThat(schedule.selectDueSegment(manifest, 0)).isEmpty();
+        assertThat(schedule.selectDueSegment(manifest, TimeUnit.SECONDS.toNanos(2)))
+                .isPresent();
 
         waitUntil(() -> listSegments().isEmpty());
         assertThat(controller.getManifest(0).getLossTs()).isZero();

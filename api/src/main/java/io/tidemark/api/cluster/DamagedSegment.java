@@ -68,6 +68,13 @@ public record DamagedSegment(int partition, SegmentInfo info, SegmentDamage dama
         return damage.getState() != SegmentDamage.State.REPAIRING;
     }
 
+    /** Returns true if {@link #streamCollections} is empty, without scanning the catalog where possible. */
+    public boolean hasOnlyDroppedCollections(ClusterView view) {
+        return info.getCollectionIdsCount() > 0
+                ? info.getCollectionIdsList().stream().allMatch(view::isCollectionDropped)
+                : streamCollections(view).findAny().isEmpty();
+    }
+
     /** Returns the live collections that may have an operation in the segment, by name. */
     public Stream<Collection> streamCollections(ClusterView view) {
         return Streams.stream(view.listCollections(""))

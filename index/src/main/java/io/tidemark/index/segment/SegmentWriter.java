@@ -90,7 +90,7 @@ public final class SegmentWriter {
             List<RowSource> sources = inputs.listSources();
             return sources.isEmpty()
                     ? List.of()
-                    : writeSegments(new Job(name, sources, afterTs, throughTs, 1, retention));
+                    : inputs.verifyRuns(writeSegments(new Job(name, sources, afterTs, throughTs, 1, retention)));
         }
     }
 

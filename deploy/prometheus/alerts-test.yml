@@ -25,6 +25,9 @@ tests:
       - { series: "tidemark_damaged_objects", values: 0+0x90 }
       - { series: "tidemark_damaged_objects_detected", values: 3x90 }
       - { series: "tidemark_indexing_paused", values: 0+0x90 }
+      - { series: "tidemark_disk_low", values: 0+0x90 }
+      - { series: "tidemark_disk_free_bytes", values: 50x90 }
+      - { series: "tidemark_disk_size_bytes", values: 100x90 }
       - { series: "tidemark_gc_failing_steps", values: 0+0x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 300x90 }
       - { series: "tidemark_certificate_expiry_timestamp_seconds", values: 60000000x90 }
@@ -52,6 +55,9 @@ tests:
       - { series: "tidemark_lost_segments", values: 1x90 }
       - { series: "tidemark_damaged_objects_detected", values: 0+0x70 1x20 }
       - { series: "tidemark_indexing_paused", values: 1x90 }
+      - { series: "tidemark_disk_low", values: 1x90 }
+      - { series: "tidemark_disk_free_bytes", values: 5x90 }
+      - { series: "tidemark_disk_size_bytes", values: 100x90 }
       - { series: "tidemark_gc_failing_steps", values: 1x90 }
       - { series: "tidemark_gc_horizon_age_seconds", values: 30000x90 }
       - { series: "tidemark_erasure_overdue", values: 1x90 }
@@ -59,4 +65,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{ labels: "{}", value: 18 }]
+        exp_samples: [{ labels: "{}", value: 20 }]

@@ -113,6 +113,20 @@ groups:
         annotations:
           summary: "Indexing has been paused for an hour."
 
+      - alert: TidemarkDiskLow
+        expr: max by (job, node, kind) (tidemark_disk_low) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The {{ $labels.kind }} disk of {{ $labels.node }} is below min_free_disk_mib; writes may be refused."
+
+      - alert: TidemarkDiskFilling
+        expr: min by (job, node, kind) (tidemark_disk_free_bytes / tidemark_disk_size_bytes) < 0.2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.kind }} disk of {{ $labels.node }} is over 80% full."
+
       - alert: TidemarkGarbageCollectionFailing
         expr: max by (job) (tidemark_gc_failing_steps) > 0
         for: 10m

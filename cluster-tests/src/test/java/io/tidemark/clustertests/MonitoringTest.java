@@ -42,7 +42,7 @@ class MonitoringTest {
             fetchText(client, broker.resolve("/unknown"));
             ManagedCluster.waitUntil("the controller's status", Duration.ofMinutes(2), () -> {
                 metrics = fetchText(client, broker.resolve("/metrics"));
-                return metrics.contains("tidemark_controller_up 1");
+                return metrics.contains("tidemark_controller_up 1") && metrics.contains("tidemark_disk_low");
             });
         }
     }

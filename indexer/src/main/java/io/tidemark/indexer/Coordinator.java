@@ -17,6 +17,7 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.platform.BackgroundThreads;
+import io.tidemark.platform.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -56,6 +57,10 @@ final class Coordinator {
     private final SegmentBuilder builder;
     private final PartitionRepairer repairer;
     private final StoreInventory inventory;
+    private final TaskDiskBudget diskBudget;
+    /** The version of each manifest when its partition's cache was last checked. */
+    private final long[] checkedVersions;
+
     private final long maxBufferBytes;
     private final long backlogMicros;
     private final StepLoop loop = new StepLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
@@ -77,6 +82,8 @@ final class Coordinator {
     private final BitSet blockedPartitions = new BitSet();
 
     private BitSet assignedPartitions = new BitSet();
+    private volatile long flushableBytes;
+    private boolean isDiskLow;
     private @Nullable LogBuffer buffer;
     private long segmentSequence;
     /** One at a time, because an erasure makes all partitions due at once, and readers download each result. */
@@ -97,6 +104,8 @@ final class Coordinator {
         this.builder = builder;
         this.repairer = repairer;
         this.inventory = inventory;
+        this.diskBudget = new TaskDiskBudget(config.dataDirectory().resolve("indexer"), config.objectStore());
+        this.checkedVersions = new long[view.getPartitionCount()];
         this.maxBufferBytes = maxBufferBytes;
         this.backlogMicros =
                 TimeUnit.MICROSECONDS.convert(config.settings().flushInterval().plus(BACKLOG_LAG));
@@ -119,6 +128,8 @@ final class Coordinator {
     }
 
     private void runStep() {
+        flushableBytes = diskBudget.computeFlushableBytes();
+        markStaleCaches();
         BitSet assigned = Assignments.getPartitions(view, nodeName, Role.INDEXER);
         if (!assigned.equals(assignedPartitions)) {
             assignedPartitions = assigned;
@@ -235,7 +246,8 @@ final class Coordinator {
     }
 
     private long getMaxBufferBytes() {
-        return drainPacer.isDraining() ? Math.min(maxBufferBytes, MAX_DRAIN_BUFFER_BYTES) : maxBufferBytes;
+        long limitBytes = Math.min(maxBufferBytes, flushableBytes);
+        return drainPacer.isDraining() ? Math.min(limitBytes, MAX_DRAIN_BUFFER_BYTES) : limitBytes;
     }
 
     private boolean isDrained() {
@@ -299,6 +311,7 @@ final class Coordinator {
                 .sorted(Comparator.comparingInt(manifest -> -manifest.getSegmentsCount()))
                 .forEachOrdered(manifest -> states.get(manifest.getPartition())
                         .selectMerge(manifest.getSegmentsList(), retention, isMergedLazily(manifest.getPartition()))
+                        .flatMap(merge -> diskBudget.selectFittingMerge(manifest.getPartition(), merge, retention))
                         .ifPresent(merge -> startMerge(manifest.getPartition(), merge, nowNanos)));
     }
 
@@ -319,7 +332,8 @@ final class Coordinator {
     /** Returns null if the merge cannot start now. */
     private @Nullable Task startMerge(int partition, MergePolicy.Merge merge, long nowNanos) {
         Task.Kind kind = getMergeKind(merge);
-        if (canStart(partition, kind, nowNanos)) {
+        if (canStart(partition, kind, nowNanos)
+                && diskBudget.tryReserveSpace(partition, merge, builder.getRetention())) {
             String name = createSegmentName(partition);
             Task task = addTask(new Task(kind, name, createEdit(partition, merge.inputs()), merge.inputs(), () -> {}));
             runTask(task, () -> builder.mergeSegments(name, partition, merge));
@@ -390,6 +404,10 @@ final class Coordinator {
         staleCachePartitions.set(task.getPartition());
         if (task.getKind() == Task.Kind.FLUSH) {
             schedule.setDue(task.getPartition(), true);
+            if (failure instanceof DiskFullException) {
+                // The next buffer holds only as much as the disk can take.
+                closeBuffer();
+            }
         }
         if (failure instanceof IOException) {
             LOG.warn(
@@ -400,6 +418,7 @@ final class Coordinator {
     }
 
     private void finishTask(Task task) {
+        diskBudget.releaseSpace(task.getInputNames());
         states.get(task.getPartition()).removeTask(task);
         erasureTracker.removeTask(task);
         if (task.equals(largeErasureMerge)) {
@@ -416,7 +435,7 @@ final class Coordinator {
                     ? view.getManifest(partition).getSegmentsList()
                     : List.of();
             builder.getCache().retainOpenSegments(partition, segments);
-            long maxCachedSize = hasBacklog(partition) ? LARGE_MERGE_SIZE : MAX_CACHED_SEGMENT_SIZE;
+            long maxCachedSize = getMaxCachedSize(partition);
             Set<String> cachedKeys = Set.copyOf(ObjectKeys.listKeys(segments.stream()
                     .filter(segment -> MergePolicy.getSize(segment) <= maxCachedSize
                             || builder.getCache().isOpen(partition, segment))
@@ -437,6 +456,26 @@ final class Coordinator {
                 LOG.warn("Cannot clean the local cache of partition {}: {}", partition, e.toString());
             }
         }
+    }
+
+    /** History segments expire without a task, and a low disk keeps no cache. */
+    private void markStaleCaches() {
+        boolean wasDiskLow = isDiskLow;
+        isDiskLow = diskBudget.isDiskLow();
+        assignedPartitions.stream().forEach(partition -> {
+            long version = view.getManifest(partition).getVersion();
+            if (version != checkedVersions[partition] || (isDiskLow && !wasDiskLow)) {
+                checkedVersions[partition] = version;
+                staleCachePartitions.set(partition);
+            }
+        });
+    }
+
+    private long getMaxCachedSize(int partition) {
+        if (isDiskLow) {
+            return 0;
+        }
+        return hasBacklog(partition) || diskBudget.sharesDiskWithStore() ? LARGE_MERGE_SIZE : MAX_CACHED_SEGMENT_SIZE;
     }
 
     private void closeBuffer() {

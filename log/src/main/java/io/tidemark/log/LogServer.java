@@ -8,6 +8,7 @@ import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.log.ShardRpcService.HostedShard;
 import io.tidemark.node.LogShardCapacity;
 import io.tidemark.node.NodeContext;
+import io.tidemark.platform.DiskLimits;
 import io.tidemark.raft.RaftHost;
 import java.io.IOException;
 import java.util.HashSet;
@@ -53,7 +54,8 @@ public final class LogServer implements AutoCloseable {
     /** Returns at once; members start in the background as their shards appear in the view. */
     public static LogServer start(NodeContext context, RaftHost raftHost, ControllerClient controller) {
         LogServer server = new LogServer(context.getConfig().toNodeInfo(), raftHost, controller);
-        context.addService(new ShardRpcService(server.shards));
+        context.addService(new ShardRpcService(
+                server.shards, DiskLimits.getDisk(context.getConfig().dataDirectory())));
         controller.addCutListener(
                 _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
         server.scheduleTask(server.maintainer, "start", START_INTERVAL_MS, server::reconcileMember);

@@ -29,6 +29,7 @@ final class PendingBatch {
     /** A member has shown that no entry through this index holds the batch. */
     private long absentThroughIndex = -1;
 
+    private boolean hasMetFullDisk;
     private AppendReply reply = AppendReply.getDefaultInstance();
 
     /** {@code latestTs} is a cut that is already committed, so every record commits above it. */
@@ -60,6 +61,7 @@ final class PendingBatch {
     }
 
     void addReply(AppendReply newReply) {
+        hasMetFullDisk |= newReply.getIsDiskFull();
         if (reply.getOutcome() != AppendReply.Outcome.APPLIED && newReply.getOutcome() != AppendReply.Outcome.UNKNOWN) {
             reply = newReply;
         }
@@ -104,7 +106,7 @@ final class PendingBatch {
         // Without a reply, the batch could be in any range of its shard that no member has checked.
         boolean isAbsent = ranges.isEmpty() || ranges.getLast().getLastIndex() <= absentThroughIndex;
         if (scannedTs >= batch.getCommitDeadlineTs() && (isApplied || isAbsent)) {
-            records.forEach(voidSink);
+            records.forEach(hasMetFullDisk ? this::refuseForFullDisk : voidSink);
             return true;
         }
         records.stream().filter(record -> record.isExpired(nowNanos)).forEach(this::failAsUnknown);
@@ -131,6 +133,14 @@ final class PendingBatch {
         } else {
             record.result().complete(commitTs);
         }
+    }
+
+    private void refuseForFullDisk(PendingRecord record) {
+        record.result()
+                .completeExceptionally(new TidemarkException(
+                        ErrorCode.OVERLOADED,
+                        "The disk of the leader of log shard " + shardId
+                                + " is full. Writes resume once it has space; retry later"));
     }
 
     private void failAsUnknown(PendingRecord record) {

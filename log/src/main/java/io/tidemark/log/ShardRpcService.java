@@ -3,11 +3,15 @@ package io.tidemark.log;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.proto.Operation;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.AppendRequest;
+import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.EntryPage;
+import io.tidemark.log.proto.RecordList;
 import io.tidemark.log.proto.ShardServiceGrpc;
 import io.tidemark.log.proto.StreamRequest;
+import io.tidemark.platform.DiskSpace;
 import io.tidemark.raft.CallStreams;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +22,10 @@ final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
     record HostedShard(ShardMember member, EntryPublisher publisher) {}
 
     private final Map<Integer, HostedShard> shards;
+    private final DiskSpace disk;
 
-    ShardRpcService(Map<Integer, HostedShard> shards) {
+    ShardRpcService(Map<Integer, HostedShard> shards, DiskSpace disk) {
+        this.disk = disk;
         this.shards = shards;
     }
 
@@ -29,10 +35,25 @@ final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
     }
 
     private CompletableFuture<AppendReply> handleAppend(AppendRequest request) {
+        // Brokers learn of a low disk only after a heartbeat, and a bulk load could take all free space in that time.
+        if (request.hasBatch() && !hasSpace(request.getBatch())) {
+            return handleAppend(request.toBuilder()
+                            .setProbe(request.getBatch().getId())
+                            .build())
+                    .thenApply(reply -> reply.toBuilder().setIsDiskFull(true).build());
+        }
         HostedShard shard = shards.get(request.getShardId());
         return shard == null
                 ? CompletableFuture.completedFuture(AppendReply.getDefaultInstance())
                 : shard.member().appendBatch(request).exceptionally(_ -> AppendReply.getDefaultInstance());
+    }
+
+    private boolean hasSpace(Batch batch) {
+        return !disk.isLow()
+                || (batch.getRecords().size() <= disk.readUnreservedBytes()
+                        && LogFormat.parseAliased(RecordList.parser(), batch.getRecords()).getRecordsList().stream()
+                                .flatMap(record -> record.getOperationsList().stream())
+                                .allMatch(Operation::getIsDelete));
     }
 
     @Override

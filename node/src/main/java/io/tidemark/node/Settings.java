@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
  * @param replicaCount readers for each partition and lane
  * @param logShardCount Raft groups of the write log
  * @param maxDeltaRowCount the delta size at which a partition refuses writes
+ * @param minFreeDiskBytes the free space below which a disk is low; 0 to derive it from the disk's size
  */
 public record Settings(
         Duration snapshotRetention,
@@ -37,7 +38,8 @@ public record Settings(
         Duration replicaTimeout,
         int replicaCount,
         int logShardCount,
-        int maxDeltaRowCount) {
+        int maxDeltaRowCount,
+        long minFreeDiskBytes) {
     private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
     private static final Map<String, ChronoUnit> UNITS =
             Map.of("ms", ChronoUnit.MILLIS, "s", ChronoUnit.SECONDS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS);
@@ -52,7 +54,8 @@ public record Settings(
             Map.entry("replica_timeout", "10s"),
             Map.entry("replica_count", "2"),
             Map.entry("log_shard_count", "2"),
-            Map.entry("max_delta_row_count", "50000000"));
+            Map.entry("max_delta_row_count", "50000000"),
+            Map.entry("min_free_disk_mib", "auto"));
 
     /** Throws {@link IllegalArgumentException} for an unknown key or a malformed value. */
     public static Settings parseOverrides(Map<String, String> overrides) {
@@ -74,7 +77,10 @@ public record Settings(
                 getDuration(values, "replica_timeout"),
                 getCount(values, "replica_count"),
                 getCount(values, "log_shard_count"),
-                getCount(values, "max_delta_row_count"));
+                getCount(values, "max_delta_row_count"),
+                "auto".equals(values.get("min_free_disk_mib"))
+                        ? 0
+                        : (long) getCount(values, "min_free_disk_mib") << 20);
     }
 
     public static Duration parseDuration(String name, String text) {

@@ -1,13 +1,13 @@
 package io.tidemark.platform;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -25,13 +25,17 @@ public final class HugePageOutputStream extends OutputStream {
     private static final int GROWTH_FACTOR = 4;
     private static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
+    private final Path path;
     private final FileChannel file;
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     private int size;
     private int unsyncedBytes;
 
     public HugePageOutputStream(Path path) throws IOException {
-        file = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE);
+        this.path = path;
+        // The old file may be a link to an object, which a truncation would destroy.
+        Files.deleteIfExists(path);
+        file = FileChannel.open(path, CREATE_NEW, WRITE);
     }
 
     @Override
@@ -62,6 +66,7 @@ public final class HugePageOutputStream extends OutputStream {
     }
 
     private void writeBuffer() throws IOException {
+        DiskLimits.claimSpace(path, size);
         ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, size);
         unsyncedBytes += size;
         size = 0;

@@ -1,5 +1,5 @@
 /**
- * Calls to the operating system: thread scheduling, CPU accounting and file output. Types are thread-safe unless they say
+ * Calls to the operating system: thread scheduling, CPU accounting, disk space and file output. Types are thread-safe unless they say
  * otherwise.
  */
 @NullMarked

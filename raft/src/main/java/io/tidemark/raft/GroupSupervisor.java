@@ -26,6 +26,7 @@ final class GroupSupervisor implements RaftMember {
     private final String groupName;
     private final Path directory;
     private final MemberFactory memberFactory;
+    private final FullDiskRecovery diskRecovery;
     private final Consumer<Throwable> failureHandler;
     private final MembershipFile membershipFile;
     private final KnownMembership membership;
@@ -44,12 +45,14 @@ final class GroupSupervisor implements RaftMember {
             GroupMembership initial,
             Path directory,
             MemberFactory memberFactory,
+            FullDiskRecovery diskRecovery,
             Consumer<Throwable> failureHandler)
             throws IOException {
         this.address = context.getConfig().getAddress();
         this.groupName = initial.getGroupName();
         this.directory = directory;
         this.memberFactory = memberFactory;
+        this.diskRecovery = diskRecovery;
         this.failureHandler = failureHandler;
         // Beside the directory, so that it survives a quarantine and a removal.
         membershipFile = new MembershipFile(directory.resolveSibling(""), groupName);
@@ -60,14 +63,14 @@ final class GroupSupervisor implements RaftMember {
 
     /** Opens the member on the caller's thread, so that a failure at start-up is thrown. */
     void startSupervision() throws IOException {
-        reconcileMember();
+        diskRecovery.runStep(this::reconcileMember);
         thread.start();
     }
 
     private void superviseMember() {
         try {
             while (!isClosed) {
-                reconcileMember();
+                diskRecovery.runStep(this::reconcileMember);
                 LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
             }
         } catch (IOException | RuntimeException failure) {
@@ -82,7 +85,10 @@ final class GroupSupervisor implements RaftMember {
         GroupMembership latest = membership.getLatest();
         int memberId = Memberships.isRemoved(latest, address) ? -1 : Memberships.findMemberId(latest, address);
         RatisMember running = member;
-        if (running != null && (running.getMemberId() != memberId || running.hasLeftConfiguration())) {
+        if (running != null
+                && (running.getMemberId() != memberId
+                        || running.hasLeftConfiguration()
+                        || diskRecovery.needsRestart())) {
             closeMember();
             running = null;
         }
@@ -98,8 +104,8 @@ final class GroupSupervisor implements RaftMember {
         if (latest.getVersion() == reconciledVersion) {
             return;
         }
-        reconciledVersion = latest.getVersion();
         membershipFile.writeMembership(latest);
+        reconciledVersion = latest.getVersion();
         var addresses = Memberships.listAddresses(latest, Memberships.ACTIVE);
         if (Memberships.isRemoved(latest, address)) {
             LOG.warn(

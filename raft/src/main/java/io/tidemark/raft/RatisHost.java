@@ -16,7 +16,7 @@ public final class RatisHost implements RaftHost {
     private final Consumer<Throwable> failureHandler;
     private final RaftRpcService service = new RaftRpcService();
 
-    /** @param failureHandler called when a member cannot go on, as on a full disk; it must stop the process */
+    /** @param failureHandler called when a member cannot go on, as after an I/O error; it must stop the process */
     public RatisHost(NodeContext context, Consumer<Throwable> failureHandler) {
         this.context = context;
         this.failureHandler = failureHandler;
@@ -41,11 +41,13 @@ public final class RatisHost implements RaftHost {
     public RaftMember startMember(GroupMembership membership, ReplicatedStateMachine stateMachine) throws IOException {
         Path directory = context.getConfig().dataDirectory().resolve("raft").resolve(membership.getGroupName());
         ReplayFilter filter = new ReplayFilter(stateMachine);
+        FullDiskRecovery recovery = new FullDiskRecovery(directory, failureHandler);
         GroupSupervisor group = new GroupSupervisor(
                 context,
                 membership,
                 directory,
-                (known, memberId) -> openMember(known, memberId, directory, filter),
+                (known, memberId) -> openMember(known, memberId, directory, filter, recovery),
+                recovery,
                 failureHandler);
         group.startSupervision();
         service.addGroup(group);
@@ -53,18 +55,25 @@ public final class RatisHost implements RaftHost {
     }
 
     private RatisMember openMember(
-            KnownMembership membership, int memberId, Path directory, ReplicatedStateMachine stateMachine)
+            KnownMembership membership,
+            int memberId,
+            Path directory,
+            ReplicatedStateMachine stateMachine,
+            FullDiskRecovery recovery)
             throws IOException {
+        recovery.prepareStart();
         RecoveryGuard guard = service.createGuard();
         StorageRepair.truncateTornTail(directory);
         try {
-            return new RatisMember(context, membership, memberId, guard, directory, stateMachine, failureHandler);
+            return new RatisMember(
+                    context, membership, memberId, guard, directory, stateMachine, recovery::handleFailure);
         } catch (IOException | RuntimeException failure) {
             if (!StorageRepair.isCorruption(failure)) {
                 throw failure;
             }
             StorageRepair.quarantineDirectory(directory, failure);
-            return new RatisMember(context, membership, memberId, guard, directory, stateMachine, failureHandler);
+            return new RatisMember(
+                    context, membership, memberId, guard, directory, stateMachine, recovery::handleFailure);
         }
     }
 }

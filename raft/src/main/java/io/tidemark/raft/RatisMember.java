@@ -10,6 +10,7 @@ import io.tidemark.api.proto.GroupMember;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.MemberReport;
 import io.tidemark.node.NodeContext;
+import io.tidemark.platform.DiskLimits;
 import io.tidemark.raft.proto.MemberStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -77,6 +78,7 @@ final class RatisMember implements AutoCloseable {
     private final int memberId;
     private final KnownMembership membership;
     private final RecoveryGuard guard;
+    private final Path directory;
     private final StorageSync storageSync;
     private final GuardedTransport transport;
     private final StateMachineAdapter stateMachine;
@@ -101,6 +103,7 @@ final class RatisMember implements AutoCloseable {
         context.markDirectory(directory);
         this.membership = membership;
         this.memberId = memberId;
+        this.directory = directory;
         this.guard = guard;
         groupName = membership.getLatest().getGroupName();
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
@@ -244,6 +247,9 @@ final class RatisMember implements AutoCloseable {
     }
 
     CompletableFuture<AppendEntriesReplyProto> handleAppend(AppendEntriesRequestProto request) throws IOException {
+        if (request.getEntriesCount() > 0) {
+            DiskLimits.claimSpace(directory, request.getSerializedSize());
+        }
         checkLeader(request.getServerRequest(), request.getLeaderTerm());
         CompletableFuture<AppendEntriesReplyProto> result = server.appendEntriesAsync(request);
         OptionalLong truncationIndex = storageSync.takeTruncationIndex();
@@ -327,6 +333,7 @@ final class RatisMember implements AutoCloseable {
                 .setMessage(StateMachineAdapter.toMessage(command))
                 .build();
         try {
+            DiskLimits.claimSpace(directory, command.size());
             // The server's own method would first hand the request to another thread.
             return ((RaftClientAsynchronousProtocol) division)
                     .submitClientRequestAsync(request)

@@ -2,12 +2,15 @@ package io.tidemark.storage;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -20,8 +23,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Stores each object as a file of one directory. Files are copied, never linked: a damaged cache file must not damage
- * the object that it is fetched from again.
+ * Stores each object as a file of one directory. Files are copied, so that a damaged cache file does not damage the
+ * object. Only a copy that would leave the disk low is a hard link instead, so that merges can still free space.
  */
 final class LocalObjectStore implements ObjectStore {
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
@@ -51,7 +54,12 @@ final class LocalObjectStore implements ObjectStore {
         Path upload = directory.resolve(UPLOAD_PREFIX + key + "~" + UUID.randomUUID());
         try {
             writeBackCopy(source);
-            copyContent(Files.newInputStream(source), upload);
+            if (key.contains(".")) {
+                copyOrLink(source, upload);
+            } else {
+                // Not a segment file but small metadata, which garbage collection needs even on a full disk.
+                Files.copy(source, upload);
+            }
             syncPath(upload);
             Files.move(upload, object, ATOMIC_MOVE);
         } finally {
@@ -64,15 +72,21 @@ final class LocalObjectStore implements ObjectStore {
         try {
             return Files.newInputStream(resolveKey(key));
         } catch (NoSuchFileException absent) {
-            throw Files.isDirectory(directory)
-                    ? absent
-                    : new IOException("The object store " + directory + " is missing");
+            throw explainAbsence(absent);
         }
+    }
+
+    private IOException explainAbsence(NoSuchFileException absent) {
+        return Files.isDirectory(directory) ? absent : new IOException("The object store " + directory + " is missing");
     }
 
     @Override
     public void getObject(String key, Path target) throws IOException {
-        copyContent(openObject(key), target);
+        try {
+            copyOrLink(resolveKey(key), target);
+        } catch (NoSuchFileException absent) {
+            throw explainAbsence(absent);
+        }
         writeBackCopy(target);
     }
 
@@ -86,8 +100,20 @@ final class LocalObjectStore implements ObjectStore {
         }
     }
 
-    private static void copyContent(InputStream content, Path target) throws IOException {
-        try (content;
+    private static void copyOrLink(Path source, Path target) throws IOException {
+        long sizeBytes = Files.size(source);
+        DiskSpace disk = DiskLimits.getDisk(target);
+        if (disk.isLowAfter(sizeBytes)) {
+            try {
+                Files.deleteIfExists(target);
+                Files.createLink(target, source);
+                return;
+            } catch (FileSystemException _) {
+                // The files are on different file systems.
+                disk.checkUnreservedSpace(sizeBytes);
+            }
+        }
+        try (InputStream content = Files.newInputStream(source);
                 OutputStream output = new HugePageOutputStream(target)) {
             content.transferTo(output);
         }

@@ -7,6 +7,7 @@ import com.google.common.io.CountingInputStream;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.HugePageOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -141,13 +142,20 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public InputStream openObject(String key) throws IOException {
-        ResponseInputStream<GetObjectResponse> response = runRequests("download " + key, () -> {
+        return wrapResponse(requestObject(key));
+    }
+
+    private ResponseInputStream<GetObjectResponse> requestObject(String key) throws IOException {
+        return runRequests("download " + key, () -> {
             try {
                 return client.getObject(request -> request.bucket(bucket).key(keyPrefix + key));
             } catch (NoSuchKeyException absent) {
                 throw new NoSuchFileException(getLocation() + key);
             }
         });
+    }
+
+    private static InputStream wrapResponse(ResponseInputStream<GetObjectResponse> response) {
         CountingInputStream content = new CountingInputStream(response);
         return new FilterInputStream(content) {
             @Override
@@ -173,8 +181,12 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     private void downloadObject(String key, Path target, boolean isPaced) throws IOException {
-        try (InputStream content = openObject(key);
+        ResponseInputStream<GetObjectResponse> response = requestObject(key);
+        try (InputStream content = wrapResponse(response);
                 OutputStream output = new HugePageOutputStream(target)) {
+            DiskLimits.getDisk(target)
+                    .checkUnreservedSpace(
+                            Objects.requireNonNullElse(response.response().contentLength(), 0L));
             byte[] chunk = new byte[DOWNLOAD_CHUNK_BYTES];
             for (int length; (length = content.readNBytes(chunk, 0, chunk.length)) > 0; ) {
                 output.write(chunk, 0, length);

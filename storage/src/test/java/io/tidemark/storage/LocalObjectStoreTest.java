@@ -3,6 +3,9 @@ package io.tidemark.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DiskSpace;
+import io.tidemark.platform.HugePageOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -81,6 +84,17 @@ class LocalObjectStoreTest {
                         PartialDeletionException.class,
                         failure -> assertThat(failure.getFailedKeys()).containsExactly("a"));
         assertThat(store.listKeys("b")).isEmpty();
+    }
+
+    @Test
+    void linksFilesOnALowDiskAndNeverWritesThroughALink() throws IOException {
+        DiskLimits.registerDirectory(directory, new DiskSpace(() -> 0, 1 << 30, 1 << 20), null);
+        Path target = directory.resolve("target");
+        store.putObjects(Map.of("a1-0.rows", source));
+        store.getObject("a1-0.rows", target);
+        assertThat(Files.isSameFile(source, target)).isTrue();
+        new HugePageOutputStream(target).close();
+        assertThat(store.readObject("a1-0.rows")).asString().isEqualTo("content");
     }
 
     @Test

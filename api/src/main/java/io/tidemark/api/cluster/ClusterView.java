@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.DiskShortage;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
@@ -52,4 +53,8 @@ public interface ClusterView {
     boolean isIndexingPaused();
 
     ErasurePlan getErasurePlan();
+    /** Returns the low disks that stop writes, as of the latest heartbeats. */
+    default List<DiskShortage> getDiskShortages() {
+        return List.of();
+    }
 }

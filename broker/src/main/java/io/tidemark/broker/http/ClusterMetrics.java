@@ -59,6 +59,12 @@ final class ClusterMetrics {
 
     private static void addStorage(Samples samples, StorageStatus storage) {
         samples.addValue("tidemark.gc.failing.steps", storage.countGarbageCollectionFailures());
+        for (StorageStatus.NodeDisk disk : storage.listDisks()) {
+            String[] labels = {"node", disk.nodeName(), "kind", disk.kind()};
+            samples.addValue("tidemark.disk.size.bytes", disk.report().getTotalBytes(), labels);
+            samples.addValue("tidemark.disk.free.bytes", disk.report().getFreeBytes(), labels);
+            samples.addValue("tidemark.disk.low", disk.report().getIsLow() ? 1 : 0, labels);
+        }
     }
 
     private void addStatus(Samples samples, ClusterStatus status) {

@@ -100,6 +100,7 @@ public final class WriteService {
             partitions.add(partition);
             record.addOperations(operation.setPartition(partition));
         }
+        DiskSpaceGate.checkOperations(record.getOperationsList(), view.getDiskShortages());
         partitions.forEachEntry(
                 (partition, operationCount) -> checkBacklog(collection, partition, operationCount, deadline));
         return record.build();

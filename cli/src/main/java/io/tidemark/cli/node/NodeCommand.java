@@ -171,6 +171,7 @@ public final class NodeCommand implements Callable<Integer> {
     private static void startRoles(NodeContext context) throws Exception {
         Set<Role> roles = context.getConfig().roles();
         ClusterHandshake handshake = ClusterHandshake.chooseCluster(context);
+        DiskMonitor diskMonitor = new DiskMonitor(context.getConfig());
         RatisHost raftHost = new RatisHost(context, NodeCommand::haltProcess);
         Runtime.getRuntime().addShutdownHook(new Thread(raftHost::transferLeaderships));
         if (roles.contains(Role.CONTROLLER)) {
@@ -180,6 +181,7 @@ public final class NodeCommand implements Callable<Integer> {
         controller.addReportContributor(raftHost::addReports);
         handshake.confirmCluster(controller.getView());
         StoreOwnership storeOwnership = new StoreOwnership(context.getConfig(), controller);
+        diskMonitor.startMonitoring(controller);
         if (roles.contains(Role.LOG)) {
             LogServer.start(context, raftHost, controller);
         }

@@ -5,6 +5,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.DiskShortage;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.PartitionManifest;
@@ -41,6 +42,7 @@ final class LocalView implements ClusterView {
     private volatile ErasurePlan erasurePlan = ErasurePlan.getDefaultInstance();
     private volatile List<LogShard> logShards = List.of();
     private volatile List<Assignment> assignments = List.of();
+    private volatile List<DiskShortage> diskShortages = List.of();
     private volatile Cut latestCut = Cut.getDefaultInstance();
 
     LocalView(Genesis genesis) {
@@ -61,6 +63,7 @@ final class LocalView implements ClusterView {
         gcHorizonTs = update.getGcHorizonTs();
         logTruncatedTs = update.getLogTruncatedTs();
         isIndexingPaused = update.getIsIndexingPaused();
+        diskShortages = update.getDiskShortagesList();
         updateCatalog(update);
         update.getManifestsList().forEach(this::updateManifest);
         if (update.getLogShardsCount() > 0) {
@@ -115,6 +118,11 @@ final class LocalView implements ClusterView {
         if (collection != null) {
             collectionsByName.remove(collection.getName(), collection);
         }
+    }
+
+    @Override
+    public List<DiskShortage> getDiskShortages() {
+        return diskShortages;
     }
 
     @Override

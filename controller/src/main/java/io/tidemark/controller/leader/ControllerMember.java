@@ -17,6 +17,7 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.proto.ViewUpdate;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.controller.state.ErasureProgress;
 import io.tidemark.controller.state.StoredFormat;
@@ -56,6 +57,7 @@ public final class ControllerMember {
     private final ClusterClock clock;
     private final NodeRegistry registry;
     private final GroupCoordinator groups;
+    private final DiskShortages diskShortages = new DiskShortages();
     private final CutPacer pacer = new CutPacer();
     /** The latest heartbeat of each session. */
     private final Map<Session, Heartbeat> sessions = new LinkedHashMap<>();
@@ -279,8 +281,9 @@ public final class ControllerMember {
                             .setFreshTs(committed.getLatestTs())
                             .build());
         }
+        ViewUpdate changes = diskShortages.addToUpdate(transition.changes());
         current.subscribers.forEach((session, filter) -> session.sendMessage(ServerMessage.newBuilder()
-                .setUpdate(filter.filterChanges(transition.changes(), committed))
+                .setUpdate(filter.filterChanges(changes, committed))
                 .addAllReplies(replies.getOrDefault(session, List.of()))
                 .build()));
     }
@@ -292,6 +295,7 @@ public final class ControllerMember {
         }
         groups.recordHeartbeat(heartbeat.getReport());
         boolean isNewNode = registry.recordHeartbeat(heartbeat.getReport(), state == null ? 0 : state.getLatestTs());
+        diskShortages.recordHeartbeat(heartbeat.getReport(), () -> registry.listNodes(Placement.getDefaultInstance()));
         if (leadership != null && leadership.isConfirmed && state != null) {
             subscribeSession(leadership, state, session, heartbeat);
             if (isNewNode) {

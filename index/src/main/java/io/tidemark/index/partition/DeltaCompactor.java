@@ -8,6 +8,8 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ final class DeltaCompactor {
     private final PartitionState state;
     private final SourceInstaller installer;
     private final SegmentWriter writer;
+    private final DiskSpace disk;
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     /** The inputs of the running large merge. */
     private volatile List<SegmentInfo> reservedRuns = List.of();
@@ -44,6 +47,7 @@ final class DeltaCompactor {
         this.options = options;
         this.state = state;
         this.installer = installer;
+        this.disk = DiskLimits.getDisk(runDirectory);
         this.writer = new SegmentWriter(runDirectory, options.components(), options.headOperationLimit());
     }
 
@@ -160,7 +164,14 @@ final class DeltaCompactor {
     }
 
     private List<SegmentInfo> selectMerge(List<SegmentInfo> runs) {
-        return MergePolicy.selectRunMerge(runs, options.retention().get().gcHorizonTs(), state.isBulkLoading());
+        List<SegmentInfo> inputs =
+                MergePolicy.selectRunMerge(runs, options.retention().get().gcHorizonTs(), state.isBulkLoading());
+        long sizeBytes = inputs.stream()
+                .flatMap(run -> run.getFilesList().stream())
+                .mapToLong(SegmentFile::getSizeBytes)
+                .sum();
+        // The last free space is for seals, without which the partition goes stale.
+        return sizeBytes > 0 && disk.isLowAfter(sizeBytes) ? selectMerge(inputs.subList(1, inputs.size())) : inputs;
     }
 
     private boolean isLarge(List<SegmentInfo> runs) {

@@ -1,6 +1,7 @@
 package io.tidemark.indexer.fake;
 
 import com.google.common.collect.Sets;
+import io.tidemark.platform.DiskLimits;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.PartialDeletionException;
 import java.io.IOException;
@@ -43,6 +44,8 @@ public final class FaultyStore implements ObjectStore {
     @Override
     public void getObject(String key, Path target) throws IOException {
         injectFailure(isDownloadFailing);
+        // Like a remote store, which cannot link a file.
+        DiskLimits.getDisk(target).checkUnreservedSpace(delegate.readObject(key).length);
         delegate.getObject(key, target);
         downloadCount.incrementAndGet();
     }

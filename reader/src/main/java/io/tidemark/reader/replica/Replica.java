@@ -13,6 +13,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.platform.CpuBudget;
+import io.tidemark.platform.DiskFullException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ final class Replica {
     private volatile long installedVersion = NOT_LOADED;
     private volatile boolean isInstalling;
     private volatile boolean isRetired;
+    private volatile boolean lacksDiskSpace;
     private volatile long nextInstallNanos = System.nanoTime();
     private volatile long nextSubscribeNanos = System.nanoTime();
 
@@ -183,7 +185,9 @@ final class Replica {
             PartitionManifest manifest = view.getManifest(partition);
             restoreRuns(manifest.getFlushedTs());
             installManifest(manifest, isPaced);
+            lacksDiskSpace = false;
         } catch (IOException | RuntimeException | Error e) {
+            lacksDiskSpace = e instanceof DiskFullException;
             nextInstallNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             if (e instanceof IOException) {
                 LOG.warn("Cannot install the manifest of partition {}; retrying: {}", partition, e.toString());
@@ -196,6 +200,11 @@ final class Replica {
         if (!wasLoaded) {
             loadListener.run();
         }
+    }
+
+    /** Returns true if the latest installation failed for lack of space. */
+    boolean lacksDiskSpace() {
+        return lacksDiskSpace;
     }
 
     private void restoreRuns(long flushedTs) {

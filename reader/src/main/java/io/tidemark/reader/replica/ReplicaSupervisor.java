@@ -65,6 +65,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final CacheUploader uploader;
     private final LogFeeds feeds;
     private final Path segmentDirectory;
+    private final FullDiskReloader fullDiskReloader;
     private final Path runDirectory;
     private final Path previousRunDirectory;
     private final PartitionOptions options;
@@ -130,6 +131,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 controller,
                 segmentDirectory,
                 () -> Assignments.getPartitions(view, config.name(), role).stream());
+        this.fullDiskReloader = new FullDiskReloader(nodeName, role, view, segmentDirectory, components);
         this.runDirectory = directory.resolve("runs");
         this.previousRunDirectory = directory.resolve("previous-runs");
         IOUtils.rm(previousRunDirectory);
@@ -213,6 +215,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             replica.getIndex().allowLargeHeads(headOperationLimit);
             replica.getIndex().limitHeadHeap(partitionHeapBytes / HEAD_HEAP_DIVISOR);
             replica.updateBulkLoad();
+            fullDiskReloader.reloadIfBlocked(replica);
         }
         feeds.updateFeeds(replicas.getReplicas());
         replicas.updateLoad(feeds);

@@ -1,0 +1,49 @@
+package io.tidemark.platform;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which space this process may use for the files below a directory; the innermost registered directory decides. Other
+ * paths are unlimited. It is process-wide, like the file system that it describes, so that no writer can omit it.
+ */
+public final class DiskLimits {
+    private record Limit(DiskSpace disk, @Nullable ReserveFile reserve) {}
+
+    private static final Limit NO_LIMIT = new Limit(DiskSpace.UNLIMITED, null);
+    private static final Map<Path, Limit> LIMITS_BY_DIRECTORY = new ConcurrentHashMap<>();
+
+    private DiskLimits() {}
+
+    /** @param reserve null if the files must not use reserved space */
+    public static void registerDirectory(Path directory, DiskSpace disk, @Nullable ReserveFile reserve) {
+        LIMITS_BY_DIRECTORY.put(directory, new Limit(disk, reserve));
+    }
+
+    public static DiskSpace getDisk(Path path) {
+        return getLimit(path).disk();
+    }
+
+    /** Call this before writing {@code sizeBytes} at or below {@code path}. Throws {@link DiskFullException}. */
+    public static void claimSpace(Path path, long sizeBytes) throws IOException {
+        Limit limit = getLimit(path);
+        if (limit.reserve() == null) {
+            limit.disk().checkUnreservedSpace(sizeBytes);
+        } else {
+            limit.reserve().claimSpace(sizeBytes);
+        }
+    }
+
+    private static Limit getLimit(Path path) {
+        for (Path directory = path; directory != null; directory = directory.getParent()) {
+            Limit limit = LIMITS_BY_DIRECTORY.get(directory);
+            if (limit != null) {
+                return limit;
+            }
+        }
+        return NO_LIMIT;
+    }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.platform;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Holds disk space that other programs cannot take, and releases it write by write once the disk is nearly full.
+ * Releasing all of it at once would give it to the program that is filling the disk. The content has no meaning.
+ */
+public final class ReserveFile {
+    /** For Ratis's preallocation, for metadata, and for other nodes on the same disk. */
+    static final int MARGIN_BYTES = 4 << 20;
+
+    static final int MIN_SIZE_BYTES = 8 << 20;
+    private static final int MAX_SIZE_BYTES = 32 << 20;
+    private static final int SIZE_DIVISOR = 16;
+    private static final int REFILL_STEP_BYTES = 1 << 20;
+
+    private final Path path;
+    private final DiskSpace disk;
+
+    public ReserveFile(Path path, DiskSpace disk) {
+        this.path = path;
+        this.disk = disk;
+    }
+
+    /** Ensures space for a write of {@code sizeBytes}, or throws {@link DiskFullException} if the file is used up. */
+    public void claimSpace(long sizeBytes) throws IOException {
+        if (sizeBytes <= disk.readUnreservedBytes()) {
+            return;
+        }
+        // Even if the write would fit: another thread or node may have released that space for itself.
+        releaseSpace(sizeBytes + Math.max(0, MARGIN_BYTES - disk.readFreeBytes()));
+        long freeBytes = disk.readFreeBytes();
+        if (freeBytes - sizeBytes < MARGIN_BYTES / 2) {
+            throw new DiskFullException(sizeBytes, freeBytes, MARGIN_BYTES / 2);
+        }
+    }
+
+    private synchronized void releaseSpace(long sizeBytes) throws IOException {
+        if (sizeBytes > 0 && readSize() > 0) {
+            try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+                // A journaling file system reuses the blocks only after the truncation is committed.
+                file.truncate(Math.max(0, file.size() - sizeBytes)).force(true);
+            }
+        }
+    }
+
+    /** Grows the file by one step, if it is below its full size and the disk has space. */
+    public synchronized void refillSpace() throws IOException {
+        if (readSize() >= Math.clamp(disk.minFreeBytes() / SIZE_DIVISOR, MIN_SIZE_BYTES, MAX_SIZE_BYTES)
+                || disk.readUnreservedBytes() < REFILL_STEP_BYTES) {
+            return;
+        }
+        // A compressing file system would allocate nothing for zeros.
+        byte[] content = new byte[REFILL_STEP_BYTES];
+        ThreadLocalRandom.current().nextBytes(content);
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+            file.write(ByteBuffer.wrap(content));
+            file.force(false);
+        }
+    }
+
+    private long readSize() throws IOException {
+        return Files.exists(path) ? Files.size(path) : 0;
+    }
+}

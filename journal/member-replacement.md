@@ -42,6 +42,7 @@ whether that member kept its disk. Doing it inside `replace-member` would hide a
 |---|---|---|
 | A new member is admitted only after `setAttemptedToInstallSnapshot`, and with a `matchIndex` | Source | Our appender sets the first, and takes the second from heartbeats too. |
 | A member whose timer expires outside its configuration closes itself, even if that entry never commits | Source | `GroupSupervisor` opens it again. The first version did so before Ratis had released the directory's lock. |
+| A dead new member times out only while the leader is idle, and blocks every later change | A hang on real processes; the idle unit test passed | Our appender requests the check after every attempt. |
 | A server's id must be in its initial group | Every test failed | The initial group is the current members. A member with entries never stands for election under it. |
 | The vote of an empty member is ignored, and a candidate outside the voter's configuration is refused | A stall on real processes, with one member lost and a second emptied | The guard has the stronger rule, so the transport hides the voter's last entry. |
 
@@ -55,6 +56,7 @@ Real processes on one busy machine, with four writers.
 |---|---|
 | 20 replacements in a row. In 15, a node was killed, paused or emptied, or all log nodes were killed, within 1.2 s of the request. | All 9,924 acknowledged writes were present. 8 writes failed, all in rounds that killed every log node. |
 | The 5 without a fault | 1.7 to 2.1 s each; the longest gap between acknowledgments was 0.26 s. |
+| 20 more with another seed, 19 with a fault | All 11,306 writes succeeded and were present. With at most one member down, the longest gap was 0.71 s. |
 | 585 MiB of log in 5 shards | 5.2 s for the command; the longest gap was 0.16 s. |
 
 ## Memory for shards

@@ -105,6 +105,11 @@ final class FollowerAppender extends LogAppenderBase {
             isReachable = false;
             Thread.sleep(RETRY_INTERVAL_MS);
         }
+        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+            // For a new member, this call only checks its progress. A busy leader would otherwise never give up on a
+            // dead one.
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
     }
 
     private List<LogEntryProto> readEntries(long firstIndex) throws RaftLogIOException {

@@ -143,6 +143,12 @@ class MembershipChangeTest {
         checkReplication(0, 1, 2);
         group.startNode(4);
         publishChange(replaceMember(3, 4).markLost(group.addresses.get(3)));
+        waitUntil("the new member, under writes", () -> {
+            var _ = group.nodes[Math.max(0, group.findLeader())]
+                    .member()
+                    .proposeEntry(ByteString.copyFromUtf8(values.getLast()));
+            return buildReport(4).getIsConfigured();
+        });
         completeReplacement();
         checkReplication(0, 1, 4);
     }

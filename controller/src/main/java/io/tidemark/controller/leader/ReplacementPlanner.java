@@ -29,7 +29,8 @@ record ReplacementPlanner(GroupMonitor monitor) {
             if (groups.stream().anyMatch(group -> Memberships.hasReplacement(group, request))) {
                 return List.of();
             }
-            throw createInvalid("'old' is " + oldAddress + ", which is a member of no Raft group; the members are "
+            throw createInvalid("'old' is " + oldAddress
+                    + ", which is a member of no Raft group or was already replaced; the members are "
                     + groups.stream()
                             .flatMap(group -> listActive(group).stream())
                             .distinct()

@@ -105,7 +105,7 @@ class GroupCoordinatorTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            x | d | a member of no Raft group; the members are [a, b, c]
+            x | d | or was already replaced; the members are [a, b, c]
             c | x | not the address of a running controller or log node
             c | a | already a member of controller
             c | e | needs the role controller

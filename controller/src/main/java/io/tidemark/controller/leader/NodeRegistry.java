@@ -10,8 +10,10 @@ import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.controller.proto.Placement;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -49,6 +51,8 @@ final class NodeRegistry {
         Map<Replica, Boolean> loadedReplicas = Map.of();
         /** When the planner first saw each assigned replica behind. */
         final Map<Replica, Long> behindSinceMicros = new HashMap<>();
+        /** The replicas that the planner took from this node. That the node stops serving them is no sign of a restart. */
+        final Set<Replica> removedReplicas = new HashSet<>();
 
         NodeRecord(long registeredMicros) {
             this.registeredMicros = registeredMicros;
@@ -82,7 +86,8 @@ final class NodeRegistry {
                 }
             }
         }
-        boolean hasRestarted = !node.loadedReplicas.isEmpty() && (loadedReplicas.isEmpty() || !isAlive(node));
+        boolean hasRestarted = !node.removedReplicas.containsAll(node.loadedReplicas.keySet())
+                && (loadedReplicas.isEmpty() || !isAlive(node));
         if (hasRestarted && nowMicros - node.heartbeatMicros <= replicaTimeoutMicros) {
             node.recoveryEndMicros = node.heartbeatMicros + RECOVERY_MICROS;
         }
@@ -146,6 +151,7 @@ final class NodeRegistry {
             return isDead(nodeName, role) ? ReplicaHealth.DEAD : ReplicaHealth.PENDING;
         }
         Replica replica = new Replica(role, partition);
+        node.removedReplicas.remove(replica);
         if (role == Role.INDEXER || node.loadedReplicas.getOrDefault(replica, false)) {
             node.behindSinceMicros.remove(replica);
             return ReplicaHealth.CAUGHT_UP;
@@ -196,6 +202,7 @@ final class NodeRegistry {
         NodeRecord node = nodes.get(nodeName);
         if (node != null) {
             node.behindSinceMicros.remove(new Replica(role, partition));
+            node.removedReplicas.add(new Replica(role, partition));
         }
     }
 

@@ -7,6 +7,7 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.leader.ReplicaLayout.Host;
 import io.tidemark.controller.leader.ReplicaLayout.Replica;
+import io.tidemark.controller.proto.Chain;
 import io.tidemark.controller.proto.Placement;
 import java.util.Arrays;
 import java.util.Collections;
@@ -44,7 +45,16 @@ final class PlacementPlanner {
                         : topology.getVectorReplicaCount();
             }
             ReplicaLayout layout = new ReplicaLayout(current, role, weights, topology.getDrainingNodesList(), registry);
+            Chain.Builder chain = role == Role.INDEXER
+                    ? Chain.newBuilder()
+                    : ChainPlanner.planChain(
+                            current.getChainsOrDefault(role.getWireName(), Chain.getDefaultInstance()),
+                            layout,
+                            replicaCount);
             new PlacementPlanner(layout, replicaCount).updateLayout();
+            if (chain.getRunsCount() > 0) {
+                placement.putChains(role.getWireName(), chain.build());
+            }
             placement.addAllAssignments(layout.listAssignments());
         }
         return placement.addAllAssignments(listBrokers(current, registry)).build();
@@ -75,11 +85,23 @@ final class PlacementPlanner {
     private void updateLayout() {
         List<Integer> partitions = layout.listPartitionsHeaviestFirst();
         for (int partition : partitions) {
+            cancelMovesFromOwners(partition);
             addMissingReplicas(partition);
             retireSurplusReplicas(partition);
         }
         Rebalancer.startMoves(layout);
         partitions.forEach(this::removeReplacedReplicas);
+    }
+
+    /** A new chain can give a partition back to the host that it is leaving. The move's destination is then a surplus. */
+    private void cancelMovesFromOwners(int partition) {
+        for (Replica replica : layout.getReplicas(partition)) {
+            if (replica.host.run != null
+                    && replica.host.run.getIsPending()
+                    && layout.computeRunDistance(partition, replica.host) == 0) {
+                layout.setLeaving(replica, false);
+            }
+        }
     }
 
     private void addMissingReplicas(int partition) {
@@ -92,8 +114,9 @@ final class PlacementPlanner {
             }
             int liveCount = listReplicas(partition, replica -> replica.health != ReplicaHealth.DEAD)
                     .size();
-            Host spare =
-                    liveCount < MAX_LIVE_REPLICA_FACTOR * replicaCount ? layout.findSpareHost(partition, null) : null;
+            Host spare = liveCount < MAX_LIVE_REPLICA_FACTOR * replicaCount
+                    ? layout.findSpareHost(partition, null, Double.POSITIVE_INFINITY)
+                    : null;
             if (spare == null || (spare.loadingCount >= Rebalancer.MAX_LOADING_COUNT && canDeferRepair(partition))) {
                 return;
             }
@@ -118,6 +141,7 @@ final class PlacementPlanner {
                     Comparator.<Replica, Boolean>comparing(replica -> replica.host.hasLaggedRecently)
                             .thenComparing(replica -> replica.health != ReplicaHealth.CAUGHT_UP)
                             .thenComparingInt(replica -> layout.countZonePeers(partition, replica.host, replica))
+                            .thenComparingInt(replica -> layout.computeRunDistance(partition, replica.host))
                             .thenComparingDouble(replica -> replica.host.load)));
         }
     }

@@ -3,6 +3,7 @@ package io.tidemark.controller.leader;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.controller.proto.Chain;
 import io.tidemark.controller.proto.Placement;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +33,9 @@ final class ReplicaLayout {
         int loadingCount;
         boolean hasLaggedRecently;
         boolean isDraining;
+        boolean isAlive;
+        /** Null for an indexer, and for a reader that is dead or drained. */
+        Chain.Run.@Nullable Builder run;
     }
 
     static final class Replica {
@@ -71,6 +75,7 @@ final class ReplicaLayout {
         }
         for (NodeInfo node : registry.listLiveNodes(role)) {
             Host host = updateHost(node, drainingNodes);
+            host.isAlive = true;
             if (host.replicas.isEmpty()) {
                 registry.endRecovery(node.getName());
             }
@@ -85,11 +90,40 @@ final class ReplicaLayout {
         return destinations;
     }
 
+    /** Returns the destinations, and the silent hosts that are still within their timeout. */
+    List<Host> listMembers() {
+        return hostsByName.values().stream()
+                .filter(host -> !host.isDraining && (host.isAlive || !registry.isDead(host.node.getName(), role)))
+                .toList();
+    }
+
+    @Nullable
+    Host findHost(String nodeName) {
+        return hostsByName.get(nodeName);
+    }
+
     /** Returns true while a host is being restarted. The weights then lack its calls. */
     boolean hasRecoveringHost() {
         return hostsByName.values().stream()
                 .anyMatch(host -> registry.isRecovering(host.node.getName())
                         && host.replicas.values().stream().anyMatch(Replica::isStaying));
+    }
+
+    int getPartitionCount() {
+        return weights.length;
+    }
+
+    double[] getWeights() {
+        return weights;
+    }
+
+    /** Returns how far {@code partition} is from the run of {@code host} along the ring; 0 if it is in the run. */
+    int computeRunDistance(int partition, Host host) {
+        if (host.run == null) {
+            return weights.length;
+        }
+        int offset = Math.floorMod(partition - host.run.getFirstPartition(), weights.length);
+        return Math.clamp(offset - host.run.getLength() + 1L, 0, weights.length - offset);
     }
 
     double getWeight(int partition) {
@@ -120,19 +154,36 @@ final class ReplicaLayout {
         return count;
     }
 
-    /** Returns the best host for another replica of {@code partition}, which would replace {@code replaced}. */
+    /**
+     * Returns the best host for another replica of {@code partition}, which would replace {@code replaced}. That is the
+     * least loaded one, unless a host below {@code loadLimit} owns the partition, or is nearer to it at a similar load.
+     */
     @Nullable
-    Host findSpareHost(int partition, @Nullable Replica replaced) {
-        Comparator<Host> order = Comparator.<Host, Boolean>comparing(host -> host.hasLaggedRecently)
-                .thenComparingInt(host -> countZonePeers(partition, host, replaced))
-                .thenComparingDouble(host -> host.load);
+    Host findSpareHost(int partition, @Nullable Replica replaced, double loadLimit) {
+        Comparator<Host> safetyOrder = Comparator.<Host, Boolean>comparing(host -> host.hasLaggedRecently)
+                .thenComparingInt(host -> countZonePeers(partition, host, replaced));
+        Comparator<Host> order = safetyOrder.thenComparingDouble(host -> host.load);
         Host best = null;
         for (Host host : destinations) {
             if (!host.replicas.containsKey(partition) && (best == null || order.compare(host, best) < 0)) {
                 best = host;
             }
         }
-        return best;
+        if (best == null) {
+            return null;
+        }
+        Host nearest = best;
+        for (Host host : destinations) {
+            int distance = computeRunDistance(partition, host);
+            if (distance < computeRunDistance(partition, nearest)
+                    && host.load < loadLimit
+                    && (distance == 0 || host.load < best.load + weights[partition] / 2)
+                    && !host.replicas.containsKey(partition)
+                    && safetyOrder.compare(host, best) == 0) {
+                nearest = host;
+            }
+        }
+        return nearest;
     }
 
     Replica addReplica(int partition, Host host) {

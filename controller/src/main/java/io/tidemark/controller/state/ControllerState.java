@@ -90,7 +90,7 @@ public final class ControllerState {
         long ts = cut.getTs();
         if (entry.hasPlacement()) {
             replacePlacement(entry.getPlacement());
-            changes.setPlacement(placement);
+            changes.setPlacement(placement.toBuilder().clearChains());
         }
         List<Reply> replies = new ArrayList<>();
         for (IdentifiedCommand identified : entry.getCommandsList()) {

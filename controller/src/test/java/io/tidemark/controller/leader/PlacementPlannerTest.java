@@ -191,7 +191,7 @@ class PlacementPlannerTest {
         assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", 4));
         liveNodes.remove("c");
         runSeconds(12);
-        assertThat(placement).isEqualTo(original);
+        assertThat(placement.getAssignmentsList()).isEqualTo(original.getAssignmentsList());
     }
 
     @Test

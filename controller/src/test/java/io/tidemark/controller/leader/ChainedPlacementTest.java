@@ -1,0 +1,134 @@
+package io.tidemark.controller.leader;
+
+import static io.tidemark.controller.leader.SimulatedLane.PARTITION_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.controller.proto.Placement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChainedPlacementTest {
+    private final SimulatedLane lane = new SimulatedLane();
+
+    @ParameterizedTest
+    @CsvSource({
+        "4, 2, 1.34, 3",
+        "32, 1, 1.13, 6",
+        "32, 2, 1.13, 6",
+        "32, 3, 1.13, 6",
+        "200, 2, 1.02, 22",
+        "200, 3, 1.02, 22"
+    })
+    void chainFormsAndReturnsAfterAReplacement(
+            int readerCount, int zoneCount, double maxLoad, int maxRangeReaderCount) {
+        lane.startReaders(readerCount, zoneCount);
+        assertChain(readerCount, zoneCount);
+        assertThat(lane.computeLoadAfterLoss()).isLessThan(maxLoad);
+        assertThat(lane.countReadersOfWidestRange()).isLessThanOrEqualTo(maxRangeReaderCount);
+        assertThat(lane.downloadCount).isLessThan(3 * PARTITION_COUNT);
+
+        List<List<Integer>> original = List.copyOf(lane.getPartitionsByReader().values());
+        int lostCount = lane.getPartitionsByReader().get("reader-1").size();
+        lane.resetCounters();
+        lane.killReader("reader-1");
+        lane.runUntilStable();
+        lane.changeLeader();
+        lane.addReader("replacement", 1 % zoneCount);
+        lane.runUntilStable();
+        assertThat(lane.getPartitionsByReader().values()).containsExactlyInAnyOrderElementsOf(original);
+        assertThat(lane.downloadCount).isEqualTo(2 * lostCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"32, 150", "200, 20"})
+    void chainReturnsWhenTheReplacementStartsBeforeTheDrain(int readerCount, int maxDownloadCount) {
+        lane.startReaders(readerCount, 2);
+        lane.resetCounters();
+        lane.addReader("replacement", 1);
+        lane.runUntilStable();
+        lane.topology.addDrainingNodes("reader-1");
+        lane.runUntilStable();
+        assertChain(readerCount, 2);
+        assertThat(lane.downloadCount).isLessThan(maxDownloadCount);
+    }
+
+    @Test
+    void pairsOfAnEarlierReleaseBecomeAChainGradually() {
+        lane.startReaders(40, 2);
+        Placement.Builder pairs = lane.placement.toBuilder().clearChains();
+        for (Assignment.Builder assignment : pairs.getAssignmentsBuilderList()) {
+            int pairIndex = Integer.parseInt(assignment.getNode().getName().substring("reader-".length())) / 2;
+            assignment.clearPartitions();
+            IntStream.range(0, 10).forEach(index -> assignment.addPartitions(pairIndex + 20 * index));
+        }
+        lane.installPlacement(pairs.build());
+        assertThat(lane.computeLoadAfterLoss()).isEqualTo(2);
+        lane.resetCounters();
+        IntStream.range(0, 100).forEach(_ -> lane.runRound());
+        lane.changeLeader();
+        lane.runUntilStable();
+        assertChain(40, 2);
+        assertThat(lane.peakLoadingCount).isLessThanOrEqualTo(PARTITION_COUNT / 5);
+        assertThat(lane.peakHostReplicaCount).isLessThanOrEqualTo(10 + Rebalancer.MAX_LOADING_COUNT);
+    }
+
+    @Test
+    void noiseInTheWeightsMovesNoReplica() {
+        lane.startReaders(32, 2);
+        Placement original = lane.placement;
+        Random random = new Random(3);
+        Arrays.setAll(lane.rowCounts, _ -> random.nextInt(950_000, 1_050_000));
+        lane.runUntilStable();
+        assertThat(lane.placement).isEqualTo(original);
+    }
+
+    @Test
+    void unevenZonesConvergeToSeparatedReplicas() {
+        for (int seed = 0; seed < 30; seed++) {
+            Random random = new Random(seed);
+            SimulatedLane uneven = new SimulatedLane();
+            uneven.loadSeconds = 1;
+            uneven.topology.setKeywordReplicaCount(1 + random.nextInt(4));
+            Arrays.setAll(uneven.rowCounts, _ -> random.nextInt(1_000_000));
+            int zoneCount = 1 + random.nextInt(4);
+            int readerCount = 4 + random.nextInt(12);
+            for (int index = 0; index < readerCount; index++) {
+                uneven.addReader("reader-" + index, index < zoneCount ? index : random.nextInt(zoneCount));
+                uneven.runRound();
+            }
+            uneven.runUntilStable();
+            assertThat(uneven.getPartitionsByReader())
+                    .as("readers for seed %d", seed)
+                    .hasSize(readerCount);
+            assertZoneSeparation(uneven, zoneCount);
+        }
+    }
+
+    private void assertChain(int readerCount, int zoneCount) {
+        assertThat(lane.getPartitionsByReader()).hasSize(readerCount);
+        assertThat(lane.getPartitionsByReader().values())
+                .allMatch(partitions -> Math.abs(partitions.size() - 2.0 * PARTITION_COUNT / readerCount) < 1);
+        assertThat(lane.countFragmentedReaders()).isZero();
+        assertThat(lane.countDuplicatePartitionSets()).isZero();
+        assertZoneSeparation(lane, zoneCount);
+    }
+
+    private static void assertZoneSeparation(SimulatedLane lane, int zoneCount) {
+        int replicaCount = lane.topology.getKeywordReplicaCount();
+        for (int partition : IntStream.range(0, PARTITION_COUNT).toArray()) {
+            List<String> zones = lane.placement.getAssignmentsList().stream()
+                    .filter(assignment -> assignment.getPartitionsList().contains(partition))
+                    .map(assignment -> assignment.getNode().getZone())
+                    .toList();
+            assertThat(zones).hasSize(replicaCount);
+            assertThat(Set.copyOf(zones)).hasSize(Math.min(replicaCount, zoneCount));
+        }
+    }
+}

@@ -16,6 +16,8 @@
     <module>raft</module>
     <module>index</module>
     <module>integrity</module>
+    <module>query</module>
+    <module>exchange</module>
     <module>log</module>
     <module>controller</module>
     <module>indexer</module>

@@ -10,7 +10,6 @@ import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.catalog.PinService;
 import io.tidemark.broker.console.ConsoleRoutes;
-import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.http.AdminRoutes;
 import io.tidemark.broker.http.Authenticator;
 import io.tidemark.broker.http.BrokerMetrics;
@@ -21,12 +20,18 @@ import io.tidemark.broker.http.HttpServer;
 import io.tidemark.broker.http.PinRoutes;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.ReadOpener;
+import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.broker.search.SearchService;
 import io.tidemark.broker.snapshot.FreshnessProof;
 import io.tidemark.broker.snapshot.SnapshotSelector;
 import io.tidemark.broker.write.WriteService;
+import io.tidemark.exchange.GrpcLink;
+import io.tidemark.exchange.MergerRpcService;
+import io.tidemark.exchange.SystemScheduler;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
+import io.tidemark.query.route.ReaderPool;
+import io.tidemark.query.tree.QueryTree;
 import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,7 +52,8 @@ public final class Broker implements AutoCloseable {
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ClusterView view;
-    private final ReaderPool readers;
+    private final SystemScheduler queryScheduler = new SystemScheduler();
+    private final QueryTree tree;
     private final FreshnessProof freshness;
     private final BrokerMetrics metrics;
     private final Authenticator authenticator;
@@ -59,16 +65,24 @@ public final class Broker implements AutoCloseable {
     private Broker(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
         NodeConfig config = context.getConfig();
         view = controller.getView();
-        readers = new ReaderPool(view.getPartitionCount(), context::getChannel);
+        tree = new QueryTree(
+                config.name(),
+                view.getPartitionCount(),
+                config.settings().readersPerMerger(),
+                GrpcLink.createFactory(context::getChannel),
+                queryScheduler);
+        context.addService(new MergerRpcService(tree));
+        ReaderPool readers = tree.getReaders();
+        RoundCounters rounds = new RoundCounters();
         freshness = new FreshnessProof(controller, Ticker.systemTicker());
         SnapshotSelector selector = new SnapshotSelector(controller, readers, freshness);
         AdmissionController admission = new AdmissionController();
         CollectionService collections = new CollectionService(controller);
-        ReadOpener opener = new ReadOpener(view, collections, selector, admission, readers);
+        ReadOpener opener = new ReadOpener(view, collections, selector, admission, tree, rounds);
         List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
                         view,
                         collections,
-                        new WriteService(view, log, collections, readers, admission),
+                        new WriteService(view, log, collections, readers, rounds, admission),
                         new SearchService(
                                 view, opener, freshness, config.settings().snapshotRetention()),
                         new DocumentService(view, opener))
@@ -79,12 +93,13 @@ public final class Broker implements AutoCloseable {
                 "/openapi.json", "openapi", "application/json", "io/tidemark/broker/openapi.json"));
         routes.addAll(ConsoleRoutes.listRoutes());
         NodeCredentials credentials = context.getCredentials();
-        metrics = new BrokerMetrics(controller, readers, admission, freshness, credentials);
+        metrics = new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials);
         routes.add(metrics.createRoute());
         authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
         scheduler.scheduleWithFixedDelay(this::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
         WarmUp.exerciseCodecs();
         awaitReadiness(selector);
+        tree.setAcceptingBatches(true);
         server = HttpServer.start(config, credentials, routes, authenticator, metrics);
     }
 
@@ -120,6 +135,7 @@ public final class Broker implements AutoCloseable {
     /** Turns clients and load balancers away while it still serves them, so that {@link #close} fails no request. */
     public void drainClients() {
         server.startDraining();
+        tree.setAcceptingBatches(false);
         Uninterruptibles.sleepUninterruptibly(DRAIN_DURATION);
     }
 
@@ -128,7 +144,8 @@ public final class Broker implements AutoCloseable {
     public void close() {
         server.close();
         scheduler.shutdownNow();
-        readers.close();
+        tree.close();
+        queryScheduler.close();
         metrics.close();
     }
 
@@ -136,7 +153,7 @@ public final class Broker implements AutoCloseable {
         try {
             authenticator.reloadKeys();
             freshness.requestProof();
-            readers.refreshConnections(view.getAssignments());
+            tree.refreshConnections(view.getAssignments());
         } catch (RuntimeException e) {
             LOGGER.warn("Cannot refresh the API keys, the freshness proof or the reader connections; retrying", e);
         }

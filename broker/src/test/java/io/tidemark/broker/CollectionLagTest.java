@@ -30,7 +30,8 @@ class CollectionLagTest extends BrokerFixture {
         keywordReaders.getLast().collectionLags = List.of();
         sendSearch(Map.of("min_ts", laterTs, "timeout_ms", 30_000)).requireSuccess();
         assertThat(keywordReaders.getLast().requests)
-                .anyMatch(request -> request.getSnapshotTs() >= laterTs && request.getCollectionId() == getTicketsId());
+                .anyMatch(request -> request.scope().snapshotTs() >= laterTs
+                        && request.scope().collectionId() == getTicketsId());
     }
 
     private long getTicketsId() {

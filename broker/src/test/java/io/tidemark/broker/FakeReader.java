@@ -7,7 +7,12 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.BatchRequest;
+import io.tidemark.api.proto.BatchResponse;
+import io.tidemark.api.proto.Candidates;
 import io.tidemark.api.proto.CollectionLag;
+import io.tidemark.api.proto.ExchangeRequest;
+import io.tidemark.api.proto.ExchangeResponse;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.Lane;
@@ -15,14 +20,15 @@ import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
 import io.tidemark.api.proto.ReaderRequest;
-import io.tidemark.api.proto.ReaderRequestBatch;
 import io.tidemark.api.proto.ReaderResponse;
-import io.tidemark.api.proto.ReaderResponseBatch;
 import io.tidemark.api.proto.ReaderServiceGrpc;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.batch.QueryBatch;
+import io.tidemark.query.merge.RankDepth;
 import io.tidemark.text.Analyzer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,10 +52,10 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
             .thenComparing(SearchAfter::getId, ByteString.unsignedLexicographicalComparator());
 
     final Lane lane;
-    final Queue<ReaderRequest> requests = new ConcurrentLinkedQueue<>();
+    final Queue<Query> requests = new ConcurrentLinkedQueue<>();
     final Queue<Long> cancelledCallIds = new ConcurrentLinkedQueue<>();
     /** Replaces a response; null means that none is sent. */
-    volatile BiFunction<ReaderRequest, ReaderResponse, ReaderResponse> interceptor = (request, response) -> response;
+    volatile BiFunction<Query, ReaderResponse, ReaderResponse> interceptor = (request, response) -> response;
     /** A frozen reader keeps its connection and sends nothing, like a stopped process. */
     volatile boolean isFrozen;
 
@@ -62,9 +68,10 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
     private final List<Integer> partitions;
     private final FakeController controller;
     private final FakeLog log;
-    private final List<StreamObserver<ReaderResponseBatch>> streams = new CopyOnWriteArrayList<>();
+    private final List<StreamObserver<ExchangeResponse>> streams = new CopyOnWriteArrayList<>();
     private final int port;
     private Server server;
+    private long progressVersion;
 
     FakeReader(String name, Lane lane, List<Integer> partitions, FakeController controller, FakeLog log) {
         this.name = name;
@@ -96,8 +103,9 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
     }
 
     synchronized void sendProgress() {
-        ReaderResponseBatch batch = ReaderResponseBatch.newBuilder()
+        ExchangeResponse batch = ExchangeResponse.newBuilder()
                 .setProgress(ReaderProgress.newBuilder()
+                        .setVersion(++progressVersion)
                         .addAllOverloadedPartitions(overloadedPartitions)
                         .addAllFloodedPartitions(floodedPartitions)
                         .addAllCollectionLags(collectionLags)
@@ -111,25 +119,15 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
     }
 
     @Override
-    public StreamObserver<ReaderRequestBatch> exchange(StreamObserver<ReaderResponseBatch> stream) {
-        ((ServerCallStreamObserver<ReaderResponseBatch>) stream).setOnCancelHandler(() -> streams.remove(stream));
+    public StreamObserver<ExchangeRequest> exchange(StreamObserver<ExchangeResponse> stream) {
+        ((ServerCallStreamObserver<ExchangeResponse>) stream).setOnCancelHandler(() -> streams.remove(stream));
         streams.add(stream);
         sendProgress();
         return new StreamObserver<>() {
             @Override
-            public void onNext(ReaderRequestBatch batch) {
-                cancelledCallIds.addAll(batch.getCancelledCallIdsList());
-                for (ReaderRequest request : batch.getRequestsList()) {
-                    requests.add(request);
-                    ReaderResponse response = interceptor.apply(request, answerRequest(request));
-                    if (response != null) {
-                        sendBatch(
-                                stream,
-                                ReaderResponseBatch.newBuilder()
-                                        .addResponses(response.toBuilder().setCallId(request.getCallId()))
-                                        .build());
-                    }
-                }
+            public void onNext(ExchangeRequest batch) {
+                cancelledCallIds.addAll(batch.getCancelledBatchIdsList());
+                batch.getBatchesList().forEach(request -> answerBatch(request, stream));
             }
 
             @Override
@@ -151,23 +149,54 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
         }
     }
 
-    private synchronized void sendBatch(StreamObserver<ReaderResponseBatch> stream, ReaderResponseBatch batch) {
+    private synchronized void sendBatch(StreamObserver<ExchangeResponse> stream, ExchangeResponse batch) {
         if (!isFrozen) {
             stream.onNext(batch);
         }
     }
 
-    private ReaderResponse answerRequest(ReaderRequest request) {
+    private void answerBatch(BatchRequest request, StreamObserver<ExchangeResponse> stream) {
+        QueryBatch batch = QueryBatch.fromRequest(request);
+        for (int index = 0; index < batch.queryCount(); index++) {
+            Query query = new Query(batch.scope(), batch.decodeQueries().get(index));
+            requests.add(query);
+            ReaderResponse response = interceptor.apply(query, answerRequest(query.scope(), query.request()));
+            if (response != null) {
+                sendBatch(
+                        stream,
+                        ExchangeResponse.newBuilder()
+                                .addResponses(BatchResponse.newBuilder()
+                                        .setBatchId(request.getBatchId())
+                                        .addQueryIndexes(index)
+                                        .addResults(response))
+                                .build());
+            }
+        }
+    }
+
+    private ReaderResponse answerRequest(BatchScope scope, ReaderRequest request) {
+        double share = request.getPartitionCount() == 0
+                ? 1
+                : (double) scope.partitions().cardinality() / request.getPartitionCount();
         List<Mutation> documents = log.listLiveDocuments(
-                request.getCollectionId(),
-                request.getSnapshotTs(),
-                request.getPartitionsList().stream()
-                        .filter(partitions::contains)
-                        .toList());
+                scope.collectionId(),
+                scope.snapshotTs(),
+                scope.partitions().stream().boxed().filter(partitions::contains).toList());
         ReaderResponse.Builder response = ReaderResponse.newBuilder();
         if (request.hasStatistics()) {
             response.setStatistics(
                     computeStatistics(documents, request.getStatistics().getTermsList()));
+        } else if (request.getKeyword().hasFloor()) {
+            // These scores are not BM25, so the floor withholds every row and the broker repeats the round.
+            response.setStatistics(
+                            computeStatistics(documents, request.getKeyword().getTermsList()))
+                    .setCandidates(Candidates.newBuilder()
+                            .addFloors(Float.MAX_VALUE)
+                            .build()
+                            .toByteString());
+        } else if (request.getKeyword().getReturnsStatistics() && share < 1) {
+            response.setStatistics(
+                    computeStatistics(documents, request.getKeyword().getTermsList()));
         } else if (request.hasKeyword()) {
             KeywordRequest keyword = request.getKeyword();
             Statistics statistics = keyword.hasStatistics()
@@ -177,12 +206,14 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
                     documents,
                     document -> scoreKeywords(document, keyword.getTermsList(), statistics),
                     keyword.getHitCount(),
+                    share,
                     keyword.hasAfter() ? keyword.getAfter() : null));
         } else if (request.hasVector()) {
             response.setHits(rankDocuments(
                     documents,
                     document -> document.operation().getText().size(),
                     request.getVector().getHitCount(),
+                    share,
                     request.getVector().hasAfter() ? request.getVector().getAfter() : null));
         } else {
             StoredDocuments.Builder stored = response.getDocumentsBuilder();
@@ -226,8 +257,13 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
     }
 
     private static Hits rankDocuments(
-            List<Mutation> documents, ToDoubleFunction<Mutation> scorer, int hitCount, SearchAfter after) {
-        Hits.Builder hits = Hits.newBuilder();
+            List<Mutation> documents,
+            ToDoubleFunction<Mutation> scorer,
+            int hitCount,
+            double share,
+            SearchAfter after) {
+        Hits.Builder hits = Hits.newBuilder().setLimit(hitCount);
+        int depth = RankDepth.computeDepth(hitCount, share);
         documents.stream()
                 .map(document -> new Candidate(
                         SearchAfter.newBuilder()
@@ -238,11 +274,27 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
                 .filter(candidate -> candidate.key().getScore() > 0
                         && (after == null || RANKING.compare(candidate.key(), after) > 0))
                 .sorted(Comparator.comparing(Candidate::key, RANKING))
-                .limit(hitCount)
+                .limit(depth)
                 .forEach(candidate -> hits.addIds(candidate.key().getId())
                         .addScores(candidate.key().getScore())
                         .addCommitTimestamps(candidate.commitTs()));
-        return hits.build();
+        return hits.setIsTruncated(hits.getIdsCount() == depth).build();
+    }
+
+    record Query(BatchScope scope, ReaderRequest request) {
+        int getFirstPartition() {
+            return scope.partitions().nextSetBit(0);
+        }
+
+        /** Returns the request's kind, or PROBE or CANDIDATES. */
+        String getPhase() {
+            if (request.getIsProbe()) {
+                return "PROBE";
+            }
+            return request.getKeyword().hasFloor()
+                    ? "CANDIDATES"
+                    : request.getKindCase().name();
+        }
     }
 
     private record Candidate(SearchAfter key, long commitTs) {}

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import java.io.IOException;
 import java.util.List;
@@ -43,21 +42,24 @@ class ReaderFaultTest extends BrokerFixture {
         "FETCH,crash",
         "FETCH,freeze",
         "FETCH,refuse",
-        "STATISTICS,crash",
-        "STATISTICS,freeze"
+        "PROBE,crash",
+        "PROBE,freeze",
+        "CANDIDATES,crash",
+        "CANDIDATES,freeze"
     })
-    void faultOfOneReplicaCostsNoRequest(ReaderRequest.KindCase phase, String fault) throws IOException {
-        if (phase == ReaderRequest.KindCase.STATISTICS) {
+    void faultOfOneReplicaCostsNoRequest(String phase, String fault) throws IOException {
+        if (phase.equals("PROBE") || phase.equals("CANDIDATES")) {
             replaceReaders(List.of(LOW_PARTITIONS, LOW_PARTITIONS, HIGH_PARTITIONS));
         }
-        FakeReader victim = (phase == ReaderRequest.KindCase.VECTOR ? vectorReaders : keywordReaders).getFirst();
+        FakeReader victim = (phase.equals("VECTOR") ? vectorReaders : keywordReaders).getFirst();
         victim.requests.clear();
         victim.interceptor =
-                (request, response) -> request.getKindCase() == phase ? injectFault(victim, fault) : response;
+                (request, response) -> request.getPhase().equals(phase) ? injectFault(victim, fault) : response;
 
         waitUntil(() -> {
             assertThat(searchHits()).isEqualTo(expectedHits);
-            return victim.requests.stream().anyMatch(request -> request.getKindCase() == phase);
+            return victim.requests.stream()
+                    .anyMatch(request -> request.getPhase().equals(phase));
         });
 
         assertThat(searchHits()).isEqualTo(expectedHits);
@@ -77,7 +79,8 @@ class ReaderFaultTest extends BrokerFixture {
             return victim.isFrozen;
         });
 
-        assertThat(keywordReaders.getLast().requests).anyMatch(ReaderRequest::hasStatistics);
+        assertThat(keywordReaders.getLast().requests)
+                .anyMatch(query -> query.request().getKeyword().hasStatistics());
     }
 
     @Test
@@ -129,7 +132,7 @@ class ReaderFaultTest extends BrokerFixture {
 
     @Test
     void passesOnOverloadWhenEveryReplicaRefuses() {
-        BiFunction<ReaderRequest, ReaderResponse, ReaderResponse> refusal =
+        BiFunction<FakeReader.Query, ReaderResponse, ReaderResponse> refusal =
                 (request, response) -> createFailure(ErrorCode.OVERLOADED);
         vectorReaders.forEach(reader -> reader.interceptor = refusal);
 
@@ -218,7 +221,7 @@ class ReaderFaultTest extends BrokerFixture {
         long oldId = controller.findCollection("tickets").getId();
         for (FakeReader reader : keywordReaders) {
             reader.interceptor = (request, response) ->
-                    request.getCollectionId() == oldId ? createFailure(ErrorCode.COLLECTION_NOT_FOUND) : response;
+                    request.scope().collectionId() == oldId ? createFailure(ErrorCode.COLLECTION_NOT_FOUND) : response;
         }
         controller.freshCutAction = () -> {
             controller.dropCollection(oldId);

@@ -7,7 +7,6 @@ import io.tidemark.api.AttributeTypes;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
-import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Value;
 import java.io.IOException;
@@ -56,8 +55,8 @@ class SearchOptionsTest extends BrokerFixture {
         long commitTs = writeDocuments(List.of(
                 Map.of("id", "a", "text", "the longest spam offer"), Map.of("id", "b", "text", "offer of spam")));
         ByteString matchingId = ByteString.copyFromUtf8("b");
-        keywordReaders.forEach(reader -> reader.interceptor = (request, response) ->
-                request.getKeyword().getCandidateIdsList().contains(matchingId)
+        keywordReaders.forEach(reader -> reader.interceptor = (query, response) ->
+                query.request().getKeyword().getCandidateIdsList().contains(matchingId)
                         ? ReaderResponse.newBuilder()
                                 .setHits(Hits.newBuilder().addIds(matchingId))
                                 .build()
@@ -79,10 +78,10 @@ class SearchOptionsTest extends BrokerFixture {
         Map<Integer, Integer> typesByPartition = Map.of(1, AttributeTypes.STRING, 4, AttributeTypes.INTEGER);
         List<FakeReader> readers =
                 Stream.concat(keywordReaders.stream(), vectorReaders.stream()).toList();
-        readers.forEach(reader -> reader.interceptor = (request, response) -> response.toBuilder()
+        readers.forEach(reader -> reader.interceptor = (query, response) -> response.toBuilder()
                 .addAllFieldTypes(Collections.nCopies(
-                        request.getFieldProbesCount(),
-                        typesByPartition.getOrDefault(request.getPartitions(0), AttributeTypes.NONE)))
+                        query.request().getFieldProbesCount(),
+                        typesByPartition.getOrDefault(query.getFirstPartition(), AttributeTypes.NONE)))
                 .build());
 
         for (String mode : List.of("hybrid", "keyword", "vector")) {
@@ -94,7 +93,9 @@ class SearchOptionsTest extends BrokerFixture {
                     .contains("field 'f' with type boolean", "string or integer");
         }
         assertThat(readers.stream().flatMap(reader -> reader.requests.stream()))
-                .allMatch(request -> request.hasKeyword() || request.hasVector() || request.getFieldProbesCount() == 0);
+                .allMatch(query -> query.request().hasKeyword()
+                        || query.request().hasVector()
+                        || query.request().getFieldProbesCount() == 0);
     }
 
     @Test
@@ -173,10 +174,10 @@ class SearchOptionsTest extends BrokerFixture {
     @Test
     void limitsTheBytesOfAFacetsValuesAcrossReaders() throws IOException {
         replaceReaders(ALL_PARTITIONS.stream().map(List::of).toList());
-        keywordReaders.forEach(reader -> reader.interceptor = (request, response) -> {
+        keywordReaders.forEach(reader -> reader.interceptor = (query, response) -> {
             ReaderResponse.Builder changed = response.toBuilder();
-            if (request.hasKeyword()) {
-                String value = Integer.toString(request.getPartitions(0)).repeat(1 << 20);
+            if (query.request().hasKeyword()) {
+                String value = Integer.toString(query.getFirstPartition()).repeat(1 << 20);
                 changed.getHitsBuilder()
                         .addFacets(Facet.newBuilder()
                                 .addCounts(1)
@@ -212,24 +213,28 @@ class SearchOptionsTest extends BrokerFixture {
                 .mapToObj(id -> Map.of("id", Integer.toString(id), "text", "w0"))
                 .toList());
         replaceReaders(ALL_PARTITIONS.stream().map(List::of).toList());
-        keywordReaders.forEach(reader -> reader.interceptor = (request, response) -> request.hasKeyword()
-                ? ReaderResponse.newBuilder()
-                        .setHits(createSortedHits(request, commitTs))
-                        .build()
-                : response);
+        keywordReaders.forEach(reader ->
+                reader.interceptor = (query, response) -> query.request().hasKeyword()
+                        ? ReaderResponse.newBuilder()
+                                .setHits(createSortedHits(query, commitTs))
+                                .build()
+                        : response);
     }
 
-    private static Hits.Builder createSortedHits(ReaderRequest request, long commitTs) {
-        KeywordRequest keyword = request.getKeyword();
+    private static Hits.Builder createSortedHits(FakeReader.Query query, long commitTs) {
+        KeywordRequest keyword = query.request().getKeyword();
         int afterId =
                 keyword.hasAfter() ? Integer.parseInt(keyword.getAfter().getId().toStringUtf8()) : 0;
         boolean isAfterValid = !keyword.hasAfter()
                 || (keyword.getAfter().hasSortValue()
                         ? keyword.getAfter().getSortValue() == -afterId / 2
                         : afterId >= 200);
-        Hits.Builder hits = Hits.newBuilder().setMatchCount(keyword.getReturnsMatchCount() ? 30 : 0);
+        Hits.Builder hits = Hits.newBuilder()
+                .setLimit(keyword.getHitCount())
+                .setSort(keyword.getSort())
+                .setMatchCount(keyword.getReturnsMatchCount() ? 30 : 0);
         IntStream.range(0, isAfterValid ? 30 : 0)
-                .map(index -> 100 + 30 * request.getPartitions(0) + index)
+                .map(index -> 100 + 30 * query.getFirstPartition() + index)
                 .filter(id -> id > afterId)
                 .limit(keyword.getHitCount())
                 .forEach(id -> {

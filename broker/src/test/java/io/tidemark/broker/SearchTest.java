@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
-import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,7 +34,10 @@ class SearchTest extends BrokerFixture {
                 .contains("\"next_cursor\":null")
                 .contains("\"score\":0.032522473,\"keyword\":{\"rank\":2,\"score\":1.5},\"vector\":{\"rank\":1,");
         assertThat(hits.get(2).has("keyword")).isFalse();
-        assertThat(keywordReaders).allMatch(reader -> reader.requests.stream().noneMatch(ReaderRequest::hasStatistics));
+        assertThat(keywordReaders)
+                .allMatch(reader -> reader.requests.stream()
+                        .noneMatch(query -> query.request().hasStatistics()
+                                || query.request().getIsProbe()));
     }
 
     @Test
@@ -63,25 +65,6 @@ class SearchTest extends BrokerFixture {
     }
 
     @Test
-    void splitsTheVectorCallOfALargeCollection() {
-        long commitTs = loadDocuments(300, 2);
-        List<JsonNode> expected = searchAllModes(commitTs);
-        for (FakeReader reader : vectorReaders) {
-            assertThat(reader.requests).allMatch(request -> request.getPartitionsCount() == ALL_PARTITIONS.size());
-            reader.interceptor = (request, response) -> response.toBuilder()
-                    .setHits(response.getHits().toBuilder().setRowCount(600_000L * request.getPartitionsCount()))
-                    .build();
-        }
-        searchAllModes(commitTs);
-        vectorReaders.forEach(reader -> reader.requests.clear());
-
-        assertThat(searchAllModes(commitTs)).isEqualTo(expected);
-        assertThat(vectorReaders.stream().flatMap(reader -> reader.requests.stream()))
-                .isNotEmpty()
-                .allMatch(request -> request.getPartitionsCount() == 2);
-    }
-
-    @Test
     void asksAgainWhenOneReaderHoldsTheTopHits() throws IOException {
         Collection collection = controller.findCollection("tickets");
         loadDocuments(100, 3);
@@ -97,9 +80,9 @@ class SearchTest extends BrokerFixture {
 
         assertThat(searchAllModes(commitTs)).isEqualTo(expected);
         assertThat(vectorReaders.get(5).requests)
-                .anyMatch(request -> request.getVector().getHitCount() == 100);
-        assertThat(vectorReaders.get(4).requests)
-                .allMatch(request -> request.getVector().getHitCount() < 40);
+                .anyMatch(query -> query.request().getPartitionCount() == 0);
+        assertThat(vectorReaders.get(5).requests.peek().request().getPartitionCount())
+                .isEqualTo(ALL_PARTITIONS.size());
     }
 
     @Test

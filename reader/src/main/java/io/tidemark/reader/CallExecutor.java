@@ -1,13 +1,16 @@
 package io.tidemark.reader;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
+import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.filter.FieldTypeFinder;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.KeywordSearch;
@@ -15,11 +18,14 @@ import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
 import io.tidemark.index.vector.VectorSearch;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.merge.RankDepth;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,11 +37,17 @@ public final class CallExecutor {
     private final ReaderLane lane;
     private final IntFunction<@Nullable PartitionIndex> indexFinder;
     private final LongPredicate isCollectionDropped;
+    private final ObjLongConsumer<BatchScope> rowCountListener;
 
     private record VectorCall(Call call, VectorQuery query, List<Integer> fieldTypes) {}
 
+    /** @param rowCountListener receives the rows that a vector search covered */
     public CallExecutor(
-            ReaderLane lane, IntFunction<@Nullable PartitionIndex> indexFinder, LongPredicate isCollectionDropped) {
+            ReaderLane lane,
+            IntFunction<@Nullable PartitionIndex> indexFinder,
+            LongPredicate isCollectionDropped,
+            ObjLongConsumer<BatchScope> rowCountListener) {
+        this.rowCountListener = rowCountListener;
         this.lane = lane;
         this.indexFinder = indexFinder;
         this.isCollectionDropped = isCollectionDropped;
@@ -49,12 +61,13 @@ public final class CallExecutor {
                     checkCall(call, scope);
                     List<Integer> fieldTypes = findFieldTypes(call, scope);
                     if (call.getRequest().hasVector()) {
-                        vectorCalls.add(new VectorCall(call, createVectorQuery(call.getRequest(), scope), fieldTypes));
+                        vectorCalls.add(new VectorCall(call, createVectorQuery(call, scope), fieldTypes));
                     } else {
                         ReaderResponse.Builder response = answerKeywordLane(call, scope);
                         call.checkResponseSize((long) response.getDocuments().getSerializedSize()
-                                + response.getHits().getSerializedSize());
-                        call.complete(response.addAllFieldTypes(fieldTypes));
+                                + response.getHits().getSerializedSize()
+                                + response.getCandidates().size());
+                        call.complete(response.addAllFieldTypes(fieldTypes).build());
                     }
                 } catch (RuntimeException e) {
                     failCall(call, e);
@@ -73,15 +86,16 @@ public final class CallExecutor {
                     ErrorCode.INVALID_REQUEST,
                     "A " + lane.role().getWireName() + " cannot answer a request of kind " + request.getKindCase());
         }
-        if (call.getSink().isCongested(request.getCollectionId())) {
+        if (call.getSink().isCongested()) {
             throw new TidemarkException(ErrorCode.OVERLOADED, "The broker has not read the reader's earlier responses");
         }
         if (call.isExpired(System.nanoTime())) {
             // If the time was spent waiting for a partition, this throws the error that names it.
-            request.getPartitionsList().forEach(partition -> scope.getSnapshot(partition, request));
+            call.getScope().partitions().stream().forEach(partition -> scope.getSnapshot(partition, call.getScope()));
             throw new TidemarkException(
                     ErrorCode.DEADLINE_EXCEEDED,
-                    "The call waited longer than timeout_ms=" + request.getTimeoutMs() + " on the reader");
+                    "The call waited longer than timeout_ms="
+                            + call.getDeadline().timeoutMs() + " on the reader");
         }
     }
 
@@ -91,11 +105,11 @@ public final class CallExecutor {
             return List.of();
         }
         FieldTypeFinder finder = new FieldTypeFinder(
-                scope.iterateRows(request, lane.components().getFirst()),
-                request.getCollectionId(),
-                request.getSnapshotTs(),
+                scope.iterateRows(call.getScope(), lane.components().getFirst()),
+                call.getScope().collectionId(),
+                call.getScope().snapshotTs(),
                 () -> {
-                    if (call.isCancelled() || call.isExpired(System.nanoTime())) {
+                    if (call.isAbandoned()) {
                         throw new TidemarkException(
                                 ErrorCode.DEADLINE_EXCEEDED,
                                 "The search exceeded timeout_ms while it looked for documents with its fields; retry");
@@ -107,32 +121,39 @@ public final class CallExecutor {
     private static ReaderResponse.Builder answerKeywordLane(Call call, SnapshotScope scope) {
         ReaderRequest request = call.getRequest();
         ReaderResponse.Builder response = ReaderResponse.newBuilder();
+        BatchScope batch = call.getScope();
         if (request.hasFetch()) {
-            return response.setDocuments(fetchDocuments(request, scope));
+            return response.setDocuments(fetchDocuments(batch, request.getFetch(), scope));
         }
         if (request.hasScan()) {
-            return response.setDocuments(scope.scanDocuments(request));
+            return response.setDocuments(scope.scanDocuments(batch, request.getScan()));
         }
-        var sources = scope.listSources(request, KeywordComponent.INSTANCE);
-        long collectionId = request.getCollectionId();
-        long snapshotTs = request.getSnapshotTs();
-        return request.hasStatistics()
-                ? response.setStatistics(KeywordSearch.computeStatistics(
-                        sources,
-                        collectionId,
-                        snapshotTs,
-                        request.getStatistics().getTermsList()))
-                : response.setHits(KeywordSearch.searchHits(
-                        sources,
-                        collectionId,
-                        snapshotTs,
-                        request.getKeyword(),
-                        () -> call.isCancelled() || call.isExpired(System.nanoTime()),
-                        call::checkResponseSize));
+        var sources = scope.listSources(batch, KeywordComponent.INSTANCE);
+        KeywordRequest keyword = request.getKeyword();
+        if (request.hasStatistics() || (keyword.getReturnsStatistics() && call.getPartitionShare() < 1)) {
+            List<ByteString> terms =
+                    request.hasStatistics() ? request.getStatistics().getTermsList() : keyword.getTermsList();
+            return response.setStatistics(
+                    KeywordSearch.computeStatistics(sources, batch.collectionId(), batch.snapshotTs(), terms));
+        }
+        int depth = RankDepth.computeDepth(keyword.getHitCount(), call.getPartitionShare());
+        KeywordRequest shallow = depth == keyword.getHitCount()
+                ? keyword
+                : keyword.toBuilder().setHitCount(depth).build();
+        if (keyword.hasFloor()) {
+            return KeywordSearch.searchCandidates(sources, batch.collectionId(), batch.snapshotTs(), shallow);
+        }
+        Hits hits = KeywordSearch.searchHits(
+                sources, batch.collectionId(), batch.snapshotTs(), shallow, call::isAbandoned, call::checkResponseSize);
+        Hits.Builder described = describeHits(hits, depth, keyword.getHitCount());
+        return response.setHits(keyword.hasSort() ? described.setSort(keyword.getSort()) : described);
     }
 
-    private static StoredDocuments.Builder fetchDocuments(ReaderRequest request, SnapshotScope scope) {
-        FetchRequest fetch = request.getFetch();
+    private static Hits.Builder describeHits(Hits hits, int depth, int limit) {
+        return hits.toBuilder().setLimit(limit).setIsTruncated(hits.getIdsCount() == depth);
+    }
+
+    private static StoredDocuments.Builder fetchDocuments(BatchScope batch, FetchRequest fetch, SnapshotScope scope) {
         if (fetch.getIdsCount() != fetch.getPartitionsCount()) {
             throw new TidemarkException(
                     ErrorCode.INVALID_REQUEST,
@@ -141,11 +162,14 @@ public final class CallExecutor {
         StoredDocuments.Builder documents = StoredDocuments.newBuilder();
         long remainingBytes = fetch.getMaxBytes() > 0 ? fetch.getMaxBytes() : Long.MAX_VALUE;
         for (int i = 0; i < fetch.getIdsCount(); i++) {
+            if (!batch.partitions().get(fetch.getPartitions(i))) {
+                continue;
+            }
             if (remainingBytes < 0) {
                 return documents.setUnreadIdCount(fetch.getIdsCount() - i);
             }
-            StoredDocument document = scope.getSnapshot(fetch.getPartitions(i), request)
-                    .fetchDocument(request.getCollectionId(), fetch.getIds(i), fetch);
+            StoredDocument document = scope.getSnapshot(fetch.getPartitions(i), batch)
+                    .fetchDocument(batch.collectionId(), fetch.getIds(i), fetch);
             if (document != null) {
                 documents.addDocuments(document);
                 remainingBytes -= document.getSerializedSize();
@@ -154,15 +178,18 @@ public final class CallExecutor {
         return documents;
     }
 
-    private static VectorQuery createVectorQuery(ReaderRequest request, SnapshotScope scope) {
+    private static VectorQuery createVectorQuery(Call call, SnapshotScope scope) {
+        BatchScope batch = call.getScope();
+        VectorRequest vector = call.getRequest().getVector();
+        int depth = RankDepth.computeDepth(vector.getHitCount(), call.getPartitionShare());
         return new VectorQuery(
-                scope.listSources(request, VectorComponent.INSTANCE),
-                request.getCollectionId(),
-                request.getSnapshotTs(),
-                request.getVector());
+                scope.listSources(batch, VectorComponent.INSTANCE),
+                batch.collectionId(),
+                batch.snapshotTs(),
+                vector.toBuilder().setHitCount(depth).build());
     }
 
-    private static void searchVectors(List<VectorCall> calls) {
+    private void searchVectors(List<VectorCall> calls) {
         List<Hits> results;
         try {
             results = VectorSearch.searchBatch(
@@ -180,8 +207,14 @@ public final class CallExecutor {
             call.call()
                     .complete(ReaderResponse.newBuilder()
                             .addAllFieldTypes(call.fieldTypes())
-                            .setHits(results.get(i).toBuilder().setRowCount(countRows(call.query()))));
+                            .setHits(describeHits(
+                                    results.get(i),
+                                    call.query().request().getHitCount(),
+                                    call.call().getRequest().getVector().getHitCount()))
+                            .build());
         }
+        rowCountListener.accept(
+                calls.getFirst().call().getScope(), countRows(calls.getFirst().query()));
     }
 
     private static long countRows(VectorQuery query) {

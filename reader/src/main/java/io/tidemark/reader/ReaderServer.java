@@ -11,6 +11,7 @@ import io.tidemark.reader.replica.ReplicaSet;
 import io.tidemark.reader.replica.ReplicaSupervisor;
 import io.tidemark.reader.rpc.Call;
 import io.tidemark.reader.rpc.ReaderRpcService;
+import io.tidemark.reader.schedule.CallSplitter;
 import io.tidemark.reader.schedule.SnapshotGate;
 import io.tidemark.reader.schedule.WorkerPool;
 import io.tidemark.storage.ObjectStore;
@@ -54,12 +55,17 @@ public final class ReaderServer implements AutoCloseable {
         replicas = new ReplicaSet(lane.lane(), config.settings().maxDeltaRowCount());
         supervisor = new ReplicaSupervisor(
                 config, lane.role(), lane.components(), replicas, controller, log, store, this::publishProgress);
+        CallSplitter splitter = new CallSplitter(Runtime.getRuntime().availableProcessors());
         workers = new WorkerPool(
                 Runtime.getRuntime().availableProcessors(),
                 lane.maxBatchSize(),
                 replicas::isLagging,
-                new CallExecutor(lane, replicas::findIndex, controller.getView()::isCollectionDropped)::executeCalls);
-        gate = new SnapshotGate(replicas::isAwaitingSnapshot, workers::submitCalls);
+                new CallExecutor(
+                                lane,
+                                replicas::findIndex,
+                                controller.getView()::isCollectionDropped,
+                                splitter::recordSize)::executeCalls);
+        gate = new SnapshotGate(replicas::isAwaitingSnapshot, calls -> workers.submitCalls(splitter.splitCalls(calls)));
         service = new ReaderRpcService(this::acceptCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
         progressThread = Thread.ofPlatform().daemon().name("reader-progress").unstarted(this::runProgressLoop);

@@ -4,14 +4,14 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionSnapshot;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.Rows;
-import java.util.ArrayList;
+import io.tidemark.query.batch.BatchScope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +24,7 @@ final class SnapshotScope implements AutoCloseable {
     private final IntFunction<@Nullable PartitionIndex> indexFinder;
     private final LongPredicate isCollectionDropped;
     private final Map<Key, PartitionSnapshot> snapshots = new HashMap<>();
+    private final Map<BatchScope, List<?>> sourcesByScope = new HashMap<>();
 
     private record Key(int partition, long collectionId, long snapshotTs) {}
 
@@ -32,44 +33,41 @@ final class SnapshotScope implements AutoCloseable {
         this.isCollectionDropped = isCollectionDropped;
     }
 
-    /** Throws {@link TidemarkException} unless exactly the request's snapshot of its collection can be served. */
-    PartitionSnapshot getSnapshot(int partition, ReaderRequest request) {
+    /** Throws {@link TidemarkException} unless exactly the scope's snapshot of its collection can be served. */
+    PartitionSnapshot getSnapshot(int partition, BatchScope scope) {
         PartitionSnapshot snapshot = snapshots.computeIfAbsent(
-                new Key(partition, request.getCollectionId(), request.getSnapshotTs()), this::acquireSnapshot);
+                new Key(partition, scope.collectionId(), scope.snapshotTs()), this::acquireSnapshot);
         // Merges discard a dropped collection's rows at every snapshot. Checked after the acquisition, so that it
-        // covers
-        // each merge that the snapshot includes.
-        if (isCollectionDropped.test(request.getCollectionId())) {
+        // covers each merge that the snapshot includes.
+        if (isCollectionDropped.test(scope.collectionId())) {
             throw new TidemarkException(
-                    ErrorCode.COLLECTION_NOT_FOUND, "Collection " + request.getCollectionId() + " is dropped");
+                    ErrorCode.COLLECTION_NOT_FOUND, "Collection " + scope.collectionId() + " is dropped");
         }
         return snapshot;
     }
 
-    <I> List<PartitionSources<I>> listSources(ReaderRequest request, IndexComponent<I> component) {
-        List<PartitionSources<I>> sources = new ArrayList<>(request.getPartitionsCount());
-        for (int i = 0; i < request.getPartitionsCount(); i++) {
-            sources.add(getSnapshot(request.getPartitions(i), request).getSources(component));
-        }
-        return sources;
+    /** A reader searches only one component, so the calls of one scope share the result. */
+    @SuppressWarnings("unchecked")
+    <I> List<PartitionSources<I>> listSources(BatchScope scope, IndexComponent<I> component) {
+        return (List<PartitionSources<I>>) sourcesByScope.computeIfAbsent(
+                scope,
+                _ -> scope.partitions().stream()
+                        .mapToObj(partition -> getSnapshot(partition, scope).getSources(component))
+                        .toList());
     }
 
-    /** Returns the heads and segments of the request's partitions. A partition is listed only once it is reached. */
-    Iterable<Rows> iterateRows(ReaderRequest request, IndexComponent<?> component) {
-        return FluentIterable.from(request.getPartitionsList())
-                .transformAndConcat(partition -> Lists.transform(
-                        getSnapshot(partition, request).getSources(component).sources(),
-                        PartitionSources.Source::rows));
+    /** Returns the heads and segments of the scope's partitions. */
+    Iterable<Rows> iterateRows(BatchScope scope, IndexComponent<?> component) {
+        return FluentIterable.from(listSources(scope, component))
+                .transformAndConcat(partition -> Lists.transform(partition.sources(), PartitionSources.Source::rows));
     }
 
-    /** Answers a scan call. */
-    StoredDocuments scanDocuments(ReaderRequest request) {
-        if (request.getPartitionsCount() != 1) {
+    StoredDocuments scanDocuments(BatchScope scope, ScanRequest request) {
+        if (scope.partitions().cardinality() != 1) {
             throw new TidemarkException(
-                    ErrorCode.INVALID_REQUEST, "A scan needs one partition, but has " + request.getPartitionsCount());
+                    ErrorCode.INVALID_REQUEST, "A scan needs one partition, but has " + scope.partitions());
         }
-        return getSnapshot(request.getPartitions(0), request)
-                .scanDocuments(request.getCollectionId(), request.getScan());
+        return getSnapshot(scope.partitions().nextSetBit(0), scope).scanDocuments(scope.collectionId(), request);
     }
 
     private PartitionSnapshot acquireSnapshot(Key key) {

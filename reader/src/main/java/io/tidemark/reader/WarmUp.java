@@ -1,6 +1,7 @@
 package io.tidemark.reader;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Limits;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
@@ -16,6 +17,8 @@ import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.batch.BatchScope;
 import io.tidemark.reader.rpc.Call;
 import io.tidemark.reader.rpc.ResponseSink;
 import io.tidemark.text.Analyzer;
@@ -28,6 +31,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 
@@ -73,7 +77,7 @@ final class WarmUp implements ResponseSink {
                 Runnable::run,
                 PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
         try (PartitionIndex index = new PartitionIndex(directory, directory, options)) {
-            CallExecutor executor = new CallExecutor(lane, _ -> index, _ -> false);
+            CallExecutor executor = new CallExecutor(lane, _ -> index, _ -> false, (_, _) -> {});
             while (threads.getCurrentThreadCpuTime() < endCpuNanos && System.nanoTime() - endNanos < 0) {
                 List<Mutation> mutations = new ArrayList<>();
                 for (int i = 0; i < MUTATIONS_PER_ROUND; i++) {
@@ -82,7 +86,8 @@ final class WarmUp implements ResponseSink {
                 index.applyMutations(mutations, commitTs);
                 List<Call> calls = new ArrayList<>();
                 for (int i = random.nextInt(CALLS_PER_ROUND); i >= 0; i--) {
-                    calls.add(new Call(createRequest(), this, System.nanoTime()));
+                    BatchScope scope = createScope();
+                    calls.add(new Call(scope, createRequest(scope), Deadline.startNow(Limits.MAX_TIMEOUT_MS), this));
                 }
                 executor.executeCalls(calls);
             }
@@ -110,12 +115,16 @@ final class WarmUp implements ResponseSink {
         return new Mutation(++commitTs, COLLECTION_ID, operation.build());
     }
 
-    private ReaderRequest createRequest() {
-        ReaderRequest.Builder request = ReaderRequest.newBuilder()
-                .setSnapshotTs(commitTs - random.nextInt(MUTATIONS_PER_ROUND))
-                .setCollectionId(COLLECTION_ID)
-                .addPartitions(0)
-                .setTimeoutMs(Integer.MAX_VALUE);
+    private BatchScope createScope() {
+        return new BatchScope(
+                lane.lane(),
+                usesClientVector() ? CLIENT_VECTOR_COLLECTION_ID : COLLECTION_ID,
+                commitTs - random.nextInt(MUTATIONS_PER_ROUND),
+                BitSet.valueOf(new long[] {1}));
+    }
+
+    private ReaderRequest createRequest(BatchScope scope) {
+        ReaderRequest.Builder request = ReaderRequest.newBuilder();
         boolean isFiltered = random.nextInt(4) == 0;
         Filter filter = Filter.newBuilder()
                 .setIn(Filter.In.newBuilder().setField(ATTRIBUTE_NAME).addValues(createValue()))
@@ -127,8 +136,7 @@ final class WarmUp implements ResponseSink {
                     .setVector(ByteString.copyFrom(Embedding.embedText(text)))
                     .setHitCount(hitCount)
                     .setCollectionPartitionCount(random.nextBoolean() ? 1 : LARGE_PARTITION_COUNT);
-            if (usesClientVector()) {
-                request.setCollectionId(CLIENT_VECTOR_COLLECTION_ID);
+            if (scope.collectionId() == CLIENT_VECTOR_COLLECTION_ID) {
                 vector.clearVector().setFloatVector(createClientVector());
             }
             request.setVector(isFiltered ? vector.setFilter(filter) : vector);
@@ -183,13 +191,5 @@ final class WarmUp implements ResponseSink {
             throw new IllegalStateException(
                     "A warm-up call failed: " + response.getFailure().getMessage());
         }
-    }
-
-    @Override
-    public void flushResponses() {}
-
-    @Override
-    public boolean isCongested(long collectionId) {
-        return false;
     }
 }

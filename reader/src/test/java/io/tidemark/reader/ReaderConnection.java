@@ -3,11 +3,10 @@ package io.tidemark.reader;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import io.tidemark.api.proto.ExchangeRequest;
+import io.tidemark.api.proto.ExchangeResponse;
 import io.tidemark.api.proto.ReaderProgress;
-import io.tidemark.api.proto.ReaderRequest;
-import io.tidemark.api.proto.ReaderRequestBatch;
 import io.tidemark.api.proto.ReaderResponse;
-import io.tidemark.api.proto.ReaderResponseBatch;
 import io.tidemark.api.proto.ReaderServiceGrpc;
 import io.tidemark.indexer.fake.FakeCluster;
 import java.util.List;
@@ -17,10 +16,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** A minimal broker-side stream. */
-final class ReaderConnection implements ClientResponseObserver<ReaderRequestBatch, ReaderResponseBatch> {
+final class ReaderConnection implements ClientResponseObserver<ExchangeRequest, ExchangeResponse> {
     private final Map<Long, CompletableFuture<ReaderResponse>> responses = new ConcurrentHashMap<>();
     private final boolean isReading;
-    private ClientCallStreamObserver<ReaderRequestBatch> requests;
+    private ClientCallStreamObserver<ExchangeRequest> requests;
     private volatile ReaderProgress progress = ReaderProgress.getDefaultInstance();
     private long lastCallId;
 
@@ -30,7 +29,7 @@ final class ReaderConnection implements ClientResponseObserver<ReaderRequestBatc
     }
 
     @Override
-    public void beforeStart(ClientCallStreamObserver<ReaderRequestBatch> requests) {
+    public void beforeStart(ClientCallStreamObserver<ExchangeRequest> requests) {
         this.requests = requests;
         if (!isReading) {
             requests.disableAutoRequestWithInitial(0);
@@ -41,18 +40,18 @@ final class ReaderConnection implements ClientResponseObserver<ReaderRequestBatc
         requests.request(Integer.MAX_VALUE);
     }
 
-    CompletableFuture<ReaderResponse> sendRequest(ReaderRequest.Builder request) {
+    CompletableFuture<ReaderResponse> sendRequest(TestQuery query) {
         CompletableFuture<ReaderResponse> response = new CompletableFuture<>();
         responses.put(++lastCallId, response);
-        requests.onNext(ReaderRequestBatch.newBuilder()
-                .addRequests(request.setCallId(lastCallId))
+        requests.onNext(ExchangeRequest.newBuilder()
+                .addBatches(query.toBatchRequest(lastCallId))
                 .build());
         return response.orTimeout(60, TimeUnit.SECONDS);
     }
 
     void cancelLastCall() {
         requests.onNext(
-                ReaderRequestBatch.newBuilder().addCancelledCallIds(lastCallId).build());
+                ExchangeRequest.newBuilder().addCancelledBatchIds(lastCallId).build());
     }
 
     ReaderProgress getProgress() {
@@ -69,12 +68,12 @@ final class ReaderConnection implements ClientResponseObserver<ReaderRequestBatc
     }
 
     @Override
-    public void onNext(ReaderResponseBatch batch) {
+    public void onNext(ExchangeResponse batch) {
         if (batch.hasProgress()) {
             progress = batch.getProgress();
         }
         batch.getResponsesList()
-                .forEach(response -> responses.remove(response.getCallId()).complete(response));
+                .forEach(response -> responses.remove(response.getBatchId()).complete(response.getResults(0)));
     }
 
     @Override

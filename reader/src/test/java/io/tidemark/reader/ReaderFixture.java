@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.StatisticsRequest;
@@ -15,11 +16,13 @@ import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.indexer.Indexer;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.node.NodeContext;
+import io.tidemark.query.batch.BatchScope;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,25 +79,29 @@ abstract class ReaderFixture {
         return connection;
     }
 
-    ReaderRequest.Builder createRequest(long snapshotTs) {
-        return ReaderRequest.newBuilder()
-                .setSnapshotTs(snapshotTs)
-                .setCollectionId(FakeCluster.COLLECTION_ID)
-                .addAllPartitions(cluster.listPartitions())
-                .setTimeoutMs(30_000);
+    TestQuery createRequest(long snapshotTs) {
+        BitSet partitions = new BitSet();
+        cluster.listPartitions().forEach(partitions::set);
+        return new TestQuery(
+                new BatchScope(Lane.KEYWORD, FakeCluster.COLLECTION_ID, snapshotTs, partitions),
+                ReaderRequest.newBuilder(),
+                30_000);
     }
 
-    ReaderRequest.Builder createCountRequest(long snapshotTs) {
-        return createRequest(snapshotTs).setStatistics(StatisticsRequest.getDefaultInstance());
-    }
-
-    ReaderRequest.Builder createVectorRequest(long snapshotTs) {
+    TestQuery createCountRequest(long snapshotTs) {
         return createRequest(snapshotTs)
-                .setVector(VectorRequest.newBuilder()
-                        .setVector(ByteString.copyFrom(Embedding.embedText(TERM)))
-                        .setHitCount(FakeCluster.DOCUMENT_COUNT)
-                        .setExact(true)
-                        .setCollectionPartitionCount(cluster.listPartitions().size()));
+                .withRequest(ReaderRequest.newBuilder().setStatistics(StatisticsRequest.getDefaultInstance()));
+    }
+
+    TestQuery createVectorRequest(long snapshotTs) {
+        return createRequest(snapshotTs)
+                .withRequest(ReaderRequest.newBuilder()
+                        .setVector(VectorRequest.newBuilder()
+                                .setVector(ByteString.copyFrom(Embedding.embedText(TERM)))
+                                .setHitCount(FakeCluster.DOCUMENT_COUNT)
+                                .setExact(true)
+                                .setCollectionPartitionCount(
+                                        cluster.listPartitions().size())));
     }
 
     void verifyKeywordLane(ReaderConnection reader, long snapshotTs) {
@@ -106,8 +113,9 @@ abstract class ReaderFixture {
         KeywordRequest.Builder keyword =
                 KeywordRequest.newBuilder().addTerms(TERM).setHitCount(FakeCluster.DOCUMENT_COUNT);
         var count = reader.sendRequest(createCountRequest(snapshotTs));
-        var documents = reader.sendRequest(createRequest(snapshotTs).setFetch(fetch));
-        var hits = reader.sendRequest(createRequest(snapshotTs).setKeyword(keyword));
+        var documents = reader.sendRequest(createRequest(snapshotTs).withFetch(fetch.build()));
+        var hits = reader.sendRequest(
+                createRequest(snapshotTs).withRequest(ReaderRequest.newBuilder().setKeyword(keyword)));
         verifyHits(
                 hits.join(),
                 expected.stream()

@@ -53,7 +53,7 @@ class ReaderServingTest extends ReaderFixture {
         var waiting = reader.sendRequest(createCountRequest(snapshotTs));
         var cancelled = reader.sendRequest(createCountRequest(snapshotTs));
         reader.cancelLastCall();
-        Failure failure = reader.sendRequest(createCountRequest(snapshotTs).setTimeoutMs(10))
+        Failure failure = reader.sendRequest(createCountRequest(snapshotTs).withTimeoutMs(10))
                 .join()
                 .getFailure();
         assertThat(failure.getCode()).isEqualTo("unavailable");
@@ -104,7 +104,7 @@ class ReaderServingTest extends ReaderFixture {
         long snapshotTs = cluster.log.commitRecord(record.build());
 
         ReaderResponse response = startReader(Role.KEYWORD_READER)
-                .sendRequest(createRequest(snapshotTs).setFetch(fetch))
+                .sendRequest(createRequest(snapshotTs).withFetch(fetch.build()))
                 .join();
 
         assertThat(response.getDocuments().getDocumentsCount()).isEqualTo(2);
@@ -125,9 +125,9 @@ class ReaderServingTest extends ReaderFixture {
                 FetchRequest.newBuilder().addIds(id).addPartitions(0).build();
         List<CompletableFuture<ReaderResponse>> responses = new ArrayList<>();
         for (int i = 0; i < 64; i++) {
-            responses.add(pausedBroker.sendRequest(createRequest(snapshotTs).setFetch(fetch)));
+            responses.add(pausedBroker.sendRequest(createRequest(snapshotTs).withFetch(fetch)));
             assertThat(activeBroker
-                            .sendRequest(createRequest(snapshotTs).setFetch(fetch))
+                            .sendRequest(createRequest(snapshotTs).withFetch(fetch))
                             .join()
                             .hasDocuments())
                     .isTrue();
@@ -138,7 +138,7 @@ class ReaderServingTest extends ReaderFixture {
                         .map(response -> response.join().getFailure().getCode()))
                 .containsOnly("", "overloaded");
         assertThat(pausedBroker
-                        .sendRequest(createRequest(snapshotTs).setFetch(fetch))
+                        .sendRequest(createRequest(snapshotTs).withFetch(fetch))
                         .join()
                         .hasDocuments())
                 .isTrue();

@@ -9,8 +9,8 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.api.proto.VectorRequest;
-import io.tidemark.broker.search.LaneRanking;
 import io.tidemark.broker.search.SearchRequest;
+import io.tidemark.query.merge.RankDepth;
 import io.tidemark.text.Embedding;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +93,6 @@ record LaneCalls(LoopbackReader reader, int partitionCount) {
     }
 
     private int computeDepth(SearchRequest query) {
-        return LaneRanking.computeDepth(query.rankWindow(), 1.0 / partitionCount);
+        return RankDepth.computeDepth(query.rankWindow(), 1.0 / partitionCount);
     }
 }

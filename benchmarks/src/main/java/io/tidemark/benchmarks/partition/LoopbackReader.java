@@ -1,17 +1,21 @@
 package io.tidemark.benchmarks.partition;
 
+import com.google.common.base.Preconditions;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.stub.StreamObserver;
+import io.tidemark.api.Limits;
+import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.ReaderProgress;
 import io.tidemark.api.proto.ReaderRequest;
-import io.tidemark.api.proto.ReaderRequestBatch;
 import io.tidemark.api.proto.ReaderResponse;
-import io.tidemark.api.proto.ReaderResponseBatch;
-import io.tidemark.api.proto.ReaderServiceGrpc;
+import io.tidemark.exchange.GrpcLink;
+import io.tidemark.exchange.SystemScheduler;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.node.NodeContext;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.batch.QueryBatch;
+import io.tidemark.query.stream.Peer;
 import io.tidemark.reader.CallExecutor;
 import io.tidemark.reader.ReaderLane;
 import io.tidemark.reader.rpc.ReaderRpcService;
@@ -21,11 +25,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Serves one lane of one partition on a loopback port, and calls it over one stream as a broker does. */
@@ -34,31 +36,32 @@ final class LoopbackReader implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
     private static final int CALLS_PER_MESSAGE = 64;
 
-    private final Map<Long, CompletableFuture<ReaderResponse>> pendingCalls = new ConcurrentHashMap<>();
-    private final long snapshotTs;
+    private final BatchScope scope;
     private final int maxPendingCallCount;
     private final WorkerPool workers;
     private final Server server;
     private final ManagedChannel channel;
-    private final StreamObserver<ReaderRequestBatch> stream;
-    private long lastCallId;
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final Peer reader;
 
     LoopbackReader(ReaderLane lane, PartitionIndex index, int threadCount) throws IOException {
-        snapshotTs = index.getAppliedTs();
+        scope = new BatchScope(
+                lane.lane(), PartitionBuilder.COLLECTION_ID, index.getAppliedTs(), BitSet.valueOf(new long[] {1}));
         // With a standing queue of slow calls, the reader would refuse some as overloaded.
         maxPendingCallCount = threadCount * CALLS_PER_MESSAGE;
         workers = new WorkerPool(
                 threadCount,
                 lane.maxBatchSize(),
                 () -> false,
-                new CallExecutor(lane, _ -> index, _ -> false)::executeCalls);
+                new CallExecutor(lane, _ -> index, _ -> false, (_, _) -> {})::executeCalls);
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
                 .addService(new ReaderRpcService(workers::submitCalls, ReaderProgress::getDefaultInstance))
                 .directExecutor()
                 .build()
                 .start();
         channel = NodeContext.openChannel(HOST + ":" + server.getPort());
-        stream = ReaderServiceGrpc.newStub(channel).exchange(new ResponseObserver());
+        reader = new Peer(NodeInfo.getDefaultInstance(), lane.role(), GrpcLink.createFactory(_ -> channel), scheduler);
+        reader.getLink().openStream();
     }
 
     /** Returns the responses in order. Each message fills one batch; a failed call throws. */
@@ -68,54 +71,35 @@ final class LoopbackReader implements AutoCloseable {
             if (start >= maxPendingCallCount) {
                 responses.get(start - maxPendingCallCount).join();
             }
-            ReaderRequestBatch.Builder batch = ReaderRequestBatch.newBuilder();
-            for (ReaderRequest.Builder request :
-                    requests.subList(start, Math.min(requests.size(), start + CALLS_PER_MESSAGE))) {
-                CompletableFuture<ReaderResponse> response = new CompletableFuture<>();
-                pendingCalls.put(++lastCallId, response);
-                responses.add(response.orTimeout(CALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
-                batch.addRequests(request.clone()
-                        .setCallId(lastCallId)
-                        .setSnapshotTs(snapshotTs)
-                        .setCollectionId(PartitionBuilder.COLLECTION_ID)
-                        .addPartitions(0)
-                        .setTimeoutMs((int) CALL_TIMEOUT.toMillis()));
-            }
-            stream.onNext(batch.build());
+            List<ReaderRequest> queries =
+                    requests.subList(start, Math.min(requests.size(), start + CALLS_PER_MESSAGE)).stream()
+                            .map(ReaderRequest.Builder::build)
+                            .toList();
+            List<CompletableFuture<ReaderResponse>> results = queries.stream()
+                    .map(_ -> new CompletableFuture<ReaderResponse>()
+                            .orTimeout(CALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                    .toList();
+            responses.addAll(results);
+            var _ = reader.queueBatch(QueryBatch.encodeQueries(scope, queries), Limits.MAX_TIMEOUT_MS, response -> {
+                for (int i = 0; i < response.getResultsCount(); i++) {
+                    results.get(response.getQueryIndexes(i)).complete(response.getResults(i));
+                }
+            });
+            reader.flushBatches();
         }
-        return responses.stream().map(CompletableFuture::join).toList();
+        List<ReaderResponse> results =
+                responses.stream().map(CompletableFuture::join).toList();
+        results.forEach(
+                result -> Preconditions.checkState(!result.hasFailure(), "a call failed: %s", result.getFailure()));
+        return results;
     }
 
     @Override
     public void close() {
+        reader.getLink().close();
+        scheduler.close();
         channel.shutdownNow();
         server.shutdownNow();
         workers.close();
-    }
-
-    private final class ResponseObserver implements StreamObserver<ReaderResponseBatch> {
-        @Override
-        public void onNext(ReaderResponseBatch batch) {
-            for (ReaderResponse response : batch.getResponsesList()) {
-                CompletableFuture<ReaderResponse> call =
-                        Objects.requireNonNull(pendingCalls.remove(response.getCallId()));
-                if (response.hasFailure()) {
-                    call.completeExceptionally(new IllegalStateException(
-                            "a call failed: " + response.getFailure().getMessage()));
-                } else {
-                    call.complete(response);
-                }
-            }
-        }
-
-        @Override
-        public void onError(Throwable failure) {
-            pendingCalls.values().forEach(call -> call.completeExceptionally(failure));
-        }
-
-        @Override
-        public void onCompleted() {
-            onError(new IllegalStateException("the reader closed the stream"));
-        }
     }
 }

@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -215,7 +215,7 @@ public final class AdmissionController {
             this.overloadWaitNanos = timeoutNanos / OVERLOAD_TIMEOUT_DIVISOR;
         }
 
-        /** Releases the permit of a read that waits for a failed partition, so that it cannot starve other reads. */
+        /** Releases the permit of a read that waits for a failed partition, so that it cannot starve other reads. Any thread may call it. */
         public void releaseEarly() {
             releasePermit(false);
         }
@@ -242,10 +242,12 @@ public final class AdmissionController {
         }
 
         private void releasePermit(boolean recordsLatency) {
-            if (!isHeld) {
-                return;
+            synchronized (this) {
+                if (!isHeld) {
+                    return;
+                }
+                isHeld = false;
             }
-            isHeld = false;
             if (isResumed) {
                 resumedReads.release();
             }

@@ -8,7 +8,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
-import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.query.Deadline;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.tidemark.broker.catalog;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.query.Deadline;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

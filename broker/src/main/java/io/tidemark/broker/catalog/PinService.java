@@ -7,7 +7,7 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.SetPin;
-import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;

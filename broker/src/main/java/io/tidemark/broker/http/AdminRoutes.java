@@ -5,11 +5,11 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.broker.catalog.Futures;
-import io.tidemark.broker.fanout.ReaderPool;
 import io.tidemark.broker.json.AdminParser;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.StatusResponse;
 import io.tidemark.broker.snapshot.SnapshotSelector;
+import io.tidemark.query.route.ReaderPool;
 import java.util.ArrayList;
 import java.util.List;
 

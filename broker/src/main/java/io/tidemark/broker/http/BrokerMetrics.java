@@ -12,10 +12,12 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
-import io.tidemark.broker.fanout.HedgePolicy;
-import io.tidemark.broker.fanout.ReaderPool;
-import io.tidemark.broker.fanout.ReplicaSet;
+import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.broker.snapshot.FreshnessProof;
+import io.tidemark.query.route.HedgePolicy;
+import io.tidemark.query.route.PartitionReplicas;
+import io.tidemark.query.route.ReaderPool;
+import io.tidemark.query.tree.QueryTree;
 import io.tidemark.security.NodeCredentials;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -34,10 +36,15 @@ public final class BrokerMetrics implements AutoCloseable {
 
     public BrokerMetrics(
             ControllerClient controller,
-            ReaderPool readers,
+            QueryTree tree,
+            RoundCounters rounds,
             AdmissionController admission,
             FreshnessProof freshness,
             @Nullable NodeCredentials credentials) {
+        ReaderPool readers = tree.getReaders();
+        FunctionCounter.builder("tidemark.merged.queries", tree, QueryTree::getMergedQueryCount)
+                .description("Lane queries that this broker merged for other brokers")
+                .register(registry);
         clusterMetrics = new ClusterMetrics(registry, controller, readers);
         double expirySeconds = credentials == null
                 ? Double.POSITIVE_INFINITY
@@ -54,7 +61,15 @@ public final class BrokerMetrics implements AutoCloseable {
                 .description("The adaptive limit on concurrent reads")
                 .register(registry);
         for (Lane lane : ReaderPool.LANES) {
-            String laneName = ReplicaSet.getLaneName(lane);
+            String laneName = PartitionReplicas.getLaneName(lane);
+            FunctionCounter.builder("tidemark.lane.searches", rounds, counters -> counters.getSearchCount(lane))
+                    .description("Rankings of one lane")
+                    .tag("lane", laneName)
+                    .register(registry);
+            FunctionCounter.builder("tidemark.second.rounds", rounds, counters -> counters.getSecondRoundCount(lane))
+                    .description("Further rounds to all partitions that those rankings needed")
+                    .tag("lane", laneName)
+                    .register(registry);
             HedgePolicy policy = readers.getHedgePolicy(lane);
             FunctionCounter.builder("tidemark.hedges", policy, HedgePolicy::getHedgeCount)
                     .description("Slow reader calls that were duplicated within the budget")
@@ -65,10 +80,10 @@ public final class BrokerMetrics implements AutoCloseable {
                     .tag("lane", laneName)
                     .register(registry);
         }
-        for (ReplicaSet replicas : readers.getReplicaSets()) {
+        for (PartitionReplicas replicas : readers.getAllReplicas()) {
             Gauge.builder("tidemark.partition.lag.seconds", () -> computeLagSeconds(replicas, freshness))
                     .description("The age of the best replica's newest snapshot; +Inf without a replica")
-                    .tag("lane", ReplicaSet.getLaneName(replicas.getLane()))
+                    .tag("lane", PartitionReplicas.getLaneName(replicas.getLane()))
                     .tag("partition", Integer.toString(replicas.getPartition()))
                     .register(registry);
         }
@@ -111,7 +126,7 @@ public final class BrokerMetrics implements AutoCloseable {
         registry.close();
     }
 
-    private static double computeLagSeconds(ReplicaSet replicas, FreshnessProof freshness) {
+    private static double computeLagSeconds(PartitionReplicas replicas, FreshnessProof freshness) {
         long reportedTs = replicas.getReportedTs();
         return reportedTs == 0
                 ? Double.POSITIVE_INFINITY

@@ -6,7 +6,6 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.broker.catalog.CollectionService;
-import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.json.AdminParser;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.ReadParser;
@@ -21,6 +20,7 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.write.PatchGuard;
 import io.tidemark.broker.write.WriteRequest;
 import io.tidemark.broker.write.WriteService;
+import io.tidemark.query.Deadline;
 import java.util.List;
 
 /** The handlers under {@code /v1/collections}. */

@@ -6,7 +6,7 @@ import io.helidon.common.uri.UriQuery;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
-import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.query.Deadline;
 import io.tidemark.security.ApiKey;
 import java.util.List;
 import java.util.OptionalLong;

@@ -10,8 +10,8 @@ import io.tidemark.api.proto.PartitionBacklog;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.broker.fanout.ReaderPool;
-import io.tidemark.broker.fanout.ReplicaSet;
+import io.tidemark.query.route.PartitionReplicas;
+import io.tidemark.query.route.ReaderPool;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -38,8 +38,8 @@ public final class StatusResponse implements JsonBody {
         this.partitions = IntStream.range(0, view.getPartitionCount())
                 .mapToObj(partition -> new PartitionStatus(
                         partition,
-                        readers.getReplicaSet(Lane.KEYWORD, partition).getReportedTs(),
-                        readers.getReplicaSet(Lane.VECTOR, partition).getReportedTs()))
+                        readers.getReplicas(Lane.KEYWORD, partition).getReportedTs(),
+                        readers.getReplicas(Lane.VECTOR, partition).getReportedTs()))
                 .toList();
         // Every replica reports the same backlog, give or take its lag.
         this.deltaRowCounts = new long[view.getPartitionCount()];
@@ -87,7 +87,7 @@ public final class StatusResponse implements JsonBody {
                         .toList(),
                 partition -> {
                     json.writeNumberProperty("partition", partition.index());
-                    json.writeStringProperty("lane", ReplicaSet.getLaneName(partition.getSlowerLane()));
+                    json.writeStringProperty("lane", PartitionReplicas.getLaneName(partition.getSlowerLane()));
                     writeLag(json, partition);
                 });
         new RaftGroupsResponse(status).writeFields(json);
@@ -114,12 +114,12 @@ public final class StatusResponse implements JsonBody {
     public long countUnderReplicatedPartitions() {
         long nowNanos = System.nanoTime();
         long minimumTs = Math.max(1, status.getLatestTs() - TimeUnit.MILLISECONDS.toMicros(LAGGING_THRESHOLD_MS));
-        return readers.getReplicaSets().stream()
+        return readers.getAllReplicas().stream()
                 .filter(replicas -> replicas.countReplicas(minimumTs, nowNanos)
                         < (replicas.getLane() == Lane.KEYWORD
                                 ? status.getTopology().getKeywordReplicaCount()
                                 : status.getTopology().getVectorReplicaCount()))
-                .mapToInt(ReplicaSet::getPartition)
+                .mapToInt(PartitionReplicas::getPartition)
                 .distinct()
                 .count();
     }
@@ -144,7 +144,7 @@ public final class StatusResponse implements JsonBody {
 
     private void writeReaderNames(JsonGenerator json, String fieldName, Lane lane, int partition) {
         json.writeArrayPropertyStart(fieldName);
-        readers.getReplicaSet(lane, partition).listReaderNames().forEach(json::writeString);
+        readers.getReplicas(lane, partition).listReaderNames().forEach(json::writeString);
         json.writeEndArray();
     }
 

@@ -2,17 +2,16 @@ package io.tidemark.broker.search;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.tidemark.api.FacetLimits;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.Value;
+import io.tidemark.query.merge.FacetMerger;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** The counts that a search requests over all matches of the keyword lane. {@code facetFields} are distinct. */
 public record Aggregation(boolean countsMatches, List<String> facetFields, int facetLimit) {
@@ -33,45 +32,21 @@ public record Aggregation(boolean countsMatches, List<String> facetFields, int f
         static final Counts NONE = new Counts(OptionalLong.empty(), Map.of());
     }
 
-    /** Adds up the responses of readers that together cover each partition once. */
-    Counts mergeCounts(List<Hits> responses) {
+    /** @param hits merged over all partitions; empty if the query cannot match */
+    Counts selectCounts(Hits hits) {
         if (!countsMatches && facetFields.isEmpty()) {
             return Counts.NONE;
         }
         Map<String, List<FacetCount>> facets = new LinkedHashMap<>();
         for (int index = 0; index < facetFields.size(); index++) {
-            facets.put(facetFields.get(index), mergeFacet(responses, index));
+            Facet facet =
+                    FacetMerger.parseFacet(index < hits.getFacetsCount() ? hits.getFacets(index) : ByteString.EMPTY);
+            facets.put(
+                    facetFields.get(index),
+                    IntStream.range(0, facet.getValuesCount())
+                            .mapToObj(i -> new FacetCount(facet.getValues(i), facet.getCounts(i)))
+                            .collect(Comparators.least(facetLimit, FACET_ORDER)));
         }
-        long matchCount = responses.stream().mapToLong(Hits::getMatchCount).sum();
-        return new Counts(countsMatches ? OptionalLong.of(matchCount) : OptionalLong.empty(), facets);
-    }
-
-    private static Facet parseFacet(ByteString serialized) {
-        try {
-            return Facet.parseFrom(serialized);
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A reader's facet is not a serialized Facet message", e);
-        }
-    }
-
-    private List<FacetCount> mergeFacet(List<Hits> responses, int index) {
-        Map<Value, Long> counts = new HashMap<>();
-        long stringBytes = 0;
-        for (Hits response : responses) {
-            Facet facet = index < response.getFacetsCount()
-                    ? parseFacet(response.getFacets(index))
-                    : Facet.getDefaultInstance();
-            for (int i = 0; i < facet.getValuesCount(); i++) {
-                Value value = facet.getValues(i);
-                stringBytes += counts.containsKey(value)
-                        ? 0
-                        : value.getStringValueBytes().size();
-                counts.merge(value, facet.getCounts(i), Long::sum);
-            }
-            FacetLimits.checkFacet(facetFields.get(index), counts.size(), stringBytes);
-        }
-        return counts.entrySet().stream()
-                .map(entry -> new FacetCount(entry.getKey(), entry.getValue()))
-                .collect(Comparators.least(facetLimit, FACET_ORDER));
+        return new Counts(countsMatches ? OptionalLong.of(hits.getMatchCount()) : OptionalLong.empty(), facets);
     }
 }

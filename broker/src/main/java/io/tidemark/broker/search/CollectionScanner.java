@@ -7,12 +7,11 @@ import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
-import io.tidemark.broker.fanout.Deadline;
-import io.tidemark.broker.fanout.FanOut;
-import io.tidemark.broker.fanout.Round;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.merge.RankDepth;
+import io.tidemark.query.merge.Ranking;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -29,9 +28,6 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
 
     private static final Comparator<StoredDocument> ID_ORDER =
             Comparator.comparing(StoredDocument::getId, ByteString.unsignedLexicographicalComparator());
-
-    /** Entries by id, without a gap. */
-    private record Batch(List<StoredDocument> entries, boolean endsGroup) {}
 
     ScanPage scanCollection(String name, ScanRequest request, Deadline deadline, Reservation memory) {
         memory.reserveBytes(2L * MAX_PAGE_BYTES);
@@ -55,16 +51,16 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
         int remainingBytes = MAX_PAGE_BYTES;
         do {
             int groupEnd = Math.min(partitions.size(), groupStart + GROUP_PARTITION_COUNT);
-            Batch batch = scanGroup(
-                    read.getFanOut(),
+            Ranking<StoredDocument> batch = scanGroup(
+                    read,
                     partitions.subList(groupStart, groupEnd),
                     afterId,
                     request.limit() - entries.size(),
                     remainingBytes);
-            entries.addAll(batch.entries());
-            remainingBytes -= sumBytes(batch.entries());
-            groupStart = batch.endsGroup() ? groupEnd : groupStart;
-            afterId = batch.endsGroup() ? ByteString.EMPTY : entries.getLast().getId();
+            entries.addAll(batch.elements());
+            remainingBytes -= sumBytes(batch.elements());
+            groupStart = batch.isTruncated() ? groupStart : groupEnd;
+            afterId = batch.isTruncated() ? entries.getLast().getId() : ByteString.EMPTY;
             if (groupStart == partitions.size()) {
                 return new ScanPage(position.snapshotTs(), entries, null);
             }
@@ -80,41 +76,24 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
         return new ScanPage(position.snapshotTs(), entries, codec.encodeCursor(next));
     }
 
-    private static Batch scanGroup(FanOut fanOut, List<Integer> group, ByteString afterId, int maxCount, int maxBytes) {
-        int depth = LaneRanking.computeDepth(maxCount, 1.0 / group.size());
+    private static Ranking<StoredDocument> scanGroup(
+            SnapshotRead read, List<Integer> group, ByteString afterId, int maxCount, int maxBytes) {
+        int depth = RankDepth.computeDepth(maxCount, 1.0 / group.size());
         int partitionBytes = maxBytes / group.size();
-        List<Round> rounds = new ArrayList<>();
+        ReaderRequest.Builder request = ReaderRequest.newBuilder();
+        request.getScanBuilder().setAfterId(afterId).setMaxDocumentCount(depth).setMaxBytes(partitionBytes);
+        List<PendingQuery> queries = new ArrayList<>();
         for (int partition : group) {
             BitSet partitions = new BitSet();
             partitions.set(partition);
-            rounds.add(fanOut.startRound(Lane.KEYWORD, partitions, _ -> {
-                ReaderRequest.Builder request = ReaderRequest.newBuilder();
-                request.getScanBuilder()
-                        .setAfterId(afterId)
-                        .setMaxDocumentCount(depth)
-                        .setMaxBytes(partitionBytes);
-                return request;
-            }));
+            queries.add(read.startQuery(Lane.KEYWORD, partitions, request));
         }
-        fanOut.awaitAllRounds();
-        List<StoredDocument> merged = new ArrayList<>();
-        List<StoredDocument> truncationPoints = new ArrayList<>();
-        for (Round round : rounds) {
-            List<StoredDocument> entries =
-                    round.getResults().getFirst().response().getDocuments().getDocumentsList();
-            merged.addAll(entries);
-            if (entries.size() >= depth || sumBytes(entries) >= partitionBytes) {
-                truncationPoints.add(entries.getLast());
-            }
+        List<Ranking<StoredDocument>> parts = new ArrayList<>();
+        for (PendingQuery query : queries) {
+            List<StoredDocument> entries = query.awaitResult().getDocuments().getDocumentsList();
+            parts.add(new Ranking<>(entries, entries.size() >= depth || sumBytes(entries) >= partitionBytes));
         }
-        merged.sort(ID_ORDER);
-        // A partition that was cut short may have more ids directly after its last one.
-        int certainCount = truncationPoints.isEmpty()
-                ? merged.size()
-                : Collections.binarySearch(merged, Collections.min(truncationPoints, ID_ORDER), ID_ORDER) + 1;
-        return new Batch(
-                merged.subList(0, Math.min(maxCount, certainCount)),
-                truncationPoints.isEmpty() && merged.size() <= maxCount);
+        return Ranking.mergeRankings(parts, maxCount, ID_ORDER);
     }
 
     private static int sumBytes(List<StoredDocument> entries) {

@@ -1,7 +1,5 @@
 package io.tidemark.broker.search;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.Lane;
@@ -9,12 +7,10 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Match;
-import io.tidemark.broker.fanout.Round;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Applies a hybrid query's phrases, exclusions and {@code "match": "all"} to the hits that only the vector lane ranked. That
@@ -50,23 +46,21 @@ record ConditionFilter(SnapshotRead read, SearchRequest request, Statistics stat
         if (ids.isEmpty()) {
             return Set.of();
         }
-        ListMultimap<Integer, ByteString> idsByPartition = Multimaps.index(ids, read::getPartition);
         BitSet partitions = new BitSet();
-        idsByPartition.keySet().forEach(partitions::set);
-        Round round = read.getFanOut().startRound(Lane.KEYWORD, partitions, subset -> {
-            KeywordRequest.Builder keyword = KeywordRequest.newBuilder()
-                    .addAllTerms(request.terms())
-                    .setConditions(getConditions().toBuilder().setMatch(requiresAllWords() ? Match.ALL : Match.FILTER));
-            if (statistics.getDocumentFrequenciesCount() > 0) {
-                keyword.setStatistics(statistics);
-            }
-            subset.stream().forEach(partition -> keyword.addAllCandidateIds(idsByPartition.get(partition)));
-            return ReaderRequest.newBuilder().setKeyword(keyword.setHitCount(keyword.getCandidateIdsCount()));
-        });
-        read.getFanOut().awaitRound(round);
-        return round.getResults().stream()
-                .flatMap(result -> result.response().getHits().getIdsList().stream())
-                .collect(Collectors.toSet());
+        ids.forEach(id -> partitions.set(read.getPartition(id)));
+        KeywordRequest.Builder keyword = KeywordRequest.newBuilder()
+                .addAllTerms(request.terms())
+                .addAllCandidateIds(ids)
+                .setHitCount(ids.size())
+                .setConditions(getConditions().toBuilder().setMatch(requiresAllWords() ? Match.ALL : Match.FILTER));
+        if (statistics.getDocumentFrequenciesCount() > 0) {
+            keyword.setStatistics(statistics);
+        }
+        return Set.copyOf(read.startQuery(
+                        Lane.KEYWORD, partitions, ReaderRequest.newBuilder().setKeyword(keyword))
+                .awaitResult()
+                .getHits()
+                .getIdsList());
     }
 
     private boolean requiresAllWords() {

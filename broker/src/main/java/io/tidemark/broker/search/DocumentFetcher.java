@@ -1,22 +1,17 @@
 package io.tidemark.broker.search;
 
-import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.cluster.Partitioning;
-import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
-import io.tidemark.broker.fanout.FanOut;
-import io.tidemark.broker.fanout.Round;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +22,7 @@ import java.util.function.ToLongBiFunction;
  * Reads stored documents in rounds of bounded size. Sizes are unknown before a fetch, so a reader stops at a byte limit,
  * and the limit grows only with the memory that the request has reserved.
  */
-record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitionCount, FieldSelection fields) {
+record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
     private static final int MAX_RESULT_BYTES = 64 << 20;
     private static final int MIN_ROUND_BYTES = 128 << 10;
     private static final int MAX_ROUND_BYTES = 2 << 20;
@@ -39,8 +34,7 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
     /** The live documents among the first {@code readIdCount} ids of a round. */
     private record Batch(List<StoredDocument> documents, int readIdCount) {}
 
-    /** {@code partitions} is parallel to {@code ids}. */
-    private record PendingBatch(Round round, List<ByteString> ids, ImmutableIntArray partitions) {}
+    private record PendingBatch(PendingQuery query, List<ByteString> ids) {}
 
     /** Returns the live documents among the distinct {@code ids}, in that order. */
     List<StoredDocument> fetchDocuments(List<ByteString> ids, Reservation memory) {
@@ -87,10 +81,9 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
                 pendingBatches.add(
                         startBatch(ids.subList(next, Math.min(ids.size(), next + MAX_ROUND_ID_COUNT)), maxBytes));
             }
-            fanOut.awaitAllRounds();
             roundCount = MAX_CONCURRENT_ROUND_COUNT;
             for (PendingBatch pending : pendingBatches) {
-                Batch batch = mergeResults(pending.round().getResults(), pending.ids(), pending.partitions());
+                Batch batch = orderDocuments(pending.query().awaitResult().getDocuments(), pending.ids());
                 start += batch.readIdCount();
                 totalBytes += consumer.applyAsLong(batch.documents(), totalBytes);
                 checkResultSize(totalBytes);
@@ -112,47 +105,27 @@ record DocumentFetcher(FanOut fanOut, Collection collection, int clusterPartitio
     }
 
     private PendingBatch startBatch(List<ByteString> ids, int maxBytes) {
-        int[] idPartitions = new int[ids.size()];
-        BitSet needed = new BitSet();
-        for (int i = 0; i < idPartitions.length; i++) {
-            idPartitions[i] = Partitioning.getPartition(collection, ids.get(i), clusterPartitionCount);
-            needed.set(idPartitions[i]);
+        FetchRequest.Builder request = FetchRequest.newBuilder()
+                .setMaxBytes(maxBytes)
+                .setOmitsText(!fields.hasText())
+                .setOmitsVector(!fields.hasVector());
+        BitSet partitions = new BitSet();
+        for (ByteString id : ids) {
+            int partition = read.getPartition(id);
+            request.addIds(id).addPartitions(partition);
+            partitions.set(partition);
         }
-        Round round = fanOut.startRound(Lane.KEYWORD, needed, subset -> {
-            FetchRequest.Builder request = FetchRequest.newBuilder()
-                    .setMaxBytes(maxBytes)
-                    .setOmitsText(!fields.hasText())
-                    .setOmitsVector(!fields.hasVector());
-            for (int i = 0; i < idPartitions.length; i++) {
-                if (subset.get(idPartitions[i])) {
-                    request.addIds(ids.get(i)).addPartitions(idPartitions[i]);
-                }
-            }
-            return ReaderRequest.newBuilder().setFetch(request);
-        });
-        return new PendingBatch(round, ids, ImmutableIntArray.copyOf(idPartitions));
+        return new PendingBatch(
+                read.startQuery(
+                        Lane.KEYWORD, partitions, ReaderRequest.newBuilder().setFetch(request)),
+                ids);
     }
 
     /** Keeps the documents before the first id that some reader did not read. */
-    private static Batch mergeResults(
-            List<Round.Result> results, List<ByteString> ids, ImmutableIntArray idPartitions) {
-        if (results.size() == 1) {
-            StoredDocuments stored = results.getFirst().response().getDocuments();
-            return new Batch(stored.getDocumentsList(), ids.size() - stored.getUnreadIdCount());
-        }
-        Map<ByteString, StoredDocument> documentsById = HashMap.newHashMap(ids.size());
-        int readIdCount = ids.size();
-        for (Round.Result result : results) {
-            StoredDocuments stored = result.response().getDocuments();
-            stored.getDocumentsList().forEach(document -> documentsById.put(document.getId(), document));
-            int index = ids.size();
-            for (int unreadCount = stored.getUnreadIdCount(); unreadCount > 0; ) {
-                if (result.partitions().get(idPartitions.get(--index))) {
-                    unreadCount--;
-                }
-            }
-            readIdCount = Math.min(readIdCount, index);
-        }
+    private static Batch orderDocuments(StoredDocuments stored, List<ByteString> ids) {
+        Map<ByteString, StoredDocument> documentsById =
+                Maps.uniqueIndex(stored.getDocumentsList(), StoredDocument::getId);
+        int readIdCount = ids.size() - stored.getUnreadIdCount();
         return new Batch(
                 ids.subList(0, readIdCount).stream()
                         .map(documentsById::get)

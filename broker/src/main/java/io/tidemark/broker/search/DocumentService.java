@@ -7,8 +7,8 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
-import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.snapshot.SnapshotRequest;
+import io.tidemark.query.Deadline;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -53,7 +53,7 @@ public final class DocumentService {
         opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read =
                     opener.openRead(name, snapshot, LANES, deadline, collection -> listPartitions(collection, ids))) {
-                read.getFanOut().excludeFromQueryActivity();
+                read.excludeFromQueryActivity();
                 read.createFetcher(FieldSelection.ATTRIBUTES).visitDocuments(ids, visitor);
                 return read.getSnapshotTs();
             }
@@ -67,7 +67,7 @@ public final class DocumentService {
     public DocumentCount countDocuments(String name, SnapshotRequest snapshot, Deadline deadline) {
         return opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read = opener.openRead(name, snapshot, LANES, deadline)) {
-                long documentCount = read.computeStatistics(List.of()).getDocumentCount();
+                long documentCount = read.computeStatistics().getDocumentCount();
                 return new DocumentCount(read.getCollection(), read.getSnapshotTs(), documentCount);
             }
         });

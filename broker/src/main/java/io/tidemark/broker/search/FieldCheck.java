@@ -42,11 +42,11 @@ record FieldCheck(List<FieldProbe> probes) {
      *
      * @param foundTypes merged over all partitions
      */
-    List<String> checkFields(FieldTypes foundTypes, long snapshotTs) {
+    List<String> checkFields(List<Integer> foundTypes, long snapshotTs) {
         List<String> unknownFields = new ArrayList<>();
-        for (int index = 0; index < foundTypes.typesByProbe().size(); index++) {
+        for (int index = 0; index < foundTypes.size(); index++) {
             FieldProbe probe = probes.get(index);
-            int types = foundTypes.typesByProbe().get(index);
+            int types = foundTypes.get(index);
             if (types == AttributeTypes.NONE) {
                 unknownFields.add(probe.getField());
             } else if ((types & probe.getExpectedTypes()) == 0) {

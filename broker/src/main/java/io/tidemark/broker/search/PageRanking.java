@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.query.merge.LaneHit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -37,17 +38,18 @@ record PageRanking(
         Lane lane = request.mode().getRankingLanes().getFirst();
         SearchAfter after = position.offset() == 0 ? null : position.lastHit();
         FieldCheck fieldCheck = FieldCheck.fromRequest(request);
-        LaneRanking ranking = new LaneRanking(
-                read,
-                request,
-                lane,
-                request.limit() + 1,
-                after,
-                position.statistics(),
-                request.response().aggregation(),
-                fieldCheck.probes());
-        List<LaneHit> laneHits = ranking.awaitHits();
-        List<String> unknownFields = fieldCheck.checkFields(ranking.awaitFieldTypes(), read.getSnapshotTs());
+        LaneRanking.Result ranking = new LaneRanking(
+                        read,
+                        request,
+                        lane,
+                        request.limit() + 1,
+                        after,
+                        position.statistics(),
+                        request.response().aggregation(),
+                        fieldCheck.probes())
+                .awaitResult();
+        List<LaneHit> laneHits = ranking.hits();
+        List<String> unknownFields = fieldCheck.checkFields(ranking.fieldTypes(), read.getSnapshotTs());
         checkSortKeys(laneHits);
         List<RankedHit> hits = new ArrayList<>();
         for (LaneHit hit : laneHits.subList(0, Math.min(request.limit(), laneHits.size()))) {
@@ -58,9 +60,9 @@ record PageRanking(
                 : position.advancePosition(
                         hits.size(),
                         0,
-                        ranking.getStatistics(),
+                        ranking.statistics(),
                         laneHits.get(hits.size() - 1).toSearchAfter());
-        return new PageRanking(hits, ranking.getStatistics(), ranking.getCounts(), unknownFields, next, false);
+        return new PageRanking(hits, ranking.statistics(), ranking.counts(), unknownFields, next, false);
     }
 
     private static PageRanking rankHybridPage(SnapshotRead read, SearchRequest request, Cursor position) {
@@ -68,20 +70,21 @@ record PageRanking(
         FieldCheck fieldCheck = FieldCheck.fromRequest(request);
         LaneRanking vectorRanking = new LaneRanking(
                 read, request, Lane.VECTOR, window, null, position.statistics(), Aggregation.NONE, List.of());
-        LaneRanking keywordRanking = new LaneRanking(
-                read,
-                request,
-                Lane.KEYWORD,
-                window,
-                null,
-                position.statistics(),
-                request.response().aggregation(),
-                fieldCheck.probes());
-        List<LaneHit> keywordHits = keywordRanking.awaitHits();
-        List<String> unknownFields = fieldCheck.checkFields(keywordRanking.awaitFieldTypes(), read.getSnapshotTs());
-        List<LaneHit> vectorHits = vectorRanking.awaitHits();
+        LaneRanking.Result keywordRanking = new LaneRanking(
+                        read,
+                        request,
+                        Lane.KEYWORD,
+                        window,
+                        null,
+                        position.statistics(),
+                        request.response().aggregation(),
+                        fieldCheck.probes())
+                .awaitResult();
+        List<LaneHit> keywordHits = keywordRanking.hits();
+        List<String> unknownFields = fieldCheck.checkFields(keywordRanking.fieldTypes(), read.getSnapshotTs());
+        List<LaneHit> vectorHits = vectorRanking.awaitResult().hits();
         List<RankedHit> ranked = RankFusion.fuseRankings(keywordHits, vectorHits, request.weights());
-        Statistics statistics = keywordRanking.getStatistics();
+        Statistics statistics = keywordRanking.statistics();
         ConditionFilter conditionFilter = new ConditionFilter(read, request, statistics);
         List<RankedHit> fused = conditionFilter.removeViolations(ranked, keywordHits.size());
         long digest = RankFusion.computeDigest(fused);
@@ -97,14 +100,14 @@ record PageRanking(
 
         if (end < fused.size()) {
             Cursor next = position.advancePosition(hits.size(), digest, statistics, SearchAfter.getDefaultInstance());
-            return new PageRanking(hits, statistics, keywordRanking.getCounts(), unknownFields, next, false);
+            return new PageRanking(hits, statistics, keywordRanking.counts(), unknownFields, next, false);
         }
         boolean isWindowExhausted =
-                (keywordHits.size() == window && hasUnrankedMatch(read, request, Lane.KEYWORD, ranked))
+                (keywordHits.size() == window && hasUnrankedMatch(read, request, Lane.KEYWORD, ranked, statistics))
                         || (vectorHits.size() == window
                                 && !conditionFilter.requiresKeywordMatch()
-                                && hasUnrankedMatch(read, request, Lane.VECTOR, ranked));
-        return new PageRanking(hits, statistics, keywordRanking.getCounts(), unknownFields, null, isWindowExhausted);
+                                && hasUnrankedMatch(read, request, Lane.VECTOR, ranked, statistics));
+        return new PageRanking(hits, statistics, keywordRanking.counts(), unknownFields, null, isWindowExhausted);
     }
 
     /** Equal keys are adjacent, and {@code hits} extends past the page, so this finds each hit whose position is unknown. */
@@ -124,17 +127,9 @@ record PageRanking(
 
     /** A match below one lane's window may be in the fused list through the other lane, so this looks past them all. */
     private static boolean hasUnrankedMatch(
-            SnapshotRead read, SearchRequest request, Lane lane, List<RankedHit> fused) {
+            SnapshotRead read, SearchRequest request, Lane lane, List<RankedHit> fused, Statistics statistics) {
         Set<ByteString> fusedIds = fused.stream().map(RankedHit::id).collect(Collectors.toSet());
-        return new LaneRanking(
-                        read,
-                        request,
-                        lane,
-                        fused.size() + 1,
-                        null,
-                        Statistics.getDefaultInstance(),
-                        Aggregation.NONE,
-                        List.of())
-                .awaitHits().stream().anyMatch(hit -> !fusedIds.contains(hit.id()));
+        return new LaneRanking(read, request, lane, fused.size() + 1, null, statistics, Aggregation.NONE, List.of())
+                .awaitResult().hits().stream().anyMatch(hit -> !fusedIds.contains(hit.id()));
     }
 }

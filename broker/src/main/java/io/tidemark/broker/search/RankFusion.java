@@ -5,6 +5,8 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.search.RankedHit.LaneRank;
+import io.tidemark.query.merge.LaneHit;
+import io.tidemark.query.merge.Scored;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

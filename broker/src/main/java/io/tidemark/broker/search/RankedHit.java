@@ -2,6 +2,8 @@ package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Lane;
+import io.tidemark.query.merge.LaneHit;
+import io.tidemark.query.merge.Scored;
 import org.jspecify.annotations.Nullable;
 
 /** A hit of the final ranking. A lane that did not rank it is null. */

@@ -9,12 +9,12 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.admission.AdmissionController.Permit;
 import io.tidemark.broker.catalog.CollectionService;
-import io.tidemark.broker.fanout.Deadline;
-import io.tidemark.broker.fanout.FanOut;
-import io.tidemark.broker.fanout.ReaderPool;
-import io.tidemark.broker.fanout.ReplicaSet;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.snapshot.SnapshotSelector;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.route.OutageDiagnosis;
+import io.tidemark.query.route.PartitionReplicas;
+import io.tidemark.query.tree.QueryTree;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
@@ -26,19 +26,22 @@ public final class ReadOpener {
     private final CollectionService collections;
     private final SnapshotSelector selector;
     private final AdmissionController admission;
-    private final ReaderPool readers;
+    private final OutageDiagnosis outages;
+    private final SnapshotRead.Context context;
 
     public ReadOpener(
             ClusterView view,
             CollectionService collections,
             SnapshotSelector selector,
             AdmissionController admission,
-            ReaderPool readers) {
+            QueryTree tree,
+            RoundCounters counters) {
         this.view = view;
         this.collections = collections;
         this.selector = selector;
         this.admission = admission;
-        this.readers = readers;
+        outages = new OutageDiagnosis(tree.getReaders());
+        context = new SnapshotRead.Context(tree, view.getPartitionCount(), counters, ResponseSizeLimit.createPermits());
     }
 
     /**
@@ -85,20 +88,19 @@ public final class ReadOpener {
                                 + " and created again; read the new one at " + collection.getCreatedTs() + " or later");
             }
             Permit permit = acquirePermit(collection.getId(), partitions, deadline);
-            FanOut fanOut = new FanOut(readers, collection.getId(), snapshotTs, deadline, permit::releaseEarly);
-            return new SnapshotRead(collection, partitions, view.getPartitionCount(), fanOut, permit);
+            return new SnapshotRead(context, collection, partitions, snapshotTs, deadline, permit);
         }
     }
 
     private Permit acquirePermit(long collectionId, BitSet partitions, Deadline deadline) {
         try {
-            boolean isResumed = System.nanoTime() - deadline.arrivalNanos() > ReplicaSet.MIN_OUTAGE_NANOS
-                    && !readers.listOutages(partitions, deadline).isEmpty();
+            boolean isResumed = System.nanoTime() - deadline.arrivalNanos() > PartitionReplicas.MIN_OUTAGE_NANOS
+                    && !outages.listOutages(partitions, deadline).isEmpty();
             return isResumed
                     ? admission.acquirePermitAfterOutage(collectionId, deadline)
                     : admission.acquirePermit(collectionId, deadline);
         } catch (TidemarkException e) {
-            throw readers.addOutages(e, partitions, deadline);
+            throw outages.addOutages(e, partitions, deadline);
         }
     }
 

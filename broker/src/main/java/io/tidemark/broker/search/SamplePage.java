@@ -5,6 +5,7 @@ import io.tidemark.api.SortKey;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.query.merge.LaneHit;
 import java.util.List;
 import java.util.stream.IntStream;
 

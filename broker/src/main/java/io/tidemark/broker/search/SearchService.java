@@ -7,8 +7,8 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
-import io.tidemark.broker.fanout.Deadline;
 import io.tidemark.broker.snapshot.FreshnessProof;
+import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +74,7 @@ public final class SearchService {
         List<HitAnnotation> annotations =
                 HitAnnotator.annotateHits(request, ranking.statistics(), hits, documents, deadline, memory);
         Statistics statistics = options.explains() && ranking.statistics().getDocumentCount() == 0
-                ? read.computeStatistics(List.of())
+                ? read.computeStatistics()
                 : ranking.statistics();
         timer.finishStage("annotate");
         return new SearchPage(

@@ -1,33 +1,57 @@
 package io.tidemark.broker.search;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.broker.admission.AdmissionController.Permit;
-import io.tidemark.broker.fanout.FanOut;
-import io.tidemark.broker.fanout.Round;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.route.OutageDiagnosis;
+import io.tidemark.query.tree.QueryTree;
+import io.tidemark.query.tree.RootQuery;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
-/** An admitted read of one collection at one snapshot. Closing it cancels its calls and releases its permit. */
+/** An admitted read of one collection at one snapshot. Closing it releases its permits. Confined to one thread. */
 final class SnapshotRead implements AutoCloseable {
+    /** Reads that arrive within about this interval probe the same partition, so that their probes share messages. */
+    private static final long PROBE_INTERVAL_NANOS = 4_000_000;
+
+    /** What the reads of one broker share. */
+    record Context(QueryTree tree, int clusterPartitionCount, RoundCounters counters, Semaphore largeResponsePermits) {}
+
+    private final Context context;
     private final Collection collection;
     private final BitSet partitions;
-    private final int clusterPartitionCount;
-    private final FanOut fanOut;
+    private final long snapshotTs;
+    private final Deadline deadline;
     private final Permit permit;
+    private final ResponseSizeLimit sizeLimit;
+    private boolean isQuery = true;
 
-    SnapshotRead(Collection collection, BitSet partitions, int clusterPartitionCount, FanOut fanOut, Permit permit) {
+    SnapshotRead(
+            Context context,
+            Collection collection,
+            BitSet partitions,
+            long snapshotTs,
+            Deadline deadline,
+            Permit permit) {
+        this.context = context;
         this.collection = collection;
         this.partitions = partitions;
-        this.clusterPartitionCount = clusterPartitionCount;
-        this.fanOut = fanOut;
+        this.snapshotTs = snapshotTs;
+        this.deadline = deadline;
         this.permit = permit;
+        sizeLimit = new ResponseSizeLimit(context.largeResponsePermits);
     }
 
     Collection getCollection() {
@@ -39,48 +63,83 @@ final class SnapshotRead implements AutoCloseable {
     }
 
     int getPartition(ByteString id) {
-        return Partitioning.getPartition(collection, id, clusterPartitionCount);
-    }
-
-    FanOut getFanOut() {
-        return fanOut;
+        return Partitioning.getPartition(collection, id, context.clusterPartitionCount);
     }
 
     long getSnapshotTs() {
-        return fanOut.getSnapshotTs();
+        return snapshotTs;
     }
 
-    Statistics computeStatistics(List<ByteString> terms) {
-        StatisticsRequest request =
-                StatisticsRequest.newBuilder().addAllTerms(terms).build();
-        Round round = fanOut.startRound(
-                Lane.KEYWORD, partitions, subset -> ReaderRequest.newBuilder().setStatistics(request));
-        fanOut.awaitRound(round);
-        long documentCount = 0;
-        long totalLength = 0;
-        long[] documentFrequencies = new long[terms.size()];
-        for (Round.Result result : round.getResults()) {
-            Statistics part = result.response().getStatistics();
-            documentCount += part.getDocumentCount();
-            totalLength += part.getTotalLength();
-            for (int i = 0; i < documentFrequencies.length; i++) {
-                documentFrequencies[i] += part.getDocumentFrequencies(i);
-            }
+    Deadline getDeadline() {
+        return deadline;
+    }
+
+    RoundCounters getCounters() {
+        return context.counters;
+    }
+
+    /** Writes are paced while queries run, so the reads of a write must not count as queries. */
+    void excludeFromQueryActivity() {
+        isQuery = false;
+    }
+
+    boolean hasSingleKeywordReader() {
+        return partitions.cardinality() == 1 || context.tree.hasSingleReader(createScope(Lane.KEYWORD, partitions));
+    }
+
+    BitSet chooseProbePartition() {
+        int index = new SplittableRandom(deadline.arrivalNanos() / PROBE_INTERVAL_NANOS)
+                .nextInt(collection.getPartitionCount());
+        BitSet probed = new BitSet();
+        probed.set((collection.getFirstPartition() + index) % context.clusterPartitionCount);
+        return probed;
+    }
+
+    PendingQuery startQuery(Lane lane, BitSet queriedPartitions, ReaderRequest.Builder request) {
+        if (isQuery) {
+            context.counters.queryCount.increment();
         }
-        return Statistics.newBuilder()
-                .setDocumentCount(documentCount)
-                .setTotalLength(totalLength)
-                .addAllDocumentFrequencies(Longs.asList(documentFrequencies))
-                .build();
+        sizeLimit.restoreLimit();
+        return new PendingQuery(this, createScope(lane, queriedPartitions), ResponseSizeLimit.applyLimit(request));
+    }
+
+    CompletableFuture<List<ReaderResponse>> submitQuery(BatchScope scope, ReaderRequest request) {
+        CompletableFuture<List<ReaderResponse>> parts = new CompletableFuture<>();
+        context.tree.submitQuery(new RootQuery(scope, request, deadline, parts::complete, permit::releaseEarly));
+        return parts;
+    }
+
+    /** Blocks until the queries so far may have responses of any size. */
+    void allowLargeResponses() {
+        permit.releaseEarly();
+        sizeLimit.removeLimit(deadline);
+    }
+
+    TidemarkException addOutages(TidemarkException refusal) {
+        return new OutageDiagnosis(context.tree.getReaders()).addOutages(refusal, partitions, deadline);
+    }
+
+    /** Returns the document count and the total length. */
+    Statistics computeStatistics() {
+        return startQuery(
+                        Lane.KEYWORD,
+                        partitions,
+                        ReaderRequest.newBuilder().setStatistics(StatisticsRequest.getDefaultInstance()))
+                .awaitResult()
+                .getStatistics();
     }
 
     DocumentFetcher createFetcher(FieldSelection fields) {
-        return new DocumentFetcher(fanOut, collection, clusterPartitionCount, fields);
+        return new DocumentFetcher(this, fields);
+    }
+
+    private BatchScope createScope(Lane lane, BitSet queriedPartitions) {
+        return new BatchScope(lane, collection.getId(), snapshotTs, queriedPartitions);
     }
 
     @Override
     public void close() {
-        fanOut.close();
+        sizeLimit.restoreLimit();
         permit.close();
     }
 }

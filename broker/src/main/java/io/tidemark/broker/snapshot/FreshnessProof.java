@@ -2,7 +2,7 @@ package io.tidemark.broker.snapshot;
 
 import com.google.common.base.Ticker;
 import io.tidemark.api.cluster.ControllerClient;
-import io.tidemark.broker.fanout.TimestampWaiters;
+import io.tidemark.query.route.TimestampWaiters;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -6,10 +6,10 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
-import io.tidemark.broker.fanout.Deadline;
-import io.tidemark.broker.fanout.ReaderPool;
-import io.tidemark.broker.fanout.ReplicaSet;
-import io.tidemark.broker.fanout.TimestampWaiters;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.route.PartitionReplicas;
+import io.tidemark.query.route.ReaderPool;
+import io.tidemark.query.route.TimestampWaiters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,9 +22,13 @@ public final class SnapshotSelector {
     /** Bounds one wait, because a placement change wakes no waiter. */
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
+    /** A wider read waits for the mergers to relay the progress. */
+    private static final int MAX_PROGRESS_REQUEST_COUNT = 16;
+
     private final ClusterView view;
     private final ReaderPool readers;
     private final FreshnessProof freshness;
+    private final SharedSnapshots sharedSnapshots = new SharedSnapshots();
     private final TimestampWaiters cutWaiters = new TimestampWaiters();
 
     public SnapshotSelector(ControllerClient controller, ReaderPool readers, FreshnessProof freshness) {
@@ -40,29 +44,37 @@ public final class SnapshotSelector {
      */
     public long selectSnapshot(
             SnapshotRequest request, Collection collection, List<Lane> lanes, BitSet partitions, Deadline deadline) {
-        List<ReplicaSet> needed = new ArrayList<>(lanes.size() * partitions.cardinality());
-        for (Lane lane : lanes) {
-            for (int index = partitions.nextSetBit(0); index >= 0; index = partitions.nextSetBit(index + 1)) {
-                needed.add(readers.getReplicaSet(lane, index));
-            }
-        }
         if (request.exactTs().isPresent()) {
             long snapshotTs = request.exactTs().getAsLong();
             checkRetained(snapshotTs);
             awaitCut("snapshot_ts", snapshotTs, deadline);
-            awaitWatermark(needed, collection.getId(), snapshotTs, ErrorCode.UNAVAILABLE, deadline);
+            awaitWatermark(
+                    listReplicas(lanes, partitions), collection.getId(), snapshotTs, ErrorCode.UNAVAILABLE, deadline);
             return snapshotTs;
         }
         awaitCut("min_ts", request.minTs(), deadline);
         long freshTs = Math.max(awaitFreshTs(deadline), Math.max(collection.getCreatedTs(), view.getGcHorizonTs()));
         long floorTs = Math.max(freshTs, request.minTs());
         ErrorCode lagCode = request.minTs() >= freshTs ? ErrorCode.MIN_TS_NOT_REACHED : ErrorCode.TOO_STALE;
-        long watermarkTs = awaitWatermark(needed, collection.getId(), floorTs, lagCode, deadline);
-        return preferRedundantTs(
-                needed,
-                collection.getId(),
-                floorTs,
-                Math.min(watermarkTs, view.getLatestCut().getTs()));
+        return sharedSnapshots.selectSnapshot(collection, lanes, partitions, floorTs, () -> {
+            List<PartitionReplicas> needed = listReplicas(lanes, partitions);
+            long watermarkTs = awaitWatermark(needed, collection.getId(), floorTs, lagCode, deadline);
+            return preferRedundantTs(
+                    needed,
+                    collection.getId(),
+                    floorTs,
+                    Math.min(watermarkTs, view.getLatestCut().getTs()));
+        });
+    }
+
+    private List<PartitionReplicas> listReplicas(List<Lane> lanes, BitSet partitions) {
+        List<PartitionReplicas> needed = new ArrayList<>(lanes.size() * partitions.cardinality());
+        for (Lane lane : lanes) {
+            for (int index = partitions.nextSetBit(0); index >= 0; index = partitions.nextSetBit(index + 1)) {
+                needed.add(readers.getReplicas(lane, index));
+            }
+        }
+        return needed;
     }
 
     private void checkRetained(long snapshotTs) {
@@ -82,8 +94,8 @@ public final class SnapshotSelector {
         }
         Deadline expired = Deadline.startNow(0);
         awaitWatermark(
-                readers.getReplicaSets(),
-                ReplicaSet.NO_COLLECTION,
+                readers.getAllReplicas(),
+                PartitionReplicas.NO_COLLECTION,
                 awaitFreshTs(expired),
                 ErrorCode.TOO_STALE,
                 expired);
@@ -123,14 +135,14 @@ public final class SnapshotSelector {
 
     /** Returns the safe watermark once it is at or above {@code floorTs}. */
     private static long awaitWatermark(
-            List<ReplicaSet> needed, long collectionId, long floorTs, ErrorCode lagCode, Deadline deadline) {
+            List<PartitionReplicas> needed, long collectionId, long floorTs, ErrorCode lagCode, Deadline deadline) {
         // A servable timestamp of 0 means that there is no replica.
         long targetTs = Math.max(1, floorTs);
         while (true) {
             long nowNanos = System.nanoTime();
-            ReplicaSet slowest = needed.getFirst();
+            PartitionReplicas slowest = needed.getFirst();
             long watermarkTs = Long.MAX_VALUE;
-            for (ReplicaSet replicaSet : needed) {
+            for (PartitionReplicas replicaSet : needed) {
                 long servableTs = replicaSet.getServableTs(collectionId, nowNanos);
                 if (servableTs < watermarkTs) {
                     watermarkTs = servableTs;
@@ -144,9 +156,9 @@ public final class SnapshotSelector {
             if (waitNanos <= 0) {
                 throw describeLag(slowest, collectionId, targetTs, lagCode, deadline);
             }
-            for (ReplicaSet replicaSet : needed) {
+            for (PartitionReplicas replicaSet : needed) {
                 if (replicaSet.getServableTs(collectionId, nowNanos) < targetTs) {
-                    replicaSet.requestProgress(targetTs);
+                    replicaSet.requestProgress(targetTs, needed.size() > MAX_PROGRESS_REQUEST_COUNT);
                 }
             }
             slowest.awaitTimestamp(collectionId, targetTs, waitNanos);
@@ -154,11 +166,12 @@ public final class SnapshotSelector {
     }
 
     /** Partitions whose second replica is missing or far behind do not hold the snapshot back. */
-    private static long preferRedundantTs(List<ReplicaSet> needed, long collectionId, long floorTs, long watermarkTs) {
+    private static long preferRedundantTs(
+            List<PartitionReplicas> needed, long collectionId, long floorTs, long watermarkTs) {
         long nowNanos = System.nanoTime();
         long lowestAcceptedTs = Math.max(floorTs, watermarkTs - MAX_REDUNDANCY_LAG_MICROS);
         long snapshotTs = watermarkTs;
-        for (ReplicaSet replicaSet : needed) {
+        for (PartitionReplicas replicaSet : needed) {
             long redundantTs = replicaSet.getRedundantTs(collectionId, nowNanos);
             if (redundantTs >= lowestAcceptedTs) {
                 snapshotTs = Math.min(snapshotTs, redundantTs);
@@ -168,13 +181,13 @@ public final class SnapshotSelector {
     }
 
     private static TidemarkException describeLag(
-            ReplicaSet slowest, long collectionId, long targetTs, ErrorCode lagCode, Deadline deadline) {
+            PartitionReplicas slowest, long collectionId, long targetTs, ErrorCode lagCode, Deadline deadline) {
         long reportedTs = slowest.getReportedTs(collectionId);
         String advice = " after " + deadline.timeoutMs() + " ms; retry, and check its readers in GET /v1/status";
         if (reportedTs == 0 || reportedTs >= targetTs) {
             return new TidemarkException(ErrorCode.UNAVAILABLE, "No replica of " + slowest + " responds" + advice);
         }
-        if (slowest.getReportedTs(ReplicaSet.NO_COLLECTION) >= targetTs) {
+        if (slowest.getReportedTs(PartitionReplicas.NO_COLLECTION) >= targetTs) {
             advice = " of this collection after " + deadline.timeoutMs()
                     + " ms, because it is still indexing a large write request; retry, or raise timeout_ms";
         }

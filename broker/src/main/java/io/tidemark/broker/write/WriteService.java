@@ -14,11 +14,14 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.catalog.CollectionService;
-import io.tidemark.broker.fanout.Deadline;
-import io.tidemark.broker.fanout.ReaderPool;
-import io.tidemark.broker.fanout.ReplicaSet;
+import io.tidemark.broker.search.RoundCounters;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.route.PartitionReplicas;
+import io.tidemark.query.route.ReaderPool;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /** Appends write requests to the log, and reads them back as a change feed. */
@@ -33,6 +36,8 @@ public final class WriteService {
     private final LogClient log;
     private final CollectionService collections;
     private final ReaderPool readers;
+    private final RoundCounters rounds;
+    private final Map<PartitionReplicas, FloodPacer> floodPacers = new ConcurrentHashMap<>();
     private final AdmissionController admission;
     private final WriteLimiter limiter = new WriteLimiter(System.nanoTime());
     private final QueryActivity queries = new QueryActivity(System.nanoTime());
@@ -42,12 +47,14 @@ public final class WriteService {
             LogClient log,
             CollectionService collections,
             ReaderPool readers,
+            RoundCounters rounds,
             AdmissionController admission) {
         this.admission = admission;
         this.view = view;
         this.log = log;
         this.collections = collections;
         this.readers = readers;
+        this.rounds = rounds;
     }
 
     /** Returns the {@code commit_ts}. Any refusal but {@code commit_unknown} means that the write never commits. */
@@ -108,7 +115,7 @@ public final class WriteService {
 
     private void checkBacklog(Collection collection, int partition, int operationCount, Deadline deadline) {
         for (Lane lane : ReaderPool.LANES) {
-            ReplicaSet replicas = readers.getReplicaSet(lane, partition);
+            PartitionReplicas replicas = readers.getReplicas(lane, partition);
             if (replicas.isOverloaded()) {
                 throw new TidemarkException(
                         ErrorCode.OVERLOADED,
@@ -117,9 +124,9 @@ public final class WriteService {
             }
             // Pacing leaves CPU for queries. Without any, a bulk load is held only while the readers lag.
             if (operationCount >= MIN_PACED_OPERATION_COUNT
-                    && queries.isBusy(readers.getRoundCount(), System.nanoTime())) {
+                    && queries.isBusy(rounds.getQueryCount(), System.nanoTime())) {
                 if (collection.getPartitionCount() == 1 && operationCount >= MIN_BULK_OPERATION_COUNT) {
-                    replicas.startLoadSlowly();
+                    getFloodPacer(replicas).startSlowlyIfIdle(System.nanoTime());
                 }
                 paceWrite(replicas, operationCount, deadline);
             }
@@ -127,23 +134,25 @@ public final class WriteService {
         }
     }
 
-    private static void paceWrite(ReplicaSet replicas, int operationCount, Deadline deadline) {
+    private void paceWrite(PartitionReplicas replicas, int operationCount, Deadline deadline) {
         long maxWaitNanos = Math.max(0, deadline.getRemainingNanos() - deadline.getTimeoutNanos() / 2);
-        long waitNanos = replicas.reserveOperations(operationCount, maxWaitNanos);
+        long nowNanos = System.nanoTime();
+        long waitNanos = getFloodPacer(replicas)
+                .reserveOperations(operationCount, replicas.isFloodedAlone(nowNanos), nowNanos, maxWaitNanos);
         if (waitNanos > maxWaitNanos) {
             throw createFloodRefusal(replicas);
         }
         LockSupport.parkNanos(waitNanos);
     }
 
-    private static TidemarkException createFloodRefusal(ReplicaSet replicas) {
+    private static TidemarkException createFloodRefusal(PartitionReplicas replicas) {
         return new TidemarkException(
                 ErrorCode.OVERLOADED,
                 "Writes arrive faster than the readers of " + replicas + " apply them; retry at a lower rate");
     }
 
     /** Holds a write to a flooded partition for up to half its timeout, so that queries stay fresh. */
-    private void awaitReaders(ReplicaSet replicas, long collectionId, Deadline deadline) {
+    private void awaitReaders(PartitionReplicas replicas, long collectionId, Deadline deadline) {
         while (replicas.isFlooded(collectionId, System.nanoTime())) {
             if (deadline.getRemainingNanos() < deadline.getTimeoutNanos() / 2) {
                 throw createFloodRefusal(replicas);
@@ -169,5 +178,9 @@ public final class WriteService {
         } finally {
             limiter.endWrite(startNanos, System.nanoTime());
         }
+    }
+
+    private FloodPacer getFloodPacer(PartitionReplicas replicas) {
+        return floodPacers.computeIfAbsent(replicas, _ -> new FloodPacer(System.nanoTime()));
     }
 }

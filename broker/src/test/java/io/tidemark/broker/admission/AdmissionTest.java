@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.broker.admission.AdmissionController.Permit;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
-import io.tidemark.broker.fanout.Deadline;
+import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

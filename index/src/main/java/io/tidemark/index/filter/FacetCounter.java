@@ -23,6 +23,7 @@ public final class FacetCounter {
 
     public FacetCounter(String field) {
         this.field = field;
+        facet.setField(field);
         fieldPrefix = AttributeTerms.encodeField(field);
         maximumTerm = Arrays.copyOf(fieldPrefix, fieldPrefix.length + 1);
         maximumTerm[fieldPrefix.length] = Byte.MAX_VALUE; // Above every type.

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.tidemark.text.Bm25Formula.B;
 import static io.tidemark.text.Bm25Formula.K1;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.text.Bm25Formula;
 import java.util.Arrays;
@@ -78,6 +79,25 @@ final class Bm25 {
             }
         }
         return (float) (score + prefixScore);
+    }
+
+    /** Returns the row's signature, in the form of {@code Candidates.signatures}. */
+    ImmutableIntArray readSignature(BlockTerms terms, int row) {
+        terms.block.readTermVector(row, vector);
+        terms.findFrequencies(vector, frequencies);
+        int presentCount = 0;
+        for (int frequency : frequencies) {
+            presentCount += Integer.signum(frequency);
+        }
+        ImmutableIntArray.Builder signature = ImmutableIntArray.builder(2 + 2 * presentCount)
+                .add(vector.length)
+                .add(presentCount);
+        for (int term = 0; term < frequencies.length; term++) {
+            if (frequencies[term] != 0) {
+                signature.add(term).add(frequencies[term]);
+            }
+        }
+        return signature.build();
     }
 
     /** Returns the exact score of a row that has only one query term. */

@@ -1,10 +1,7 @@
 package io.tidemark.index.keyword;
 
 import io.tidemark.index.memory.Prefetcher;
-import io.tidemark.index.spi.Rows;
-import io.tidemark.index.spi.TopHits;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Computes exact scores and offers the hits, in batches whose cache misses overlap. Not thread-safe. */
 final class CandidateScorer {
@@ -13,7 +10,7 @@ final class CandidateScorer {
 
     private final QueryBlock[] blocks;
     private final Bm25 bm25;
-    private final TopHits topHits;
+    private final ScoredRowSink sink;
     private final Prefetcher prefetcher = Prefetcher.getForThread();
 
     private final int[] blockIndexes = new int[BATCH_SIZE];
@@ -30,16 +27,10 @@ final class CandidateScorer {
 
     private final float[] cachedScores = new float[SCORE_CACHE_SIZE];
 
-    /** The segment of the last row that lost. Its later rows have higher ids, so they lose a tie. */
-    private @Nullable Rows rejectedRows;
-
-    private int rejectedRow;
-    private float rejectedScore;
-
-    CandidateScorer(List<QueryBlock> blocks, Bm25 bm25, TopHits topHits) {
+    CandidateScorer(List<QueryBlock> blocks, Bm25 bm25, ScoredRowSink sink) {
         this.blocks = blocks.toArray(new QueryBlock[0]);
         this.bm25 = bm25;
-        this.topHits = topHits;
+        this.sink = sink;
     }
 
     /** {@code candidate} has the form that {@link ImpactKernels} defines. */
@@ -57,7 +48,7 @@ final class CandidateScorer {
         int retainedCount = 0;
         for (int i = 0; i < count; i++) {
             float score = scoreRow(blockIndexes[i], rows[i], sums[i]);
-            if (score >= topHits.getMinimumScore() && !isRejected(getBlock(i), rows[i], score)) {
+            if (score >= sink.getMinimumScore() && !sink.isRejected(getBlock(i), rows[i], score)) {
                 blockIndexes[retainedCount] = blockIndexes[i];
                 rows[retainedCount] = rows[i];
                 scores[retainedCount++] = score;
@@ -69,7 +60,9 @@ final class CandidateScorer {
             prefetchResults[i] = (int) block.rows.getCommitTs(block.toSourceRow(rows[i]));
         }
         for (int i = 0; i < retainedCount; i++) {
-            offerRow(blocks[blockIndexes[i]], rows[i], scores[i]);
+            if (!sink.isRejected(getBlock(i), rows[i], scores[i])) {
+                sink.offerRow(blocks[blockIndexes[i]], rows[i], scores[i]);
+            }
         }
         count = 0;
     }
@@ -112,30 +105,6 @@ final class CandidateScorer {
             cachedScores[slot] = bm25.scoreRow(block.terms(), row, prefixScore);
         }
         return cachedScores[slot];
-    }
-
-    private void offerRow(QueryBlock queryBlock, int row, float score) {
-        Block block = queryBlock.terms().block;
-        int sourceRow = block.toSourceRow(row);
-        if (isRejected(block, row, score)) {
-            return;
-        }
-        if (topHits.isCompetitive(score, block.rows, sourceRow)) {
-            if (queryBlock.selection().verifyRow(row)) {
-                topHits.addHit(score, block.rows, sourceRow);
-            }
-        } else if (score == topHits.getMinimumScore()
-                && block instanceof SegmentBlock
-                && !topHits.isOnEarlierPage(score, block.rows, sourceRow)) {
-            rejectedRows = block.rows;
-            rejectedRow = sourceRow;
-            rejectedScore = score;
-        }
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private boolean isRejected(Block block, int row, float score) {
-        return block.rows == rejectedRows && score <= rejectedScore && block.toSourceRow(row) > rejectedRow;
     }
 
     private Block getBlock(int index) {

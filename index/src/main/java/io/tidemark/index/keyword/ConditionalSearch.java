@@ -5,7 +5,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
-import io.tidemark.api.proto.TextConditions;
 import io.tidemark.index.filter.FacetCounter;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.TopHits;
@@ -22,15 +21,6 @@ import org.apache.lucene.util.FixedBitSet;
  */
 final class ConditionalSearch {
     private ConditionalSearch() {}
-
-    static boolean isRequired(KeywordRequest request) {
-        TextConditions conditions = request.getConditions();
-        return conditions.getMatch() != TextConditions.Match.ANY
-                || conditions.getRequiredPhrasesCount() + conditions.getExcludedPhrasesCount() > 0
-                || !conditions.getPrefix().isEmpty()
-                || request.hasSort()
-                || isAggregated(request);
-    }
 
     static Hits searchHits(
             List<SourceTerms> sources,

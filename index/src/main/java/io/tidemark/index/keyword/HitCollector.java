@@ -4,7 +4,6 @@ import static io.tidemark.index.keyword.ImpactKernels.getSum;
 
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.SearchAfter;
-import io.tidemark.index.spi.TopHits;
 import io.tidemark.text.Bm25Formula;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class HitCollector {
     private final @Nullable SearchAfter after;
     private final int hitCount;
+    private final float predictionFactor;
     private final List<QueryBlock> blocks;
-    private final TopHits topHits;
+    private final ScoredRowSink sink;
     private final CandidateScorer scorer;
     private final ThresholdEstimator estimator;
 
@@ -36,11 +36,12 @@ final class HitCollector {
     /** Rows whose bound is below this may have been skipped. */
     private float assumedThreshold;
 
-    HitCollector(List<QueryBlock> blocks, Bm25 bm25, KeywordRequest request) {
+    HitCollector(List<QueryBlock> blocks, Bm25 bm25, KeywordRequest request, ScoredRowSink sink) {
         after = request.hasAfter() ? request.getAfter() : null;
-        hitCount = request.getHitCount();
-        topHits = new TopHits(hitCount, after);
-        scorer = new CandidateScorer(blocks, bm25, topHits);
+        hitCount = sink.getDepth();
+        this.sink = sink;
+        predictionFactor = 1 - request.getFloor().getMargin();
+        scorer = new CandidateScorer(blocks, bm25, sink);
         double maxScore = request.getConditions().getPrefix().isEmpty() ? 0 : Bm25Formula.PREFIX_SCORE;
         for (int term = 0; term < request.getTermsCount(); term++) {
             maxScore += bm25.getIdf(term);
@@ -59,7 +60,7 @@ final class HitCollector {
     /** Replaces predictions by the k-th score that {@code firstPass} found, which is a true lower bound. */
     void disablePrediction(HitCollector firstPass) {
         isPredicting = false;
-        assumedThreshold = Math.max(0, firstPass.topHits.getMinimumScore());
+        assumedThreshold = Math.max(0, firstPass.sink.getMinimumScore());
     }
 
     /** Blocks are scanned in order. */
@@ -70,7 +71,7 @@ final class HitCollector {
 
     /** Returns a non-negative score. A row whose upper bound is below it need not be collected. */
     float getThreshold() {
-        return Math.max(assumedThreshold, topHits.getMinimumScore());
+        return Math.max(assumedThreshold, sink.getMinimumScore());
     }
 
     /**
@@ -90,7 +91,7 @@ final class HitCollector {
             }
             double scannedShare =
                     totalRows == 0 ? 1 : (scannedRows + blocks.get(blockIndex).estimateRows(endRow)) / totalRows;
-            assumedThreshold = Math.max(assumedThreshold, estimator.predictThreshold(scannedShare));
+            assumedThreshold = Math.max(assumedThreshold, predictionFactor * estimator.predictThreshold(scannedShare));
         }
         float threshold = getThreshold();
         for (int i = 0; i < candidateCount; i++) {
@@ -123,18 +124,12 @@ final class HitCollector {
         if (count >= hitCount) {
             scoreCandidates();
         }
-        // The first row has the lowest id.
-        int row = block.toSourceRow(0);
-        return !topHits.isCompetitive(maxScore, block.rows, row) && !topHits.isOnEarlierPage(maxScore, block.rows, row);
+        return sink.isOutranked(block, maxScore);
     }
 
     /** Returns true if no skipped row can be a hit. Call it after {@link #scoreCandidates()}. */
     boolean isExact() {
-        return assumedThreshold == 0 || assumedThreshold <= topHits.getMinimumScore();
-    }
-
-    TopHits getTopHits() {
-        return topHits;
+        return assumedThreshold == 0 || assumedThreshold <= sink.getMinimumScore();
     }
 
     /** Returns a bound that at least {@code hitCount} candidates reach, and few more. */
@@ -163,7 +158,7 @@ final class HitCollector {
     /** Scores the candidates whose bound is in [minimum, end) and can still reach the top hits. */
     private void scoreRange(float minimum, float end) {
         for (int i = 0; i < count; i++) {
-            if (bounds[i] < end && bounds[i] >= minimum && bounds[i] >= topHits.getMinimumScore()) {
+            if (bounds[i] < end && bounds[i] >= minimum && bounds[i] >= sink.getMinimumScore()) {
                 scorer.addCandidate(blockIndexes[i], buffered[i]);
             }
         }

@@ -3,8 +3,11 @@ package io.tidemark.index.keyword;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.KeywordRequests;
+import io.tidemark.api.proto.Candidates;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.index.spi.PartitionSources;
 import java.util.ArrayList;
@@ -57,7 +60,7 @@ public final class KeywordSearch {
                 termCount,
                 statistics.getDocumentFrequenciesCount());
         Hits hits;
-        if (ConditionalSearch.isRequired(request)) {
+        if (KeywordRequests.computesAllMatches(request)) {
             hits = ConditionalSearch.searchHits(
                     sources, collectionId, new Bm25(statistics), request, isAbandoned, responseSizeCheck);
         } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
@@ -70,6 +73,22 @@ public final class KeywordSearch {
         return request.getReturnsStatistics()
                 ? hits.toBuilder().setStatistics(statistics).build()
                 : hits;
+    }
+
+    /**
+     * Returns the partitions' own statistics, and the rows that reach the request's floor with its estimated statistics. Of the
+     * rows with one signature, it returns at most {@code hit_count}.
+     */
+    public static ReaderResponse.Builder searchCandidates(
+            List<PartitionSources<KeywordIndex>> partitions,
+            long collectionId,
+            long snapshotTs,
+            KeywordRequest request) {
+        List<SourceTerms> sources = SourceTerms.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
+        Statistics statistics = countVisibleRows(sources, request.getTermsCount());
+        Candidates candidates = QueryScan.findCandidates(
+                listQueryBlocks(sources, collectionId, request), new Bm25(request.getStatistics()), request);
+        return ReaderResponse.newBuilder().setStatistics(statistics).setCandidates(candidates.toByteString());
     }
 
     private static Statistics countVisibleRows(List<SourceTerms> sources, int termCount) {

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword;
 
+import io.tidemark.api.proto.Candidates;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.TopHits;
@@ -29,18 +30,33 @@ final class QueryScan {
     /** Sorts {@code blocks}, large ones first, and returns the best of their rows that have a query term. */
     static TopHits findTopHits(
             List<QueryBlock> blocks, Bm25 bm25, KeywordRequest request, BooleanSupplier isAbandoned) {
+        sortBlocks(blocks);
+        TopHitSink sink = new TopHitSink(request);
+        HitCollector firstPass = new HitCollector(blocks, bm25, request, sink);
+        new QueryScan(blocks, bm25, firstPass).scanBlocks(isAbandoned);
+        if (firstPass.isExact()) {
+            return sink.topHits;
+        }
+        sink = new TopHitSink(request);
+        HitCollector secondPass = new HitCollector(blocks, bm25, request, sink);
+        secondPass.disablePrediction(firstPass);
+        new QueryScan(blocks, bm25, secondPass).scanBlocks(isAbandoned);
+        return sink.topHits;
+    }
+
+    /** As {@link #findTopHits}, for a request with a floor. A predicted threshold that is too high only raises that floor. */
+    static Candidates findCandidates(List<QueryBlock> blocks, Bm25 bm25, KeywordRequest request) {
+        sortBlocks(blocks);
+        SignatureSink sink = new SignatureSink(bm25, request.getFloor(), request.getHitCount());
+        HitCollector collector = new HitCollector(blocks, bm25, request, sink);
+        new QueryScan(blocks, bm25, collector).scanBlocks(() -> false);
+        return sink.toCandidates(collector.getThreshold());
+    }
+
+    private static void sortBlocks(List<QueryBlock> blocks) {
         // The sort is stable, so a segment's blocks usually stay in id order, which resolves ties early.
         blocks.sort((left, right) -> Integer.numberOfLeadingZeros(left.terms().rowCount)
                 - Integer.numberOfLeadingZeros(right.terms().rowCount));
-        HitCollector firstPass = new HitCollector(blocks, bm25, request);
-        new QueryScan(blocks, bm25, firstPass).scanBlocks(isAbandoned);
-        if (firstPass.isExact()) {
-            return firstPass.getTopHits();
-        }
-        HitCollector secondPass = new HitCollector(blocks, bm25, request);
-        secondPass.disablePrediction(firstPass);
-        new QueryScan(blocks, bm25, secondPass).scanBlocks(isAbandoned);
-        return secondPass.getTopHits();
     }
 
     private void scanBlocks(BooleanSupplier isAbandoned) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.KeywordRequests;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.Mutation;
@@ -263,7 +264,7 @@ class ConditionalSearchTest {
         if (random.nextInt(4) == 0) {
             request.addAllFacetFields(FIELDS);
         }
-        if (ConditionalSearch.isRequired(request.build()) && random.nextInt(5) == 0) {
+        if (KeywordRequests.computesAllMatches(request.build()) && random.nextInt(5) == 0) {
             random.ints(300, 0, 1 << random.nextInt(6, 13))
                     .forEach(id -> request.addCandidateIds(ByteString.copyFromUtf8("t-" + id)));
         }

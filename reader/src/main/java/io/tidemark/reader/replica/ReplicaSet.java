@@ -5,8 +5,9 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionBacklog;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
-import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.query.batch.BatchScope;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -36,15 +37,18 @@ public final class ReplicaSet {
         return replica != null && replica.isServing() ? replica.getIndex() : null;
     }
 
-    /** Returns true if every partition of the request is served here and one has not applied its snapshot. */
-    public boolean isAwaitingSnapshot(ReaderRequest request) {
+    /** Returns true if every partition of the scope is served here and one has not applied its snapshot. */
+    public boolean isAwaitingSnapshot(BatchScope scope) {
         boolean isAwaiting = false;
-        for (int i = 0; i < request.getPartitionsCount(); i++) {
-            PartitionIndex index = findIndex(request.getPartitions(i));
+        BitSet partitions = scope.partitions();
+        for (int partition = partitions.nextSetBit(0);
+                partition >= 0;
+                partition = partitions.nextSetBit(partition + 1)) {
+            PartitionIndex index = findIndex(partition);
             if (index == null) {
                 return false;
             }
-            isAwaiting |= index.getAppliedTs(request.getCollectionId()) < request.getSnapshotTs();
+            isAwaiting |= index.getAppliedTs(scope.collectionId()) < scope.snapshotTs();
         }
         return isAwaiting;
     }

@@ -1,47 +1,61 @@
 package io.tidemark.reader.rpc;
 
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
-import java.util.concurrent.TimeUnit;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.merge.ResultMerger;
 
-/** One request from its arrival to its response. */
+/** One query of a batch, from its arrival to its response. One thread at a time uses it. */
 public final class Call {
+    private final BatchScope scope;
     private final ReaderRequest request;
+    private final Deadline deadline;
     private final ResponseSink sink;
-    private final long arrivalNanos;
-    private volatile boolean isCancelled;
+    private boolean isComplete;
 
-    public Call(ReaderRequest request, ResponseSink sink, long arrivalNanos) {
+    public Call(BatchScope scope, ReaderRequest request, Deadline deadline, ResponseSink sink) {
+        this.scope = scope;
         this.request = request;
+        this.deadline = deadline;
         this.sink = sink;
-        this.arrivalNanos = arrivalNanos;
+    }
+
+    public BatchScope getScope() {
+        return scope;
     }
 
     public ReaderRequest getRequest() {
         return request;
     }
 
+    public Deadline getDeadline() {
+        return deadline;
+    }
+
     public ResponseSink getSink() {
         return sink;
     }
 
-    public long getTimeoutNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.getTimeoutMs(), 1, Limits.MAX_TIMEOUT_MS));
-    }
-
     public boolean isExpired(long nowNanos) {
-        return nowNanos - arrivalNanos > getTimeoutNanos();
-    }
-
-    public void cancel() {
-        isCancelled = true;
+        return nowNanos - deadline.getExpiryNanos() > 0;
     }
 
     public boolean isCancelled() {
-        return isCancelled;
+        return sink.isCancelled();
+    }
+
+    public boolean isAbandoned() {
+        return isCancelled() || isExpired(System.nanoTime());
+    }
+
+    /** Returns the fraction of the query's partitions that this call has. */
+    public double getPartitionShare() {
+        return request.getPartitionCount() == 0
+                ? 1
+                : (double) scope.partitions().cardinality() / request.getPartitionCount();
     }
 
     /** Throws {@code payload_too_large} if the broker has no memory for a response of {@code sizeBytes}. */
@@ -54,14 +68,17 @@ public final class Call {
         }
     }
 
-    /** Buffers the response until the sink's next flush. */
-    public void complete(ReaderResponse.Builder response) {
-        sink.addResponse(response.setCallId(request.getCallId()).build());
+    /** Buffers the response until the sink's next flush, unless the call already has one. */
+    public void complete(ReaderResponse response) {
+        if (!isComplete) {
+            isComplete = true;
+            sink.addResponse(response);
+        }
     }
 
     /** Sends the failure immediately, so that the broker can use another replica. */
     public void fail(ErrorCode code, String message) {
-        complete(ReaderResponse.newBuilder().setFailure(new TidemarkException(code, message).toFailure()));
+        complete(ResultMerger.createFailure(new TidemarkException(code, message)));
         sink.flushResponses();
     }
 }

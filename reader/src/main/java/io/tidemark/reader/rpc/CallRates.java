@@ -1,6 +1,6 @@
 package io.tidemark.reader.rpc;
 
-import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.query.batch.BatchScope;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,10 +19,10 @@ final class CallRates {
         decayNanos = nowNanos;
     }
 
-    void recordCall(ReaderRequest request) {
+    void recordCall(BatchScope scope) {
         if (ThreadLocalRandom.current().nextInt(SAMPLING_INTERVAL) == 0) {
             synchronized (this) {
-                request.getPartitionsList()
+                scope.partitions().stream()
                         .forEach(partition ->
                                 rates.merge(partition, (float) (SAMPLING_INTERVAL / DECAY_SECONDS), Float::sum));
             }

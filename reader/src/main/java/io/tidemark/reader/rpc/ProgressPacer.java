@@ -37,8 +37,11 @@ final class ProgressPacer {
     }
 
     boolean isMessageDue(long nowNanos) {
-        return nowNanos - messageNanos >= HEARTBEAT_INTERVAL_NANOS
-                || (!isSent && (nowNanos - progressNanos >= intervalNanos || sentAppliedTs < awaitedTs));
+        boolean isSubscribed = intervalNanos >= 0;
+        return (!isSent && sentAppliedTs < awaitedTs)
+                || (isSubscribed
+                        && (nowNanos - messageNanos >= HEARTBEAT_INTERVAL_NANOS
+                                || (!isSent && nowNanos - progressNanos >= intervalNanos)));
     }
 
     /** Records that a message leaves, and returns the progress to add to it, or null if the broker has it. */

@@ -1,15 +1,16 @@
 package io.tidemark.reader.rpc;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.api.proto.ExchangeRequest;
+import io.tidemark.api.proto.ExchangeResponse;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.ReaderProgress;
-import io.tidemark.api.proto.ReaderRequestBatch;
-import io.tidemark.api.proto.ReaderResponseBatch;
 import io.tidemark.api.proto.ReaderServiceGrpc;
+import io.tidemark.exchange.GrpcServerStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,6 +29,12 @@ public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplB
     private final List<BrokerStream> streams = new CopyOnWriteArrayList<>();
     private volatile boolean isDraining;
 
+    // Guarded by this.
+    private ReaderProgress unversionedProgress = ReaderProgress.getDefaultInstance();
+    private ReaderProgress latestProgress = ReaderProgress.newBuilder()
+            .setProcessId(UUID.randomUUID().getLeastSignificantBits())
+            .build();
+
     /** Neither parameter may block. */
     public ReaderRpcService(Consumer<List<Call>> callConsumer, Supplier<ReaderProgress> progressSupplier) {
         this.callConsumer = callConsumer;
@@ -35,13 +42,13 @@ public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplB
     }
 
     @Override
-    public StreamObserver<ReaderRequestBatch> exchange(StreamObserver<ReaderResponseBatch> output) {
-        BrokerStream stream = new BrokerStream(
-                (ServerCallStreamObserver<ReaderResponseBatch>) output, this::acceptCalls, streams::remove);
-        stream.start();
+    public StreamObserver<ExchangeRequest> exchange(StreamObserver<ExchangeResponse> responses) {
+        GrpcServerStream output = new GrpcServerStream(responses);
+        BrokerStream stream = new BrokerStream(output, this::acceptCalls);
+        StreamObserver<ExchangeRequest> requests = output.connectStream(stream);
         streams.add(stream);
         publishProgress();
-        return stream;
+        return requests;
     }
 
     /** Must be called after each applied cut, and at least every 50 ms. */
@@ -49,7 +56,15 @@ public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplB
         // The lock keeps an older progress from replacing a newer one.
         synchronized (this) {
             ReaderProgress progress = isDraining ? ReaderProgress.getDefaultInstance() : progressSupplier.get();
-            streams.forEach(stream -> stream.setProgress(progress));
+            if (!progress.equals(unversionedProgress)) {
+                unversionedProgress = progress;
+                latestProgress = progress.toBuilder()
+                        .setProcessId(latestProgress.getProcessId())
+                        .setVersion(latestProgress.getVersion() + 1)
+                        .build();
+            }
+            streams.removeIf(BrokerStream::isClosed);
+            streams.forEach(stream -> stream.setProgress(latestProgress));
         }
         streams.forEach(BrokerStream::sendDueProgress);
     }
@@ -64,13 +79,13 @@ public final class ReaderRpcService extends ReaderServiceGrpc.ReaderServiceImplB
         long deadlineNanos = System.nanoTime() + MAX_DRAIN_DURATION.toNanos();
         publishProgress();
         Uninterruptibles.sleepUninterruptibly(MIN_DRAIN_DURATION);
-        while (streams.stream().anyMatch(BrokerStream::hasCalls) && System.nanoTime() - deadlineNanos < 0) {
+        while (streams.stream().anyMatch(BrokerStream::hasPendingBatches) && System.nanoTime() - deadlineNanos < 0) {
             Uninterruptibles.sleepUninterruptibly(DRAIN_POLL_INTERVAL);
         }
     }
 
     private void acceptCalls(List<Call> calls) {
-        calls.forEach(call -> callRates.recordCall(call.getRequest()));
+        calls.forEach(call -> callRates.recordCall(call.getScope()));
         callConsumer.accept(calls);
     }
 }

@@ -6,7 +6,6 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The admission and batching policy. It is not thread-safe.
  *
- * <p>Lookups (statistics and small fetches) go before searches. Search batches are paced: one starts when it is full, or
+ * <p>Lookups (statistics, probes and small fetches) go before searches. Search batches are paced: one starts when it is full, or
  * when a multiple of the mean batch duration has passed since the previous start. A query at light load therefore starts
  * at once, and batches grow with load long before the CPU is saturated.
  *
@@ -80,11 +79,11 @@ final class CallQueue {
         }
         double expectedWaitNanos = searches.size() * meanBatchNanos / meanBatchSize / searchConcurrency.getAsInt();
         boolean isStanding = nowNanos - lastEmptyNanos > STANDING_QUEUE_NANOS;
-        long maxWaitNanos = call.getTimeoutNanos() / (isStanding ? OVERLOAD_TIMEOUT_DIVISOR : 1);
+        long maxWaitNanos = call.getDeadline().getTimeoutNanos() / (isStanding ? OVERLOAD_TIMEOUT_DIVISOR : 1);
         return searches.size() < MAX_CALL_COUNT
                 && (expectedWaitNanos <= maxWaitNanos || canBypassQueue(call))
                 && searches.add(call)
-                && queuedCollectionIds.add(call.getRequest().getCollectionId());
+                && queuedCollectionIds.add(call.getScope().collectionId());
     }
 
     /** Returns a running call if its collection has every search thread, and otherwise null. */
@@ -100,8 +99,7 @@ final class CallQueue {
     }
 
     private int countOtherSearches(Call saturating) {
-        return searches.size()
-                - queuedCollectionIds.count(saturating.getRequest().getCollectionId());
+        return searches.size() - queuedCollectionIds.count(saturating.getScope().collectionId());
     }
 
     private boolean canBypassQueue(Call call) {
@@ -127,7 +125,8 @@ final class CallQueue {
     }
 
     private static boolean isLookup(ReaderRequest request) {
-        return request.hasStatistics()
+        return request.getIsProbe()
+                || request.hasStatistics()
                 || (request.hasFetch() && request.getFetch().getIdsCount() <= MAX_LOOKUP_ID_COUNT);
     }
 
@@ -163,15 +162,13 @@ final class CallQueue {
     }
 
     private static boolean isSameCollection(Call left, Call right) {
-        return left.getRequest().getCollectionId() == right.getRequest().getCollectionId();
+        return left.getScope().collectionId() == right.getScope().collectionId();
     }
 
     /** Brokers split a search of many partitions into several calls, so that several threads scan them. */
     private static boolean isSameScan(Call left, Call right) {
         return isSameCollection(left, right)
-                && !Collections.disjoint(
-                        left.getRequest().getPartitionsList(),
-                        right.getRequest().getPartitionsList());
+                && left.getScope().partitions().intersects(right.getScope().partitions());
     }
 
     /** Searches that share no scan share only a wake-up, so slow ones are spread over the threads. */
@@ -227,7 +224,7 @@ final class CallQueue {
 
     private void recordRemoval(Call call) {
         if (!isLookup(call.getRequest())) {
-            queuedCollectionIds.remove(call.getRequest().getCollectionId());
+            queuedCollectionIds.remove(call.getScope().collectionId());
         }
     }
 

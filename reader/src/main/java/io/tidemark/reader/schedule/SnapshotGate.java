@@ -2,7 +2,7 @@ package io.tidemark.reader.schedule;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.query.batch.BatchScope;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,14 +11,14 @@ import java.util.function.Predicate;
 
 /** Holds calls whose snapshot is not applied yet, without occupying a worker. */
 public final class SnapshotGate {
-    private final Predicate<ReaderRequest> isAwaitingSnapshot;
+    private final Predicate<BatchScope> isAwaitingSnapshot;
     private final Consumer<List<Call>> callConsumer;
 
     @GuardedBy("this")
     private final List<Call> waitingCalls = new ArrayList<>();
 
     /** @param callConsumer receives each call that no longer awaits its snapshot, or whose timeout has passed */
-    public SnapshotGate(Predicate<ReaderRequest> isAwaitingSnapshot, Consumer<List<Call>> callConsumer) {
+    public SnapshotGate(Predicate<BatchScope> isAwaitingSnapshot, Consumer<List<Call>> callConsumer) {
         this.isAwaitingSnapshot = isAwaitingSnapshot;
         this.callConsumer = callConsumer;
     }
@@ -26,7 +26,7 @@ public final class SnapshotGate {
     public void submitCalls(List<Call> calls) {
         List<Call> readyCalls = new ArrayList<>(calls.size());
         for (Call call : calls) {
-            if (!isAwaitingSnapshot.test(call.getRequest()) || !holdCall(call)) {
+            if (!isAwaitingSnapshot.test(call.getScope()) || !holdCall(call)) {
                 readyCalls.add(call);
             }
         }
@@ -37,12 +37,12 @@ public final class SnapshotGate {
     private boolean holdCall(Call call) {
         synchronized (this) {
             if (waitingCalls.size() < CallQueue.MAX_CALL_COUNT) {
-                return isAwaitingSnapshot.test(call.getRequest()) && waitingCalls.add(call);
+                return isAwaitingSnapshot.test(call.getScope()) && waitingCalls.add(call);
             }
         }
         call.fail(
                 ErrorCode.UNAVAILABLE,
-                "Cannot serve snapshot " + call.getRequest().getSnapshotTs() + ": " + CallQueue.MAX_CALL_COUNT
+                "Cannot serve snapshot " + call.getScope().snapshotTs() + ": " + CallQueue.MAX_CALL_COUNT
                         + " calls already wait for the log");
         return true;
     }
@@ -52,7 +52,7 @@ public final class SnapshotGate {
         List<Call> readyCalls = new ArrayList<>(0);
         synchronized (this) {
             waitingCalls.removeIf(call -> call.isCancelled()
-                    || ((call.isExpired(nowNanos) || !isAwaitingSnapshot.test(call.getRequest()))
+                    || ((call.isExpired(nowNanos) || !isAwaitingSnapshot.test(call.getScope()))
                             && readyCalls.add(call)));
         }
         forwardCalls(readyCalls);

@@ -2,6 +2,7 @@ package io.tidemark.reader.schedule;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.platform.BackgroundThreads;
+import io.tidemark.query.batch.QueryCost;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -86,7 +87,16 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
+    /** Each expensive call runs by itself after the others, so that it delays none of their responses. */
     private void executeBatch(List<Call> calls) {
+        List<Call> cheapCalls = new ArrayList<>(calls.size());
+        List<Call> expensiveCalls = new ArrayList<>(0);
+        calls.forEach(call -> (QueryCost.isExpensive(call.getRequest()) ? expensiveCalls : cheapCalls).add(call));
+        executeCalls(cheapCalls);
+        expensiveCalls.forEach(call -> executeCalls(List.of(call)));
+    }
+
+    private void executeCalls(List<Call> calls) {
         try {
             batchExecutor.accept(calls);
         } catch (RuntimeException | Error e) {

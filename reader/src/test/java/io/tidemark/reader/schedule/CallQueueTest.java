@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.batch.BatchScope;
 import io.tidemark.reader.rpc.Call;
+import io.tidemark.reader.rpc.ResponseSink;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Drives the policy with one simulated worker on a virtual clock. */
@@ -17,8 +24,6 @@ class CallQueueTest {
     private static final long MILLISECOND = 1_000_000;
     private static final long TICK_NANOS = 10_000;
     private static final ReaderRequest SEARCH = ReaderRequest.newBuilder()
-            .setTimeoutMs(1000)
-            .addPartitions(0)
             .setVector(VectorRequest.getDefaultInstance())
             .build();
 
@@ -50,10 +55,10 @@ class CallQueueTest {
     @Test
     void lookupsRunWhileAllSearchThreadsAreBusy() {
         CallQueue queue = new CallQueue(1, () -> 1, 0);
-        Call fetch = new Call(
-                SEARCH.toBuilder().setFetch(FetchRequest.getDefaultInstance()).build(), null, 0);
-        queue.offerCall(new Call(SEARCH, null, 0), 0);
-        queue.offerCall(new Call(SEARCH, null, 0), 0);
+        Call fetch = createCall(
+                SEARCH.toBuilder().setFetch(FetchRequest.getDefaultInstance()).build(), 0, 0, 0);
+        queue.offerCall(createCall(SEARCH, 0, 0, 0), 0);
+        queue.offerCall(createCall(SEARCH, 0, 0, 0), 0);
         assertThat(queue.startBatch(0).isSearch()).isTrue();
         assertThat(queue.getDelayNanos(0)).isEqualTo(CallQueue.NO_WORK);
         queue.offerCall(fetch, 0);
@@ -67,7 +72,7 @@ class CallQueueTest {
                 .setKeyword(KeywordRequest.getDefaultInstance())
                 .build();
         for (int i = 0; i < 8; i++) {
-            queue.offerCall(new Call(keyword, null, 0), 0);
+            queue.offerCall(createCall(keyword, 0, 0, 0), 0);
         }
 
         for (int thread = 0; thread < 4; thread++) {
@@ -79,13 +84,12 @@ class CallQueueTest {
     void slowVectorSearchesAreBatchedByCollection() {
         CallQueue queue = createQueueOfSlowSearches();
         for (int collectionId : List.of(1, 2, 3, 1, 4, 5, 1, 3)) {
-            queue.offerCall(
-                    new Call(SEARCH.toBuilder().setCollectionId(collectionId).build(), null, 0), 0);
+            queue.offerCall(createCall(SEARCH, collectionId, 0, 0), 0);
         }
 
         for (List<Long> expectedIds : List.of(List.of(1L, 2L, 1L, 1L), List.of(3L, 4L, 3L), List.of(5L))) {
             assertThat(queue.startBatch(0).calls())
-                    .map(call -> call.getRequest().getCollectionId())
+                    .map(call -> call.getScope().collectionId())
                     .isEqualTo(expectedIds);
         }
     }
@@ -94,20 +98,12 @@ class CallQueueTest {
     void slicesOfOneCollectionFormSeparateBatches() {
         CallQueue queue = new CallQueue(16, () -> 4, 0);
         for (int partition : List.of(1, 2, 3, 1, 2, 3)) {
-            queue.offerCall(
-                    new Call(
-                            SEARCH.toBuilder()
-                                    .clearPartitions()
-                                    .addPartitions(partition)
-                                    .build(),
-                            null,
-                            0),
-                    0);
+            queue.offerCall(createCall(SEARCH, 0, partition, 0), 0);
         }
 
         for (int partition : List.of(1, 2, 3)) {
             assertThat(queue.startBatch(0).calls())
-                    .map(call -> call.getRequest().getPartitions(0))
+                    .map(call -> call.getScope().partitions().nextSetBit(0))
                     .containsExactly(partition, partition);
         }
     }
@@ -117,7 +113,7 @@ class CallQueueTest {
         long startNanos = -10_000 * MILLISECOND;
         CallQueue queue = new CallQueue(16, () -> 4, startNanos);
         for (long nowNanos = startNanos; nowNanos < 0; nowNanos += 100 * MILLISECOND) {
-            queue.offerCall(new Call(SEARCH, null, nowNanos), nowNanos);
+            queue.offerCall(createCall(SEARCH, 0, 0, nowNanos), nowNanos);
             queue.finishBatch(queue.startBatch(nowNanos), nowNanos + CallQueue.MAX_UNSHARED_BATCH_NANOS / 2);
         }
         return queue;
@@ -126,23 +122,32 @@ class CallQueueTest {
     @Test
     void cancelledCallsDoNotRun() {
         CallQueue queue = new CallQueue(8, () -> 1, 0);
-        Call cancelled = new Call(SEARCH, null, 0);
-        Call active = new Call(SEARCH, null, 0);
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        Call cancelled = new Call(createScope(0, 0), SEARCH, new Deadline(0, 1000), new ResponseSink() {
+            @Override
+            public void addResponse(ReaderResponse response) {}
+
+            @Override
+            public boolean isCancelled() {
+                return isCancelled.get();
+            }
+        });
+        Call active = createCall(SEARCH, 0, 0, 0);
         queue.offerCall(cancelled, 0);
         queue.offerCall(active, 0);
-        cancelled.cancel();
+        isCancelled.set(true);
         assertThat(queue.startBatch(0).calls()).containsExactly(active);
     }
 
     @Test
     void otherCollectionsBypassTheSlowSearchesOfOne() {
         CallQueue queue = new CallQueue(1, () -> 1, 0);
-        queue.offerCall(new Call(SEARCH, null, 0), 0);
-        queue.offerCall(new Call(SEARCH, null, 0), 0);
+        queue.offerCall(createCall(SEARCH, 0, 0, 0), 0);
+        queue.offerCall(createCall(SEARCH, 0, 0, 0), 0);
         assertThat(queue.startBatch(0)).isNotNull();
-        Call other = new Call(SEARCH.toBuilder().setCollectionId(2).build(), null, 0);
+        Call other = createCall(SEARCH, 2, 0, 0);
         queue.offerCall(other, 0);
-        queue.offerCall(new Call(other.getRequest(), null, 0), 0);
+        queue.offerCall(createCall(SEARCH, 2, 0, 0), 0);
 
         long slowNanos = CallQueue.MAX_BATCH_INTERVAL_NANOS;
         assertThat(queue.getDelayNanos(0)).isEqualTo(slowNanos);
@@ -165,7 +170,7 @@ class CallQueueTest {
         for (long now = 0; now < 2 * halfNanos; now += TICK_NANOS) {
             int weight = now >= halfNanos ? 1 : 0;
             if (now % (1000 * MILLISECOND / callsPerSecond) == 0) {
-                if (queue.offerCall(new Call(SEARCH, null, now), now)) {
+                if (queue.offerCall(createCall(SEARCH, 0, 0, now), now)) {
                     arrivalTimes.add(now);
                 } else {
                     refusedCount += weight;
@@ -192,5 +197,13 @@ class CallQueueTest {
                 maxWaitNanos,
                 refusedCount / (refusedCount + servedCount),
                 busyNanos / halfNanos);
+    }
+
+    private static Call createCall(ReaderRequest request, long collectionId, int partition, long arrivalNanos) {
+        return new Call(createScope(collectionId, partition), request, new Deadline(arrivalNanos, 1000), _ -> {});
+    }
+
+    private static BatchScope createScope(long collectionId, int partition) {
+        return new BatchScope(Lane.VECTOR, collectionId, 0, BitSet.valueOf(new long[] {1L << partition}));
     }
 }

@@ -1,0 +1,62 @@
+package io.tidemark.broker.search;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.merge.ResultMerger;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/** A query that a read has sent. Confined to the read's thread. */
+final class PendingQuery {
+    private static final long CONGESTION_BACKOFF_NANOS = 10_000_000;
+
+    private final SnapshotRead read;
+    private final BatchScope scope;
+    private final ReaderRequest request;
+    private final CompletableFuture<List<ReaderResponse>> parts;
+
+    PendingQuery(SnapshotRead read, BatchScope scope, ReaderRequest request) {
+        this.read = read;
+        this.scope = scope;
+        this.request = request;
+        parts = read.submitQuery(scope, request);
+    }
+
+    /** Blocks for the merged result of all partitions, at most until the read's deadline, and throws its failure. */
+    ReaderResponse awaitResult() {
+        ReaderResponse result = ResultMerger.mergeResults(parts.join());
+        if (hasFailed(result, ErrorCode.PAYLOAD_TOO_LARGE)) {
+            result = awaitLargeResult();
+        }
+        if (result.hasFailure()) {
+            throw read.addOutages(new TidemarkException(
+                    ErrorCode.parseWireName(result.getFailure().getCode()),
+                    result.getFailure().getMessage()));
+        }
+        return result;
+    }
+
+    private ReaderResponse awaitLargeResult() {
+        read.allowLargeResponses();
+        ReaderRequest unlimited = request.toBuilder().clearMaxResponseBytes().build();
+        while (true) {
+            ReaderResponse result =
+                    ResultMerger.mergeResults(read.submitQuery(scope, unlimited).join());
+            // One large response congests a reader's stream, so the next one waits for its turn.
+            if (!hasFailed(result, ErrorCode.OVERLOADED)
+                    || read.getDeadline().getRemainingNanos() <= CONGESTION_BACKOFF_NANOS) {
+                return result;
+            }
+            LockSupport.parkNanos(CONGESTION_BACKOFF_NANOS);
+        }
+    }
+
+    private static boolean hasFailed(ReaderResponse result, ErrorCode code) {
+        return result.hasFailure()
+                && ErrorCode.parseWireName(result.getFailure().getCode()) == code;
+    }
+}

@@ -1,0 +1,45 @@
+package io.tidemark.query.merge;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.api.FacetLimits;
+import io.tidemark.api.proto.Facet;
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Adds up serialized facets, parsing one at a time. */
+public final class FacetMerger {
+    private FacetMerger() {}
+
+    public static Facet parseFacet(ByteString serialized) {
+        try {
+            return Facet.parseFrom(serialized);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A reader's facet is not a serialized Facet message", e);
+        }
+    }
+
+    /** Throws {@code invalid_request} if the union exceeds {@link FacetLimits}. */
+    static ByteString mergeFacet(List<Hits> parts, int facetIndex) {
+        Map<Value, Long> counts = new HashMap<>();
+        Facet.Builder merged = Facet.newBuilder();
+        long stringBytes = 0;
+        for (Hits part : parts) {
+            Facet facet = parseFacet(part.getFacets(facetIndex));
+            for (int i = 0; i < facet.getValuesCount(); i++) {
+                Value value = facet.getValues(i);
+                stringBytes += counts.containsKey(value)
+                        ? 0
+                        : value.getStringValueBytes().size();
+                counts.merge(value, facet.getCounts(i), Long::sum);
+            }
+            FacetLimits.checkFacet(facet.getField(), counts.size(), stringBytes);
+            merged.setField(facet.getField());
+        }
+        counts.forEach((value, count) -> merged.addValues(value).addCounts(count));
+        return merged.build().toByteString();
+    }
+}

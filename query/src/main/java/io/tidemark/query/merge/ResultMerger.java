@@ -1,0 +1,108 @@
+package io.tidemark.query.merge;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.StoredDocuments;
+import java.util.List;
+
+/**
+ * Merges the results of one query on disjoint sets of partitions. The operation is associative, so a reader's threads, mergers
+ * and roots apply it in any grouping. A result describes its own order and limit, so no merger decodes a query.
+ */
+public final class ResultMerger {
+    private ResultMerger() {}
+
+    public static ReaderResponse createFailure(TidemarkException refusal) {
+        return ReaderResponse.newBuilder().setFailure(refusal.toFailure()).build();
+    }
+
+    public static ReaderResponse mergeResults(List<ReaderResponse> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        ReaderResponse.Builder merged = ReaderResponse.newBuilder();
+        for (ReaderResponse part : parts) {
+            if (part.hasFailure()) {
+                return part;
+            }
+            addFieldTypes(part, merged);
+        }
+        ReaderResponse first = parts.getFirst();
+        if (first.hasStatistics()) {
+            merged.setStatistics(sumStatistics(parts));
+        }
+        if (first.hasCandidates()) {
+            // Concatenating serialized messages concatenates their lists.
+            merged.setCandidates(ByteString.copyFrom(Lists.transform(parts, ReaderResponse::getCandidates)));
+        } else if (first.hasDocuments()) {
+            StoredDocuments.Builder documents = merged.getDocumentsBuilder();
+            parts.forEach(part -> documents
+                    .addAllDocuments(part.getDocuments().getDocumentsList())
+                    .setUnreadIdCount(Math.max(
+                            documents.getUnreadIdCount(), part.getDocuments().getUnreadIdCount())));
+        } else if (first.hasHits()) {
+            try {
+                merged.setHits(mergeHits(Lists.transform(parts, ReaderResponse::getHits)));
+            } catch (TidemarkException refusal) {
+                return createFailure(refusal);
+            }
+        }
+        return merged.build();
+    }
+
+    public static Ranking<LaneHit> getRanking(Hits hits) {
+        return new Ranking<>(
+                new ComputedList<>(hits.getIdsCount(), index -> LaneHit.fromHits(hits, index)), hits.getIsTruncated());
+    }
+
+    private static void addFieldTypes(ReaderResponse part, ReaderResponse.Builder merged) {
+        for (int index = 0; index < part.getFieldTypesCount(); index++) {
+            if (index == merged.getFieldTypesCount()) {
+                merged.addFieldTypes(0);
+            }
+            merged.setFieldTypes(index, merged.getFieldTypes(index) | part.getFieldTypes(index));
+        }
+    }
+
+    private static Statistics.Builder sumStatistics(List<ReaderResponse> parts) {
+        Statistics.Builder sum = Statistics.newBuilder();
+        long[] frequencies = new long[parts.getFirst().getStatistics().getDocumentFrequenciesCount()];
+        for (ReaderResponse part : parts) {
+            Statistics statistics = part.getStatistics();
+            sum.setDocumentCount(sum.getDocumentCount() + statistics.getDocumentCount());
+            sum.setTotalLength(sum.getTotalLength() + statistics.getTotalLength());
+            for (int term = 0; term < frequencies.length; term++) {
+                frequencies[term] += statistics.getDocumentFrequencies(term);
+            }
+        }
+        for (long frequency : frequencies) {
+            sum.addDocumentFrequencies(frequency);
+        }
+        return sum;
+    }
+
+    private static Hits.Builder mergeHits(List<Hits> parts) {
+        Hits first = parts.getFirst();
+        Ranking<LaneHit> ranking = Ranking.mergeRankings(
+                Lists.transform(parts, ResultMerger::getRanking),
+                first.getLimit(),
+                LaneHit.getOrder(first.hasSort() ? first.getSort() : null));
+        Hits.Builder merged = Hits.newBuilder().setLimit(first.getLimit()).setIsTruncated(ranking.isTruncated());
+        if (first.hasSort()) {
+            merged.setSort(first.getSort());
+        }
+        for (LaneHit hit : ranking.elements()) {
+            hit.sortKey()
+                    .appendTo(merged.addIds(hit.id()).addScores(hit.score()).addCommitTimestamps(hit.commitTs()));
+        }
+        parts.forEach(part -> merged.setMatchCount(merged.getMatchCount() + part.getMatchCount()));
+        for (int index = 0; index < first.getFacetsCount(); index++) {
+            merged.addFacets(FacetMerger.mergeFacet(parts, index));
+        }
+        return merged;
+    }
+}

@@ -1,0 +1,162 @@
+package io.tidemark.query.route;
+
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.ExchangeRequest;
+import io.tidemark.api.proto.ExchangeResponse;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.ReaderProgress;
+import io.tidemark.api.proto.RelayedProgress;
+import io.tidemark.query.Scheduler;
+import io.tidemark.query.stream.Link;
+import io.tidemark.query.stream.Peer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One reader in one lane. Its progress arrives on its own stream, or through a merger while this broker is not subscribed. */
+public final class ReaderPeer extends Peer {
+    static final int UNSUBSCRIBED = -1;
+
+    private final Lane lane;
+    private final Consumer<ReaderPeer> progressListener;
+    private final LatencyEstimate latency;
+    private final SlowStart slowStart;
+
+    // Guarded by this.
+    private boolean hasReportedProgress;
+    private boolean hasUnsentDemand;
+    private int progressIntervalMs;
+    private long awaitedTs;
+
+    private volatile @Nullable ReaderProgress progress;
+    private volatile ServedPartitions servedPartitions = ServedPartitions.NONE;
+    private volatile long lastRelayNanos;
+    private volatile long lastMessageNanos;
+
+    ReaderPeer(
+            NodeInfo node, Lane lane, Link.Factory links, Scheduler scheduler, Consumer<ReaderPeer> progressListener) {
+        super(node, lane == Lane.KEYWORD ? Role.KEYWORD_READER : Role.VECTOR_READER, links, scheduler);
+        this.lane = lane;
+        this.progressListener = progressListener;
+        long nowNanos = scheduler.readNanos();
+        latency = new LatencyEstimate(nowNanos);
+        slowStart = new SlowStart(nowNanos);
+        lastRelayNanos = nowNanos - ProgressRelay.RELAY_TIMEOUT_NANOS;
+    }
+
+    ServedPartitions getServedPartitions() {
+        return servedPartitions;
+    }
+
+    /** Returns null until the open stream has had a message. */
+    @Nullable
+    ReaderProgress getProgress() {
+        return progress;
+    }
+
+    LatencyEstimate getLatency() {
+        return latency;
+    }
+
+    SlowStart getSlowStart() {
+        return slowStart;
+    }
+
+    long getLastRelayNanos() {
+        return lastRelayNanos;
+    }
+
+    /** Lets the reader hold back progress for {@code intervalMs}, or for ever, unless a response can carry it. */
+    synchronized void setProgressInterval(int intervalMs) {
+        if (intervalMs != progressIntervalMs) {
+            progressIntervalMs = intervalMs;
+            hasUnsentDemand = true;
+            flushBatches();
+        }
+    }
+
+    /**
+     * Makes the reader hold back no progress until it has reported {@code targetTs}.
+     *
+     * @param acceptsRelay whether progress that a merger relays is soon enough
+     */
+    synchronized void requestProgress(long targetTs, boolean acceptsRelay) {
+        if (progressIntervalMs != 0 && targetTs > awaitedTs && !(acceptsRelay && progressIntervalMs == UNSUBSCRIBED)) {
+            awaitedTs = targetTs;
+            hasUnsentDemand = true;
+            flushBatches();
+        }
+    }
+
+    /** Reports only first-hand contact, so that two mergers cannot keep a dead reader alive for each other. */
+    @Nullable
+    RelayedProgress createRelay(long nowNanos) {
+        ReaderProgress current = progress;
+        return current == null
+                ? null
+                : RelayedProgress.newBuilder()
+                        .setProgress(current)
+                        .setSilenceNanos(nowNanos - lastMessageNanos)
+                        .build();
+    }
+
+    void receiveRelay(RelayedProgress relay, long nowNanos) {
+        synchronized (this) {
+            ReaderProgress current = progress;
+            if (current == null || current.getProcessId() != relay.getProgress().getProcessId()) {
+                return;
+            }
+            if (relay.getSilenceNanos() < ProgressRelay.MAX_RELAYED_SILENCE_NANOS) {
+                lastRelayNanos = nowNanos;
+            }
+            recordContact(nowNanos - relay.getSilenceNanos());
+            if (!updateProgress(relay.getProgress())) {
+                return;
+            }
+        }
+        progressListener.accept(this);
+    }
+
+    @Override
+    protected void receiveState(ExchangeResponse message) {
+        lastMessageNanos = scheduler.readNanos();
+        if (message.hasProgress() && updateProgress(message.getProgress())) {
+            progressListener.accept(this);
+        }
+    }
+
+    private synchronized boolean updateProgress(ReaderProgress reported) {
+        ReaderProgress current = progress;
+        if (current != null && reported.getVersion() <= current.getVersion()) {
+            return false;
+        }
+        // A reader that serves at the first contact has been running for longer than this broker.
+        if (servedPartitions.isEmpty() && hasReportedProgress) {
+            slowStart.startColdPhase(scheduler.readNanos());
+        }
+        hasReportedProgress = true;
+        servedPartitions = ServedPartitions.fromProgress(reported, lane);
+        progress = reported;
+        return true;
+    }
+
+    @Override
+    protected boolean fillMessage(ExchangeRequest.Builder message) {
+        boolean isDue = hasUnsentDemand;
+        message.setProgressIntervalMs(progressIntervalMs).setAwaitedTs(isDue ? awaitedTs : 0);
+        hasUnsentDemand = false;
+        return isDue;
+    }
+
+    @Override
+    protected void resetState() {
+        progress = null;
+        servedPartitions = ServedPartitions.NONE;
+        hasUnsentDemand = progressIntervalMs != 0;
+    }
+
+    @Override
+    public String toString() {
+        return "reader " + getNode().getName();
+    }
+}

@@ -1,0 +1,171 @@
+package io.tidemark.query.route;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.api.proto.ReaderProgress;
+import io.tidemark.api.proto.RelayedProgress;
+import io.tidemark.query.Scheduler;
+import io.tidemark.query.stream.Link;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The connections to all assigned readers, by lane and partition. */
+public final class ReaderPool {
+    public static final List<Lane> LANES = List.of(Lane.KEYWORD, Lane.VECTOR);
+    private static final Map<String, Lane> LANES_BY_ROLE =
+            Map.of(Role.KEYWORD_READER.getWireName(), Lane.KEYWORD, Role.VECTOR_READER.getWireName(), Lane.VECTOR);
+    private final int partitionCount;
+    private final Link.Factory links;
+    private final Scheduler scheduler;
+    private final List<PartitionReplicas> replicaSets;
+    private final HedgePolicy keywordHedgePolicy = new HedgePolicy();
+    private final HedgePolicy vectorHedgePolicy = new HedgePolicy();
+    private final Map<Long, ReaderPeer> readersByProcessId = new ConcurrentHashMap<>();
+    private volatile List<ReaderPeer> readers = List.of();
+
+    // Guarded by this.
+    private Map<Endpoint, ReaderPeer> connections = Map.of();
+    private List<Assignment> assignments = List.of();
+    private Set<ReaderPeer> weightedReaders = Set.of();
+
+    public ReaderPool(int partitionCount, Link.Factory links, Scheduler scheduler) {
+        this.partitionCount = partitionCount;
+        this.links = links;
+        this.scheduler = scheduler;
+        this.replicaSets = LANES.stream()
+                .flatMap(lane -> IntStream.range(0, partitionCount)
+                        .mapToObj(partition -> new PartitionReplicas(lane, partition)))
+                .toList();
+    }
+
+    public PartitionReplicas getReplicas(Lane lane, int partition) {
+        return replicaSets.get(lane == Lane.KEYWORD ? partition : partitionCount + partition);
+    }
+
+    public List<PartitionReplicas> getAllReplicas() {
+        return replicaSets;
+    }
+
+    public HedgePolicy getHedgePolicy(Lane lane) {
+        return lane == Lane.KEYWORD ? keywordHedgePolicy : vectorHedgePolicy;
+    }
+
+    /** Counts the readers that are still in their {@link SlowStart}. */
+    public synchronized long countWarmingReaders() {
+        long nowNanos = scheduler.readNanos();
+        return connections.values().stream()
+                .filter(reader -> !reader.getSlowStart().hasFullShare(nowNanos))
+                .count();
+    }
+
+    int getPartitionCount() {
+        return partitionCount;
+    }
+
+    List<ReaderPeer> getReaders() {
+        return readers;
+    }
+
+    int countReaders() {
+        return readers.size();
+    }
+
+    /** Returns about how many readers of both lanes hold {@code partitions}. */
+    public int estimateReaderCount(BitSet partitions) {
+        return Math.ceilDiv(partitions.cardinality() * countReaders(), partitionCount);
+    }
+
+    Set<ReaderPeer> listReaders(BitSet partitions) {
+        Set<ReaderPeer> holders = new LinkedHashSet<>();
+        partitions.stream()
+                .forEach(partition -> LANES.forEach(
+                        lane -> holders.addAll(getReplicas(lane, partition).getReaders())));
+        return holders;
+    }
+
+    void receiveRelay(RelayedProgress relay, long nowNanos) {
+        ReaderPeer reader = readersByProcessId.get(relay.getProgress().getProcessId());
+        if (reader != null) {
+            reader.receiveRelay(relay, nowNanos);
+        }
+    }
+
+    /** Follows the placement, reopens broken streams and updates the replicas' shares. Call it periodically. */
+    public synchronized void refreshConnections(List<Assignment> currentAssignments) {
+        boolean hasNewPlacement = !currentAssignments.equals(assignments);
+        if (hasNewPlacement) {
+            applyAssignments(currentAssignments);
+        }
+        readers.forEach(reader -> reader.getLink().openStream());
+        readersByProcessId.entrySet().removeIf(entry -> {
+            ReaderProgress progress = entry.getValue().getProgress();
+            return progress == null || progress.getProcessId() != entry.getKey();
+        });
+        long nowNanos = scheduler.readNanos();
+        Set<ReaderPeer> serving = readers.stream()
+                .filter(reader -> reader.isResponsive(nowNanos)
+                        && !reader.getServedPartitions().isEmpty()
+                        && !reader.getSlowStart().isCold(nowNanos))
+                .collect(Collectors.toSet());
+        if (hasNewPlacement || !serving.equals(weightedReaders)) {
+            weightedReaders = serving;
+            var shares = ReplicaWeights.computeShares(replicaSets.stream()
+                    .map(replicas -> replicas.getReaders().stream()
+                            .filter(serving::contains)
+                            .toList())
+                    .toList());
+            for (int index = 0; index < shares.size(); index++) {
+                replicaSets.get(index).setShares(shares.get(index));
+            }
+        }
+    }
+
+    private void applyAssignments(List<Assignment> currentAssignments) {
+        Map<Endpoint, ReaderPeer> unused = new LinkedHashMap<>(connections);
+        Map<Endpoint, ReaderPeer> used = new LinkedHashMap<>();
+        ListMultimap<PartitionReplicas, ReaderPeer> holders = ArrayListMultimap.create();
+        for (Assignment assignment : currentAssignments) {
+            Lane lane = LANES_BY_ROLE.get(assignment.getRole());
+            if (lane == null) {
+                continue;
+            }
+            NodeInfo node = assignment.getNode();
+            Endpoint endpoint = new Endpoint(node.getName(), node.getAddress(), lane);
+            ReaderPeer existing = unused.remove(endpoint);
+            ReaderPeer reader =
+                    existing != null ? existing : new ReaderPeer(node, lane, links, scheduler, this::publishProgress);
+            used.put(endpoint, reader);
+            assignment.getPartitionsList().forEach(partition -> holders.put(getReplicas(lane, partition), reader));
+        }
+        replicaSets.forEach(replicas -> replicas.setReaders(holders.get(replicas)));
+        unused.values().forEach(reader -> reader.getLink().close());
+        connections = used;
+        readers = List.copyOf(used.values());
+        assignments = currentAssignments;
+    }
+
+    private void publishProgress(ReaderPeer reader) {
+        ReaderProgress progress = Objects.requireNonNullElse(reader.getProgress(), ReaderProgress.getDefaultInstance());
+        readersByProcessId.putIfAbsent(progress.getProcessId(), reader);
+        for (PartitionProgress group : progress.getPartitionsList()) {
+            for (int i = 0; i < group.getPartitionsCount(); i++) {
+                getReplicas(group.getLane(), group.getPartitions(i)).publishTimestamp(group.getAppliedTs());
+            }
+        }
+    }
+
+    private record Endpoint(String name, String address, Lane lane) {}
+}

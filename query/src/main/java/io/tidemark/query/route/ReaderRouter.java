@@ -1,0 +1,116 @@
+package io.tidemark.query.route;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.query.Scheduler;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.batch.QueryBatch;
+import io.tidemark.query.stream.BatchTarget;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/** Routes a merger's batches to readers. See journal/fan-out.md. */
+public record ReaderRouter(ReaderPool pool, Scheduler scheduler) implements Router {
+    /** A batch is hedged after this fraction of the timeout at the latest, which leaves time for later rounds. */
+    private static final int HEDGE_TIMEOUT_DIVISOR = 8;
+
+    private static final int COLD_FAILOVER_TIMEOUT_DIVISOR = 2;
+
+    @Override
+    public List<Route> chooseRoutes(BatchScope scope, Predicate<BatchTarget> isAllowed) {
+        return new ReplicaChooser(pool, scope, scheduler.readNanos()).chooseRoutes(isAllowed::test);
+    }
+
+    /** Returns true if one reader would get the whole scope now. */
+    public boolean hasSingleRoute(BatchScope scope) {
+        return new ReplicaChooser(pool, scope, scheduler.readNanos()).findSoleReader(_ -> true) != null;
+    }
+
+    @Override
+    public long getHedgeDelayNanos(Lane lane, long timeoutNanos) {
+        return Math.min(pool.getHedgePolicy(lane).getDelayNanos(), timeoutNanos / HEDGE_TIMEOUT_DIVISOR);
+    }
+
+    @Override
+    public List<Route> chooseHedgeRoutes(
+            BatchScope scope, BatchTarget slow, long waitNanos, long timeoutNanos, Predicate<BatchTarget> isAllowed) {
+        long nowNanos = scheduler.readNanos();
+        ReaderPeer reader = (ReaderPeer) slow;
+        boolean isSilent = reader.getSilenceNanos(nowNanos) >= getHedgeDelayNanos(scope.lane(), timeoutNanos);
+        if (isSilent) {
+            reader.markSuspected();
+        }
+        // A cold reader loses to a slow one, and each query costs it many times the CPU.
+        boolean allowsColdReader = !reader.isResponsive(nowNanos)
+                || reader.getSlowStart().isCold(nowNanos)
+                || waitNanos >= timeoutNanos / COLD_FAILOVER_TIMEOUT_DIVISOR;
+        List<Route> routes = new ReplicaChooser(pool, scope, nowNanos)
+                .chooseRoutes(candidate -> candidate.isResponsive(nowNanos)
+                        && isAllowed.test(candidate)
+                        && (allowsColdReader || !candidate.getSlowStart().isCold(nowNanos)));
+        if (routes.isEmpty()) {
+            return routes;
+        }
+        if (isSilent || waitNanos >= timeoutNanos / FAILOVER_TIMEOUT_DIVISOR) {
+            recordFailover(scope.lane());
+            return routes;
+        }
+        return pool.getHedgePolicy(scope.lane()).tryAcquireHedge() ? routes : List.of();
+    }
+
+    @Override
+    public boolean isRetriable(ErrorCode code) {
+        return code.isRetryable() || code == ErrorCode.INTERNAL;
+    }
+
+    /** Copies the batch to the cold replicas of its first partition, and discards their results. */
+    @Override
+    public void recordDispatch(QueryBatch batch, BatchTarget target, int timeoutMs) {
+        long nowNanos = scheduler.readNanos();
+        ReaderPeer original = (ReaderPeer) target;
+        BatchScope scope = batch.scope();
+        for (ReaderPeer reader :
+                pool.getReplicas(scope.lane(), scope.partitions().nextSetBit(0)).getReaders()) {
+            if (reader.getSlowStart().isCold(nowNanos)
+                    && !original.getSlowStart().isCold(nowNanos)) {
+                BitSet served = reader.getServedPartitions()
+                        .selectPartitions(scope.partitions(), scope.collectionId(), scope.snapshotTs());
+                if (!served.isEmpty() && reader.getSlowStart().tryBeginShadowCall(nowNanos)) {
+                    sendShadowBatch(batch.withPartitions(served), reader, original, timeoutMs);
+                }
+            }
+        }
+    }
+
+    private void sendShadowBatch(QueryBatch batch, ReaderPeer reader, ReaderPeer original, int timeoutMs) {
+        long startNanos = scheduler.readNanos();
+        AtomicInteger pendingCount = new AtomicInteger(batch.queryCount());
+        var _ = reader.queueBatch(batch, timeoutMs, response -> {
+            if (pendingCount.addAndGet(-response.getResultsCount()) == 0) {
+                long endNanos = scheduler.readNanos();
+                reader.getSlowStart()
+                        .endShadowCall(
+                                !response.getResults(0).hasFailure(),
+                                startNanos,
+                                endNanos,
+                                original.getLatency().getLatencyMs(endNanos));
+            }
+        });
+        reader.flushBatches();
+    }
+
+    @Override
+    public void recordFailover(Lane lane) {
+        pool.getHedgePolicy(lane).recordFailover();
+    }
+
+    @Override
+    public void recordLatency(BatchTarget target, Lane lane, long latencyNanos, boolean isSearch) {
+        ((ReaderPeer) target).getLatency().recordLatency(latencyNanos, scheduler.readNanos());
+        if (isSearch) {
+            pool.getHedgePolicy(lane).recordResponse(latencyNanos);
+        }
+    }
+}

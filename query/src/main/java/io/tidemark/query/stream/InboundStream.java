@@ -1,0 +1,170 @@
+package io.tidemark.query.stream;
+
+import io.tidemark.api.proto.BatchResponse;
+import io.tidemark.api.proto.ExchangeRequest;
+import io.tidemark.api.proto.ExchangeResponse;
+import io.tidemark.api.proto.ReaderResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reader's or merger's side of one broker's stream. Output accumulates while the transport is not ready or another thread
+ * is sending, and leaves as one message. Thread-safe.
+ */
+public abstract class InboundStream {
+    private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+    /** A collection with less buffered is not refused because others have filled the buffer with large responses. */
+    private static final int COLLECTION_SHARE_BYTES = 1 << 20;
+
+    /** The stream never calls it from two threads at once, except for {@link #isReady}. */
+    public interface Output {
+        boolean isReady();
+
+        void sendMessage(ExchangeResponse message);
+
+        void close();
+    }
+
+    private final Output output;
+    private volatile boolean isCongested;
+
+    // Guarded by this.
+    private final Map<Long, InboundBatch> pendingBatches = new HashMap<>();
+    private final List<InboundBatch> answeredBatches = new ArrayList<>();
+    private final Map<Long, Long> bufferedBytesByCollection = new HashMap<>();
+    private long bufferedBytes;
+    private boolean isStateDue;
+    private boolean isSending;
+    private boolean isClosed;
+
+    protected InboundStream(Output output) {
+        this.output = output;
+    }
+
+    /** Starts the {@code batches} of {@code message}. It must not block. */
+    protected abstract void acceptBatches(List<InboundBatch> batches, ExchangeRequest message);
+
+    /** Adds the server's state to a message that is about to leave. The caller holds the monitor. */
+    protected abstract void fillMessage(ExchangeResponse.Builder message);
+
+    public void receiveMessage(ExchangeRequest message, long nowNanos) {
+        List<InboundBatch> batches = new ArrayList<>(message.getBatchesCount());
+        message.getBatchesList().forEach(request -> batches.add(new InboundBatch(this, request, nowNanos)));
+        List<InboundBatch> cancelled = new ArrayList<>(0);
+        synchronized (this) {
+            batches.forEach(batch -> pendingBatches.put(batch.getBatchId(), batch));
+            for (long batchId : message.getCancelledBatchIdsList()) {
+                InboundBatch batch = pendingBatches.remove(batchId);
+                if (batch != null) {
+                    cancelled.add(batch);
+                }
+            }
+        }
+        cancelled.forEach(InboundBatch::markCancelled);
+        acceptBatches(batches, message);
+    }
+
+    /** Cancels the pending batches. */
+    public void close() {
+        List<InboundBatch> cancelled;
+        synchronized (this) {
+            // Otherwise the thread that is sending closes the output.
+            if (!isClosed && !isSending) {
+                output.close();
+            }
+            isClosed = true;
+            cancelled = List.copyOf(pendingBatches.values());
+            pendingBatches.clear();
+            answeredBatches.clear();
+        }
+        cancelled.forEach(InboundBatch::markCancelled);
+    }
+
+    public synchronized boolean isClosed() {
+        return isClosed;
+    }
+
+    public synchronized boolean hasPendingBatches() {
+        return !pendingBatches.isEmpty();
+    }
+
+    /** Sends a message even if there is no result, now or as soon as the transport accepts it. */
+    protected void sendState() {
+        synchronized (this) {
+            isStateDue = true;
+        }
+        flushMessages();
+    }
+
+    void addResult(InboundBatch batch, int queryIndex, ReaderResponse result) {
+        long sizeBytes = result.getSerializedSize();
+        synchronized (this) {
+            if (!pendingBatches.containsKey(batch.getBatchId())) {
+                return;
+            }
+            if (--batch.pendingQueryCount == 0) {
+                pendingBatches.remove(batch.getBatchId());
+            }
+            if (batch.unsentResponse == null) {
+                batch.unsentResponse = BatchResponse.newBuilder().setBatchId(batch.getBatchId());
+                answeredBatches.add(batch);
+            }
+            batch.unsentResponse.addQueryIndexes(queryIndex).addResults(result);
+            bufferedBytes += sizeBytes;
+            bufferedBytesByCollection.merge(batch.getBatch().scope().collectionId(), sizeBytes, Long::sum);
+            isCongested = bufferedBytes > MAX_BUFFERED_BYTES;
+        }
+    }
+
+    public void flushMessages() {
+        ExchangeResponse message;
+        synchronized (this) {
+            message = isSending ? null : takeMessage();
+        }
+        while (message != null) {
+            output.sendMessage(message);
+            synchronized (this) {
+                if (isClosed) {
+                    output.close();
+                }
+                message = takeMessage();
+            }
+        }
+    }
+
+    private @Nullable ExchangeResponse takeMessage() {
+        isSending = (isStateDue || !answeredBatches.isEmpty()) && !isClosed && output.isReady();
+        if (!isSending) {
+            return null;
+        }
+        ExchangeResponse.Builder message = ExchangeResponse.newBuilder();
+        for (InboundBatch batch : answeredBatches) {
+            message.addResponses(Objects.requireNonNull(batch.unsentResponse));
+            batch.unsentResponse = null;
+        }
+        answeredBatches.clear();
+        bufferedBytesByCollection.clear();
+        bufferedBytes = 0;
+        isCongested = false;
+        isStateDue = false;
+        fillMessage(message);
+        return message.build();
+    }
+
+    boolean isCongested(long collectionId) {
+        return isCongested && !output.isReady() && !hasUnusedShare(collectionId);
+    }
+
+    private synchronized boolean hasUnusedShare(long collectionId) {
+        long usedShareBytes = bufferedBytesByCollection.values().stream()
+                .mapToLong(bytes -> Math.min(bytes, COLLECTION_SHARE_BYTES))
+                .sum();
+        return usedShareBytes < MAX_BUFFERED_BYTES
+                && bufferedBytesByCollection.getOrDefault(collectionId, 0L) < COLLECTION_SHARE_BYTES;
+    }
+}

@@ -1,0 +1,167 @@
+package io.tidemark.query.tree;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.MergerState;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.Scheduler;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.query.batch.QueryBatch;
+import io.tidemark.query.batch.QueryCost;
+import io.tidemark.query.route.MergerRouter;
+import io.tidemark.query.route.OutageDiagnosis;
+import io.tidemark.query.route.ProgressRelay;
+import io.tidemark.query.route.ReaderPool;
+import io.tidemark.query.route.ReaderRouter;
+import io.tidemark.query.stream.BatchTarget;
+import io.tidemark.query.stream.InboundStream;
+import io.tidemark.query.stream.Link;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** One broker's part of the query path: the root of its own reads, and a merger for those of all brokers. Thread-safe. */
+public final class QueryTree implements AutoCloseable {
+    /** The two replicas of both lanes. Queries for so few readers share messages without a window. */
+    private static final int MAX_UNBATCHED_READER_COUNT = 4;
+
+    private final Scheduler scheduler;
+    private final ReaderPool readers;
+    private final ReaderRouter readerRouter;
+    private final MergerRouter mergerRouter;
+    private final ScatterRunner runner;
+    private final Merger merger;
+    private final BatchWindow<RootQuery> window;
+    private final List<RootStream> rootStreams = new CopyOnWriteArrayList<>();
+    private volatile boolean isAcceptingBatches;
+
+    // Guarded by this.
+    private boolean isRelayScheduled;
+    private boolean isClosed;
+
+    /** @param readersPerMerger a query with more readers goes through mergers */
+    public QueryTree(
+            String brokerName, int partitionCount, int readersPerMerger, Link.Factory links, Scheduler scheduler) {
+        this.scheduler = scheduler;
+        readers = new ReaderPool(partitionCount, links, scheduler);
+        readerRouter = new ReaderRouter(readers, scheduler);
+        runner = new ScatterRunner(new OutageDiagnosis(readers), scheduler);
+        merger = new Merger(readerRouter, runner, scheduler);
+        mergerRouter = new MergerRouter(brokerName, readersPerMerger, readers, merger, links, scheduler);
+        window = new BatchWindow<>(scheduler, this::dispatchQueries);
+    }
+
+    public ReaderPool getReaders() {
+        return readers;
+    }
+
+    /** Returns how many queries this broker has merged for other roots. */
+    public long getMergedQueryCount() {
+        return merger.getRemoteQueryCount();
+    }
+
+    /** Returns true if one reader would answer for the whole scope now. */
+    public boolean hasSingleReader(BatchScope scope) {
+        return !mergerRouter.needsMergers(scope.partitions()) && readerRouter.hasSingleRoute(scope);
+    }
+
+    public void submitQuery(RootQuery query) {
+        int readerCount = readers.estimateReaderCount(query.scope().partitions());
+        if (readerCount <= MAX_UNBATCHED_READER_COUNT
+                || query.request().hasFetch()
+                || query.request().getIsProbe()
+                || QueryCost.isExpensive(query.request())) {
+            dispatchQueries(List.of(query));
+        } else {
+            window.addItems(List.of(query), usesMergers(query) ? mergerRouter.countRanges() : readerCount);
+        }
+    }
+
+    /** A fetch has other partitions for each query, so a merger could save no message. */
+    private boolean usesMergers(RootQuery query) {
+        return !query.request().hasFetch()
+                && mergerRouter.needsMergers(query.scope().partitions());
+    }
+
+    private record BatchKey(BatchScope scope, int timeoutMs) {}
+
+    private void dispatchQueries(List<RootQuery> queries) {
+        Map<BatchKey, List<RootQuery>> batches = new LinkedHashMap<>();
+        for (RootQuery query : queries) {
+            batches.computeIfAbsent(new BatchKey(query.scope(), query.deadline().timeoutMs()), _ -> new ArrayList<>())
+                    .add(query);
+        }
+        Set<BatchTarget> targets = new LinkedHashSet<>();
+        batches.forEach((key, members) -> runner.startScatter(
+                QueryBatch.encodeQueries(key.scope, Lists.transform(members, RootQuery::request)),
+                new RootListener(members),
+                usesMergers(members.getFirst()) ? mergerRouter : readerRouter,
+                targets));
+        targets.forEach(BatchTarget::flushBatches);
+    }
+
+    private record RootListener(List<RootQuery> queries) implements Scatter.Listener {
+        @Override
+        public Deadline getDeadline(int queryIndex) {
+            return queries.get(queryIndex).deadline();
+        }
+
+        @Override
+        public void completeQuery(int queryIndex, List<ReaderResponse> parts) {
+            queries.get(queryIndex).resultListener().accept(parts);
+        }
+
+        @Override
+        public void reportStall(int queryIndex) {
+            queries.get(queryIndex).stallListener().run();
+        }
+    }
+
+    /** Tells the other brokers whether to use this one as a merger. It answers their batches either way. */
+    public void setAcceptingBatches(boolean isAccepting) {
+        isAcceptingBatches = isAccepting;
+    }
+
+    public InboundStream openRootStream(InboundStream.Output output) {
+        RootStream stream = new RootStream(output, merger);
+        rootStreams.add(stream);
+        return stream;
+    }
+
+    /** Follows the placement and reopens broken streams. Call it periodically. */
+    public synchronized void refreshConnections(List<Assignment> assignments) {
+        if (!isClosed) {
+            readers.refreshConnections(assignments);
+            mergerRouter.refreshPeers(assignments);
+            if (!isRelayScheduled) {
+                relayProgress();
+            }
+        }
+    }
+
+    /** Repeats itself while other brokers are connected. */
+    private synchronized void relayProgress() {
+        rootStreams.removeIf(RootStream::isClosed);
+        isRelayScheduled = !isClosed && !rootStreams.isEmpty();
+        if (isRelayScheduled) {
+            scheduler.scheduleTask(this::relayProgress, ProgressRelay.INTERVAL_NANOS);
+        }
+        MergerState state = MergerState.newBuilder()
+                .setIsAcceptingBatches(isAcceptingBatches && !isClosed)
+                .addAllReaders(new ProgressRelay(readers, mergerRouter).updateSubscriptions(scheduler.readNanos()))
+                .build();
+        rootStreams.forEach(stream -> stream.publishState(state));
+    }
+
+    @Override
+    public synchronized void close() {
+        refreshConnections(List.of());
+        isClosed = true;
+        rootStreams.forEach(RootStream::close);
+    }
+}

@@ -180,6 +180,7 @@ class SearchOptionsTest extends BrokerFixture {
                 String value = Integer.toString(query.getFirstPartition()).repeat(1 << 20);
                 changed.getHitsBuilder()
                         .addFacets(Facet.newBuilder()
+                                .setField("f")
                                 .addCounts(1)
                                 .addValues(Value.newBuilder().setStringValue(value))
                                 .build()

@@ -187,6 +187,14 @@ public final class ControllerServer implements AutoCloseable {
         }
 
         @Override
+        public void announceCommitIndex() {
+            RaftMember current = raft;
+            if (current != null) {
+                current.announceCommitIndex();
+            }
+        }
+
+        @Override
         public void compactLog(long term, long index, StateSnapshot snapshot) {
             RaftMember current = raft;
             if (current == null || !isCompacting.compareAndSet(false, true)) {

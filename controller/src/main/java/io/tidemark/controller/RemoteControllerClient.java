@@ -13,7 +13,6 @@ import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.client.ClientProtocol;
-import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
@@ -54,8 +53,11 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     private final List<Consumer<Cut>> cutListeners = new CopyOnWriteArrayList<>();
     private final List<Consumer<NodeReport.Builder>> reportContributors = new CopyOnWriteArrayList<>();
     private final CountDownLatch firstView = new CountDownLatch(1);
-    private final ClientProtocol protocol =
-            new ClientProtocol(new SecureRandom().nextLong(), EventLoop::readMonotonicMicros, this::publishCut);
+    private final ClientProtocol protocol = new ClientProtocol(
+            new SecureRandom().nextLong(),
+            EventLoop::readMonotonicMicros,
+            this::publishCut,
+            ClientProtocol.MAX_LEADER_READER_COUNT);
     // Confined to `loop`.
     private final Map<String, WatchCall> callsByAddress = new HashMap<>();
     private NodeReport latestReport;
@@ -214,8 +216,11 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
         reportContributors.forEach(contributor -> contributor.accept(report));
         loop.submitTask(() -> {
             latestReport = report.build();
-            ClientMessage heartbeat = protocol.buildHeartbeat(latestReport);
-            callsByAddress.values().forEach(call -> call.sendMessage(heartbeat));
+            protocol.sendHeartbeats(
+                    latestReport,
+                    callsByAddress.values().stream()
+                            .filter(call -> !call.isClosed())
+                            .toList());
         });
     }
 

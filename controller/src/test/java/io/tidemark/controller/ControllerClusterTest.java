@@ -14,8 +14,6 @@ import io.tidemark.raft.RaftHost;
 import io.tidemark.raft.RaftMember;
 import io.tidemark.raft.RatisHost;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +25,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,12 +47,7 @@ class ControllerClusterTest {
 
     @BeforeEach
     void startCluster() throws IOException {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (ServerSocket first = new ServerSocket(0, 1, loopback);
-                ServerSocket second = new ServerSocket(0, 1, loopback);
-                ServerSocket third = new ServerSocket(0, 1, loopback)) {
-            Stream.of(first, second, third).forEach(socket -> ports.add(socket.getLocalPort()));
-        }
+        ports.addAll(ControllerFixtures.findFreePorts());
         for (int port : ports) {
             startMember(port);
         }

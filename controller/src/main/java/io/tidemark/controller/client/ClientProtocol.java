@@ -32,8 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClientProtocol {
     public static final long HEARTBEAT_INTERVAL_MICROS = 1_000_000;
     static final long REQUEST_TIMEOUT_MICROS = 5_000_000;
+    /** Up to this many readers take their cuts from the leader alone, which saves a message delay. */
+    public static final int MAX_LEADER_READER_COUNT = 32;
 
     private final long clientId;
+    private final FollowerSelector followerSelector;
     private final LongSupplier monotonicMicros;
     private final Consumer<Cut> cutListener;
     /** In order of deadline. */
@@ -49,7 +52,9 @@ public final class ClientProtocol {
     private record PendingRequest(ClientMessage message, long deadlineMicros, CompletableFuture<Reply> reply) {}
 
     /** {@code clientId} is random for each process start; it makes command ids unique. */
-    public ClientProtocol(long clientId, LongSupplier monotonicMicros, Consumer<Cut> cutListener) {
+    public ClientProtocol(
+            long clientId, LongSupplier monotonicMicros, Consumer<Cut> cutListener, int maxLeaderReaderCount) {
+        this.followerSelector = new FollowerSelector(maxLeaderReaderCount, clientId);
         this.clientId = clientId;
         this.monotonicMicros = monotonicMicros;
         this.cutListener = cutListener;
@@ -70,6 +75,22 @@ public final class ClientProtocol {
         return ClientMessage.newBuilder()
                 .setHeartbeat(Heartbeat.newBuilder().setReport(report).setKnownTs(getKnownTs()))
                 .build();
+    }
+
+    /** @param streams the open streams to the members */
+    public void sendHeartbeats(NodeReport report, List<? extends MemberStream> streams) {
+        ClientMessage.Builder message = buildHeartbeat(report).toBuilder();
+        LocalView current = view;
+        if (current != null) {
+            List<? extends MemberStream> followers =
+                    streams.stream().filter(stream -> !stream.equals(leader)).toList();
+            message.getHeartbeatBuilder()
+                    .setFollowerState(followerSelector.updateSelection(report.getNode(), current, followers));
+        }
+        for (MemberStream stream : streams) {
+            message.getHeartbeatBuilder().setRequestsCuts(followerSelector.isSelected(stream));
+            stream.sendMessage(message.build());
+        }
     }
 
     /** Completes {@code reply} with the answer or a {@link TidemarkException}. Assigns the request and command ids. */
@@ -96,8 +117,8 @@ public final class ClientProtocol {
         if (message.getControllerMembership().getVersion() > controllerMembership.getVersion()) {
             controllerMembership = message.getControllerMembership();
         }
-        if (message.hasUpdate()) {
-            handleUpdate(stream, message.getUpdate());
+        for (ViewUpdate update : message.getUpdatesList()) {
+            handleUpdate(stream, update, message.getIsFromFollower());
         }
         for (Reply reply : message.getRepliesList()) {
             PendingRequest request = pendingRequests.remove(reply.getRequestId());
@@ -131,11 +152,13 @@ public final class ClientProtocol {
         }
     }
 
-    private void handleUpdate(MemberStream stream, ViewUpdate update) {
+    private void handleUpdate(MemberStream stream, ViewUpdate update, boolean isFromFollower) {
         LocalView current = view == null ? new LocalView(update.getGenesis()) : view;
         boolean isNewCut = current.applyUpdate(update);
         view = current;
-        if (update.hasGenesis() && update.getTerm() >= leaderTerm) {
+        if (isFromFollower) {
+            followerSelector.recordCut(stream, update.getCut().getTs());
+        } else if (update.hasGenesis() && update.getTerm() >= leaderTerm) {
             leader = stream;
             leaderTerm = update.getTerm();
             List.copyOf(latestShardReports.values()).forEach(this::reportShard);

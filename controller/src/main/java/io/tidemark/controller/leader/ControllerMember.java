@@ -15,7 +15,6 @@ import io.tidemark.controller.proto.Heartbeat;
 import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
-import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
 import io.tidemark.controller.state.ControllerState;
@@ -28,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One member of the controller group. While it leads, it keeps one entry in flight and streams each cut to every
- * session. The caller invokes {@link #runTimers} after every other call, and again at the time that it returns.
+ * session. As a follower, it streams the cuts to the sessions that request them.
+ * The caller invokes {@link #runTimers} after every other call, and again at the time that it returns.
  */
 public final class ControllerMember {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerMember.class);
@@ -47,6 +48,9 @@ public final class ControllerMember {
     private static final long REGISTRATION_DELAY_MICROS = 200_000;
     /** Three heartbeat intervals, in which a process that survived would have shown that the cluster was not down. */
     private static final long RESUME_DELAY_MICROS = 1_500_000;
+
+    /** A follower that is further behind a client is replaying its log, and would send thousands of known cuts. */
+    private static final long MAX_FOLLOWER_LAG_MICROS = 2 * CutPacer.IDLE_INTERVAL_MICROS;
 
     private static final int CURSOR_KEY_BYTES = 32;
     private static final List<String> WRITE_PATH_ROLES = List.of(Role.BROKER.getWireName(), Role.LOG.getWireName());
@@ -61,6 +65,8 @@ public final class ControllerMember {
     private final CutPacer pacer = new CutPacer();
     /** The latest heartbeat of each session. */
     private final Map<Session, Heartbeat> sessions = new LinkedHashMap<>();
+    /** The sessions that this member serves as a follower. */
+    private final Map<Session, Subscriber> followerSubscribers = new LinkedHashMap<>();
 
     private @Nullable ControllerState state;
     private @Nullable Leadership leadership;
@@ -71,7 +77,7 @@ public final class ControllerMember {
         final long startMicros;
         final PendingWork pending = new PendingWork();
         /** Sessions that were sent the full view and every cut since. The requests of other sessions are ignored. */
-        final SequencedMap<Session, ViewFilter> subscribers = new LinkedHashMap<>();
+        final SequencedMap<Session, Subscriber> subscribers = new LinkedHashMap<>();
 
         PendingWork.@Nullable Proposal proposal;
 
@@ -105,6 +111,10 @@ public final class ControllerMember {
         }
         ControllerState.Transition transition = state.applyEntry(term, entry);
         clock.observeTimestamp(state.getLatestTs());
+        long nowMicros = environment.readMonotonicMicros();
+        for (Subscriber subscriber : followerSubscribers.values()) {
+            subscriber.publishChanges(transition.changes(), state, List.of(), nowMicros);
+        }
         if (leadership != null) {
             PendingWork.Proposal proposal = leadership.proposal;
             if (proposal != null && proposal.id() == entry.getProposalId()) {
@@ -126,6 +136,7 @@ public final class ControllerMember {
         state = new ControllerState(snapshot);
         clock.observeTimestamp(state.getLatestTs());
         leadership = null;
+        followerSubscribers.clear();
         entryCountSinceSnapshot = 0;
     }
 
@@ -145,7 +156,7 @@ public final class ControllerMember {
             handleHeartbeat(session, message.getHeartbeat());
         } else if (leadership != null && state != null && leadership.subscribers.containsKey(session)) {
             if (message.hasRequest()) {
-                handleRequest(leadership.pending, state, session, message.getRequest());
+                handleRequest(leadership, state, session, message.getRequest());
             } else if (message.hasShardReport() && state.isUnsequenced(message.getShardReport())) {
                 leadership.pending.addReport(message.getShardReport());
             }
@@ -154,6 +165,7 @@ public final class ControllerMember {
 
     public void closeSession(Session session) {
         sessions.remove(session);
+        followerSubscribers.remove(session);
         if (leadership != null) {
             leadership.subscribers.remove(session);
         }
@@ -256,9 +268,14 @@ public final class ControllerMember {
                     transition.changes().getTerm(),
                     committed.getLatestTs());
             current.isConfirmed = true;
+            followerSubscribers.clear();
             clock.markClusterRunning();
             sessions.forEach((session, heartbeat) -> subscribeSession(current, committed, session, heartbeat));
             return;
+        }
+        if (sessions.values().stream()
+                .anyMatch(heartbeat -> heartbeat.getFollowerState() != Heartbeat.FollowerState.FOLLOWER_UNUSED)) {
+            environment.announceCommitIndex();
         }
         long requestCount =
                 (long) proposal.commands().size() + proposal.freshCutRequests().size();
@@ -282,10 +299,9 @@ public final class ControllerMember {
                             .build());
         }
         ViewUpdate changes = diskShortages.addToUpdate(transition.changes());
-        current.subscribers.forEach((session, filter) -> session.sendMessage(ServerMessage.newBuilder()
-                .setUpdate(filter.filterChanges(changes, committed))
-                .addAllReplies(replies.getOrDefault(session, List.of()))
-                .build()));
+        long nowMicros = environment.readMonotonicMicros();
+        current.subscribers.forEach((session, subscriber) ->
+                subscriber.publishChanges(changes, committed, replies.getOrDefault(session, List.of()), nowMicros));
     }
 
     private void handleHeartbeat(Session session, Heartbeat heartbeat) {
@@ -302,26 +318,35 @@ public final class ControllerMember {
                 leadership.nextPlacementMicros = Math.min(
                         leadership.nextPlacementMicros, environment.readMonotonicMicros() + REGISTRATION_DELAY_MICROS);
             }
+        } else if (heartbeat.getRequestsCuts()
+                && state != null
+                && heartbeat.getKnownTs() - state.getLatestTs() <= MAX_FOLLOWER_LAG_MICROS) {
+            ControllerState committed = state;
+            followerSubscribers.computeIfAbsent(
+                    session, _ -> Subscriber.subscribeToFollower(session, heartbeat, committed));
+        } else {
+            followerSubscribers.remove(session);
         }
     }
 
     private static void subscribeSession(
             Leadership current, ControllerState committed, Session session, Heartbeat heartbeat) {
-        if (!current.subscribers.containsKey(session)) {
-            ViewFilter filter = new ViewFilter(heartbeat);
+        Subscriber subscriber = current.subscribers.get(session);
+        if (subscriber == null) {
+            subscriber = Subscriber.subscribeToLeader(session, heartbeat, committed);
             // Sending a cut to hundreds of readers takes milliseconds, and writes wait for the brokers and the log.
             if (Collections.disjoint(heartbeat.getReport().getNode().getRolesList(), WRITE_PATH_ROLES)) {
-                current.subscribers.putLast(session, filter);
+                current.subscribers.putLast(session, subscriber);
             } else {
-                current.subscribers.putFirst(session, filter);
+                current.subscribers.putFirst(session, subscriber);
             }
-            session.sendMessage(ServerMessage.newBuilder()
-                    .setUpdate(filter.filterFullView(committed.buildFullView(heartbeat.getKnownTs())))
-                    .build());
+        } else {
+            subscriber.updateBatching(heartbeat);
         }
     }
 
-    private void handleRequest(PendingWork pending, ControllerState committed, Session session, Request request) {
+    private void handleRequest(Leadership current, ControllerState committed, Session session, Request request) {
+        PendingWork pending = current.pending;
         Reply.Builder reply = Reply.newBuilder().setRequestId(request.getId());
         try {
             switch (request.getKindCase()) {
@@ -342,7 +367,7 @@ public final class ControllerMember {
             reply.setFailure(e.toFailure());
         }
         if (reply.getKindCase() != Reply.KindCase.KIND_NOT_SET) {
-            session.sendMessage(ServerMessage.newBuilder().addReplies(reply).build());
+            Objects.requireNonNull(current.subscribers.get(session)).sendReplies(List.of(reply.build()));
         }
     }
 }

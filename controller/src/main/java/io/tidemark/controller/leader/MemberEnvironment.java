@@ -17,5 +17,8 @@ public interface MemberEnvironment {
     /** Appends to the Raft log. A failure is reported to {@link ControllerMember#handleProposalFailure}. */
     void proposeEntry(Entry entry);
 
+    /** Lets the followers apply the committed entries now, not with the next entry or Raft heartbeat. */
+    void announceCommitIndex();
+
     void compactLog(long term, long index, StateSnapshot snapshot);
 }

@@ -103,7 +103,7 @@ class ControllerMemberTest implements MemberEnvironment {
     }
 
     private long getLatestTs() {
-        return messages.getLast().getUpdate().getCut().getTs();
+        return messages.getLast().getUpdatesList().getLast().getCut().getTs();
     }
 
     private void sendHeartbeat(long knownTs) {
@@ -161,6 +161,11 @@ class ControllerMemberTest implements MemberEnvironment {
     @Override
     public void proposeEntry(Entry entry) {
         log.add(entry);
+    }
+
+    @Override
+    public void announceCommitIndex() {
+        throw new AssertionError("No client uses a follower");
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Replay one seed with {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=1}. */
 class ControllerSimulationTest {
+    private static final int SNAPSHOT_INTERVAL_ENTRY_COUNT = 23;
     private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
 
     @Test
@@ -52,7 +53,7 @@ class ControllerSimulationTest {
     private static StateSnapshot runScenario(Scheduler scheduler) {
         RandomGenerator random = scheduler.getRandom();
         Invariants invariants = new Invariants(scheduler);
-        SimulatedGroup group = new SimulatedGroup(scheduler, invariants);
+        SimulatedGroup group = new SimulatedGroup(scheduler, invariants, SNAPSHOT_INTERVAL_ENTRY_COUNT);
         List<SimulatedNode> nodes = IntStream.range(0, 3)
                 .mapToObj(index ->
                         new SimulatedNode("node-" + index, List.of("log", "indexer"), scheduler, group, invariants))

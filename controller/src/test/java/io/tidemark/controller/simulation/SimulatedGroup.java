@@ -22,7 +22,6 @@ import java.util.random.RandomGenerator;
  */
 final class SimulatedGroup {
     static final long EPOCH_MICROS = 1_800_000_000_000_000L;
-    private static final int SNAPSHOT_INTERVAL_ENTRY_COUNT = 23;
     private static final NodeConfig CONFIG = ControllerFixtures.createConfig(
             "controller",
             Set.of(Role.CONTROLLER),
@@ -34,6 +33,7 @@ final class SimulatedGroup {
     final List<Process> processes = new ArrayList<>();
     private final Scheduler scheduler;
     private final Invariants invariants;
+    private final int snapshotIntervalEntryCount;
     private final List<Committed> log = new ArrayList<>();
     private StateSnapshot snapshot;
     private int snapshotIndex = -1;
@@ -42,7 +42,8 @@ final class SimulatedGroup {
 
     private record Committed(long term, Entry entry) {}
 
-    SimulatedGroup(Scheduler scheduler, Invariants invariants) {
+    SimulatedGroup(Scheduler scheduler, Invariants invariants, int snapshotIntervalEntryCount) {
+        this.snapshotIntervalEntryCount = snapshotIntervalEntryCount;
         this.scheduler = scheduler;
         this.invariants = invariants;
         for (int i = 0; i < 3; i++) {
@@ -92,7 +93,7 @@ final class SimulatedGroup {
         long diskLatencyMicros;
 
         private final long monotonicOriginMicros = scheduler.getRandom().nextLong(-1L << 50, 1L << 50);
-        private final ControllerMember member = new ControllerMember(CONFIG, this, SNAPSHOT_INTERVAL_ENTRY_COUNT);
+        private final ControllerMember member = new ControllerMember(CONFIG, this, snapshotIntervalEntryCount);
         private final Scheduler.Link appendLink = scheduler.new Link();
         private long believedTerm;
         private int appliedIndex = -1;
@@ -170,6 +171,11 @@ final class SimulatedGroup {
                 processes.forEach(
                         process -> scheduler.scheduleWithin(process.equals(this) ? 5_000 : 50_000, process::applyLog));
             });
+        }
+
+        @Override
+        public void announceCommitIndex() {
+            processes.forEach(process -> scheduler.scheduleWithin(5_000, process::applyLog));
         }
 
         @Override

@@ -25,7 +25,12 @@ import java.util.function.Consumer;
 
 /** A client process with a stream to each member. */
 final class SimulatedNode {
+    /** The first reader starts on the leader alone, and all readers use followers once there is a second. */
+    static final int MAX_LEADER_READER_COUNT = 1;
+
     final String name;
+    int leaderMessageCount;
+    int followerMessageCount;
     private final Scheduler scheduler;
     private final SimulatedGroup group;
     private final Invariants invariants;
@@ -39,7 +44,8 @@ final class SimulatedNode {
         this.scheduler = scheduler;
         this.group = group;
         this.invariants = invariants;
-        protocol = new ClientProtocol(scheduler.getRandom().nextLong(), scheduler::getNowMicros, this::handleCut);
+        protocol = new ClientProtocol(
+                scheduler.getRandom().nextLong(), scheduler::getNowMicros, this::handleCut, MAX_LEADER_READER_COUNT);
         report = NodeReport.newBuilder()
                 .setNode(NodeInfo.newBuilder().setName(name).setAddress(name).addAllRoles(roles))
                 .build();
@@ -47,8 +53,11 @@ final class SimulatedNode {
         scheduler.repeatAction(() -> 200_000, this::maintainConnections);
         scheduler.repeatAction(
                 () -> ClientProtocol.HEARTBEAT_INTERVAL_MICROS,
-                () -> Arrays.stream(connections)
-                        .forEach(connection -> connection.sendMessage(protocol.buildHeartbeat(report))));
+                () -> protocol.sendHeartbeats(
+                        report,
+                        Arrays.stream(connections)
+                                .filter(connection -> !connection.isClosed)
+                                .toList()));
     }
 
     boolean hasView() {
@@ -92,6 +101,10 @@ final class SimulatedNode {
         (scheduler.getRandom().nextBoolean() ? connection.inbound : connection.outbound).stallLink(durationMicros);
     }
 
+    void stallInboundLink(int index, long durationMicros) {
+        connections[index].inbound.stallLink(durationMicros);
+    }
+
     private void handleCut(Cut cut) {
         Invariants.checkInvariant("MonotonicView", cut.getTs() > latestTs);
         latestTs = cut.getTs();
@@ -133,6 +146,8 @@ final class SimulatedNode {
         public void sendMessage(ServerMessage message) {
             inbound.deliverInOrder(() -> {
                 if (!isClosed && process.isRunning) {
+                    followerMessageCount += message.getIsFromFollower() ? 1 : 0;
+                    leaderMessageCount += message.getIsFromFollower() ? 0 : 1;
                     protocol.handleMessage(this, message);
                 }
             });

@@ -28,6 +28,8 @@ most loaded host was the source. Reading it with 400 readers in mind showed two 
 | Indexers balance by count | A move aborts the indexer's work on the partition. |
 | Replica counts, shard count and drained names are controller state, changed through the API | A setting would need a restart of three controllers, which could disagree meanwhile. |
 
+Which partitions share a reader is the subject of [chained-placement.md](chained-placement.md).
+
 The planner does not know how fast a machine is. Brokers make up for part of that by preferring the replica that answers
 sooner; see [scaling.md](scaling.md).
 

@@ -79,7 +79,7 @@ that had 1M rows a partition and took 4,000 changes/s. It is also why `steady_st
 ## Open
 
 - **Write latency grows with the number of nodes**, even at light load. The leader's machine used 1.9 cores, mostly outside the JVM, to
-  send each cut to 440 nodes. Followers could serve the readers' streams, because every member has the committed state. Not tried.
+  send each cut to 440 nodes. Followers now serve the readers; see [cut-distribution.md](cut-distribution.md).
 - **A steady cluster still moved a replica.** At least one vector replica moved while the load rose on 400 readers. Call rates restart
   from zero on a new host, so a move lowers its partition's weight for a minute. How many moves followed from that was not counted.
 - **Draining a reader under load refused 0.3% of the queries** on eight readers at 800 queries/s, with a third vector replica added at

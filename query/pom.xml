@@ -19,11 +19,5 @@
       <artifactId>tidemark-text</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-index</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

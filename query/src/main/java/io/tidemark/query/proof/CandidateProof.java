@@ -1,5 +1,7 @@
 package io.tidemark.query.proof;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tidemark.api.SortKey;
@@ -33,6 +35,7 @@ public final class CandidateProof {
      */
     public static @Nullable List<LaneHit> proveTopHits(KeywordRequest request, ReaderResponse result) {
         Candidates candidates = parseCandidates(result.getCandidates());
+        checkArgument(candidates.getFloorsCount() > 0, "A result of kind %s has no floor", result.getKindCase());
         Statistics exact = result.getStatistics();
         double[] idfs = computeIdfs(exact);
         int hitCount = request.getHitCount();

@@ -64,6 +64,7 @@ public final class KeywordProbe {
                 request.getTermsCount() > 1 && idfSum > 0 ? ERROR_STANDARD_DEVIATIONS * idfErrorSum / idfSum : 0;
         double margin = Math.min(MAX_MARGIN, MIN_MARGIN + lengthError + idfError);
         return request.toBuilder()
+                .clearReturnsStatistics()
                 .setStatistics(estimate)
                 .setFloor(ScoreFloor.newBuilder()
                         .setScore((float) computeFloor(probe, request.getHitCount(), partitionCount, margin))

@@ -158,6 +158,8 @@
           <version>3.10.3</version>
           <configuration>
             <failOnMissingSources>true</failOnMissingSources>
+            <!-- The class of a removed message would break the next build. -->
+            <cleanOutputDirectories>true</cleanOutputDirectories>
             <protocVersion>${protobuf.version}</protocVersion>
             <binaryMavenPlugins>
               <binaryMavenPlugin>

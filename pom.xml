@@ -160,6 +160,7 @@
             <failOnMissingSources>true</failOnMissingSources>
             <!-- The class of a removed message would break the next build. -->
             <cleanOutputDirectories>true</cleanOutputDirectories>
+            <incrementalCompilation>false</incrementalCompilation>
             <protocVersion>${protobuf.version}</protocVersion>
             <binaryMavenPlugins>
               <binaryMavenPlugin>

@@ -1,9 +1,11 @@
 package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.failure.FailureCommand;
+import io.tidemark.benchmarks.fanout.FanOutCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
 import io.tidemark.benchmarks.ingest.IngestCommand;
 import io.tidemark.benchmarks.partition.PartitionCommand;
+import io.tidemark.benchmarks.rounds.RoundsCommand;
 import io.tidemark.benchmarks.scale.ScaleCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -22,6 +24,8 @@ import picocli.CommandLine.Spec;
             OperationsCommand.class,
             RelevanceCommand.class,
             PartitionCommand.class,
+            RoundsCommand.class,
+            FanOutCommand.class,
             FailureCommand.class,
             FaultsCommand.class,
             IngestCommand.class,

@@ -42,7 +42,7 @@ public final class LatencyDistribution {
         micros.recordValue(Math.clamp(nanos / 1000, 0, MAX_MICROS));
     }
 
-    synchronized void recordRefusal(String code) {
+    public synchronized void recordRefusal(String code) {
         refusalCounts.merge(code, 1L, Long::sum);
         micros.recordValue(MAX_MICROS);
     }

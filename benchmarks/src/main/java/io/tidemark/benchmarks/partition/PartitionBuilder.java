@@ -24,8 +24,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** Builds a partition in steady state: segments of decreasing size, then a delta of edits that ends some of their rows. */
-final class PartitionBuilder {
-    static final long COLLECTION_ID = 1;
+public final class PartitionBuilder {
+    public static final long COLLECTION_ID = 1;
 
     private static final int FLUSH_DOCUMENT_COUNT = 50_000;
     /** The fraction of the flushes in each segment and all older ones. The merge policy keeps these sizes. */
@@ -65,6 +65,14 @@ final class PartitionBuilder {
 
     /** Installs {@code manifest} and applies the edits. The caller closes the result. */
     PartitionIndex openPartition(PartitionManifest manifest, int editCount, long seed) throws IOException {
+        PartitionIndex index = openIndex(directory, components, manifest);
+        applyEdits(index, editCount, new SplittableRandom(seed));
+        return index;
+    }
+
+    /** Opens an index that keeps every version and does its background work on the calling thread. */
+    public static PartitionIndex openIndex(
+            Path directory, List<IndexComponent<?>> components, PartitionManifest manifest) throws IOException {
         PartitionIndex index = new PartitionIndex(
                 directory,
                 directory.resolve("runs"),
@@ -75,7 +83,6 @@ final class PartitionBuilder {
                         Runnable::run,
                         PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT));
         index.installManifest(manifest);
-        applyEdits(index, editCount, new SplittableRandom(seed));
         return index;
     }
 
@@ -115,7 +122,7 @@ final class PartitionBuilder {
     }
 
     /** Parses the request's JSON, so that the operations are those that a broker would log. */
-    private static List<Mutation> convertWrite(WriteRequest request, long commitTs) {
+    public static List<Mutation> convertWrite(WriteRequest request, long commitTs) {
         return WriteParser.parseWrite(Json.MAPPER.writeValueAsBytes(request)).operations().stream()
                 .map(Operation.Builder::build)
                 .map(operation -> new Mutation(commitTs, COLLECTION_ID, operation))

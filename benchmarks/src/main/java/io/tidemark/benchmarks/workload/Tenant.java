@@ -239,7 +239,7 @@ public final class Tenant {
         return FIRST_CREATED_AT + (long) ticket * SECONDS_PER_TICKET;
     }
 
-    private static String formatId(int ticket) {
+    public static String formatId(int ticket) {
         return "t-" + ticket;
     }
 }

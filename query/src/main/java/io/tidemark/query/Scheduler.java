@@ -1,8 +1,16 @@
 package io.tidemark.query;
 
-/** The clock and the threads of this module, which a simulation replaces. */
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+
+/** The clock, the randomness and the threads of this module, which a simulation replaces. */
 public interface Scheduler {
     long readNanos();
+
+    /** Returns a generator for the calling thread. */
+    default RandomGenerator getRandom() {
+        return ThreadLocalRandom.current();
+    }
 
     /** {@code task} must not block. */
     void scheduleTask(Runnable task, long delayNanos);

@@ -3,6 +3,7 @@ package io.tidemark.query.route;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ExchangeRequest;
 import io.tidemark.api.proto.ExchangeResponse;
+import io.tidemark.api.proto.MergerState;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.query.Scheduler;
 import io.tidemark.query.stream.Link;
@@ -10,11 +11,8 @@ import io.tidemark.query.stream.Peer;
 
 /** Another broker, in its function as a merger. */
 final class MergerPeer extends Peer {
-    /** Five relay intervals. */
-    private static final long SILENCE_TIMEOUT_NANOS = ProgressRelay.RELAY_TIMEOUT_NANOS;
-
     private final ReaderPool readers;
-    private volatile boolean isAcceptingBatches;
+    private volatile boolean canMerge;
 
     MergerPeer(NodeInfo node, Link.Factory links, Scheduler scheduler, ReaderPool readers) {
         super(node, Role.BROKER, links, scheduler);
@@ -22,16 +20,25 @@ final class MergerPeer extends Peer {
     }
 
     boolean isUsable(long nowNanos) {
-        return isAcceptingBatches && !isSuspected() && getSilenceNanos(nowNanos) < SILENCE_TIMEOUT_NANOS;
+        return canMerge && !isSuspected() && getSilenceNanos(nowNanos) < ProgressRelay.RELAY_TIMEOUT_NANOS;
     }
 
     @Override
     protected void receiveState(ExchangeResponse message) {
         if (message.hasMergerState()) {
-            isAcceptingBatches = message.getMergerState().getIsAcceptingBatches();
+            MergerState state = message.getMergerState();
             long nowNanos = scheduler.readNanos();
-            message.getMergerState().getReadersList().forEach(relay -> readers.receiveRelay(relay, nowNanos));
+            state.getReadersList().forEach(relay -> readers.receiveRelay(relay, nowNanos));
+            canMerge = state.getIsAcceptingBatches() && !isCutOffFromReaders(state, nowNanos);
         }
+    }
+
+    /** A partition that this broker cannot reach either is no fault of the merger, and another one would do no better. */
+    private boolean isCutOffFromReaders(MergerState state, long nowNanos) {
+        return state.getUnreachablePartitionsList().stream()
+                .flatMap(group -> group.getPartitionsList().stream()
+                        .map(partition -> readers.getReplicas(group.getLane(), partition)))
+                .anyMatch(replicas -> replicas.getServableTs(PartitionReplicas.NO_COLLECTION, nowNanos) > 0);
     }
 
     @Override
@@ -41,7 +48,7 @@ final class MergerPeer extends Peer {
 
     @Override
     protected void resetState() {
-        isAcceptingBatches = false;
+        canMerge = false;
     }
 
     @Override

@@ -102,6 +102,13 @@ public final class PartitionReplicas {
         }
     }
 
+    /** Returns true if a replica's own stream is alive. It is meaningful only while this broker is subscribed to the replicas. */
+    boolean isReachable(long nowNanos) {
+        return readers.stream()
+                .anyMatch(reader -> reader.hasDirectContact(nowNanos)
+                        && reader.getServedPartitions().getAppliedTs(partition) > 0);
+    }
+
     /** Records an outage, and returns true, if no replica responds. */
     boolean detectOutage(long nowNanos) {
         boolean hasNoReplica = getServableTs(NO_COLLECTION, nowNanos) == 0;

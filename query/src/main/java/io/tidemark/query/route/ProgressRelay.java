@@ -1,8 +1,9 @@
 package io.tidemark.query.route;
 
-import io.tidemark.api.proto.RelayedProgress;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.MergerState;
 import java.time.Duration;
-import java.util.List;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -25,9 +26,10 @@ public record ProgressRelay(ReaderPool readers, MergerRouter mergers) {
     /** The budget for messages that carry only progress. Heartbeats, about 7 a second from each reader, can exceed it. */
     private static final int PROGRESS_MESSAGES_PER_SECOND = 2_000;
 
-    /** Updates the subscriptions, and returns the progress to relay. */
-    public List<RelayedProgress> updateSubscriptions(long nowNanos) {
-        Set<ReaderPeer> ownReaders = readers.listReaders(mergers.findLocalPartitions());
+    /** Updates the subscriptions, and returns the state to relay. */
+    public MergerState.Builder updateSubscriptions(long nowNanos) {
+        BitSet ownPartitions = mergers.findLocalPartitions();
+        Set<ReaderPeer> ownReaders = readers.listReaders(ownPartitions);
         // The other brokers would not see more frequent reports.
         int intervalMs = mergers.countRanges() > 1 ? (int) TimeUnit.NANOSECONDS.toMillis(INTERVAL_NANOS) : 0;
         if (ownReaders.size() > MAX_UNPACED_READER_COUNT) {
@@ -38,9 +40,16 @@ public record ProgressRelay(ReaderPool readers, MergerRouter mergers) {
                     ownReaders.contains(reader) || nowNanos - reader.getLastRelayNanos() >= RELAY_TIMEOUT_NANOS;
             reader.setProgressInterval(isSubscribed ? intervalMs : ReaderPeer.UNSUBSCRIBED);
         }
-        return ownReaders.stream()
+        MergerState.Builder state = MergerState.newBuilder();
+        ownReaders.stream()
                 .map(reader -> reader.createRelay(nowNanos))
                 .filter(Objects::nonNull)
-                .toList();
+                .forEach(state::addReaders);
+        for (Lane lane : ReaderPool.LANES) {
+            ownPartitions.stream()
+                    .filter(partition -> !readers.getReplicas(lane, partition).isReachable(nowNanos))
+                    .forEach(state.addUnreachablePartitionsBuilder().setLane(lane)::addPartitions);
+        }
+        return state;
     }
 }

@@ -32,6 +32,7 @@ public final class ReaderPeer extends Peer {
     private volatile ServedPartitions servedPartitions = ServedPartitions.NONE;
     private volatile long lastRelayNanos;
     private volatile long lastMessageNanos;
+    private volatile long subscriptionNanos;
 
     ReaderPeer(
             NodeInfo node, Lane lane, Link.Factory links, Scheduler scheduler, Consumer<ReaderPeer> progressListener) {
@@ -41,6 +42,7 @@ public final class ReaderPeer extends Peer {
         long nowNanos = scheduler.readNanos();
         latency = new LatencyEstimate(nowNanos);
         slowStart = new SlowStart(nowNanos);
+        subscriptionNanos = nowNanos;
         lastRelayNanos = nowNanos - ProgressRelay.RELAY_TIMEOUT_NANOS;
     }
 
@@ -62,6 +64,15 @@ public final class ReaderPeer extends Peer {
         return slowStart;
     }
 
+    boolean isWarmingUp(long nowNanos) {
+        return slowStart.isWarmingUp(nowNanos, scheduler.getRandom());
+    }
+
+    /** Ignores relays. A reader owes no heartbeat for the time before the subscription. */
+    boolean hasDirectContact(long nowNanos) {
+        return Math.min(nowNanos - lastMessageNanos, nowNanos - subscriptionNanos) < SILENCE_TIMEOUT_NANOS;
+    }
+
     long getLastRelayNanos() {
         return lastRelayNanos;
     }
@@ -69,6 +80,9 @@ public final class ReaderPeer extends Peer {
     /** Lets the reader hold back progress for {@code intervalMs}, or for ever, unless a response can carry it. */
     synchronized void setProgressInterval(int intervalMs) {
         if (intervalMs != progressIntervalMs) {
+            if (progressIntervalMs == UNSUBSCRIBED) {
+                subscriptionNanos = scheduler.readNanos();
+            }
             progressIntervalMs = intervalMs;
             hasUnsentDemand = true;
             flushBatches();

@@ -106,7 +106,7 @@ final class ReplicaChooser {
         int cost = reader.getPendingQueryCount()
                 + (int) (COST_PER_LATENCY_MS * reader.getLatency().getLatencyMs(nowNanos))
                 + (coversScope ? 0 : PARTIAL_COVER_COST)
-                + (reader.getSlowStart().isWarmingUp(nowNanos) ? WARM_UP_COST : 0)
+                + (reader.isWarmingUp(nowNanos) ? WARM_UP_COST : 0)
                 + (reader.getSlowStart().isCold(nowNanos) ? COLD_COST : 0)
                 + (reader.isSuspected() ? SUSPECTED_COST : 0)
                 + (reader.isResponsive(nowNanos) ? 0 : SILENT_COST);

@@ -1,7 +1,7 @@
 package io.tidemark.query.route;
 
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Brings a reader that has just started into service. Until its JIT has compiled the lane, it is cold: it gets copies of
@@ -57,8 +57,8 @@ final class SlowStart {
     }
 
     /** Returns true with a probability that falls to zero after the cold phase. */
-    boolean isWarmingUp(long nowNanos) {
-        return nowNanos - coldEndNanos < ThreadLocalRandom.current().nextLong(RAMP_NANOS);
+    boolean isWarmingUp(long nowNanos, RandomGenerator random) {
+        return nowNanos - coldEndNanos < random.nextLong(RAMP_NANOS);
     }
 
     boolean hasFullShare(long nowNanos) {

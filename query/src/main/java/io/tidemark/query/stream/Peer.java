@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The caller's side of the stream to one reader or merger: its pending batches and its liveness. Thread-safe. */
 public class Peer implements BatchTarget {
     /** A reader or merger sends a message at least every 200 ms. */
-    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
+    protected static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
 

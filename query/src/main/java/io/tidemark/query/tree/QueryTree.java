@@ -151,9 +151,9 @@ public final class QueryTree implements AutoCloseable {
         if (isRelayScheduled) {
             scheduler.scheduleTask(this::relayProgress, ProgressRelay.INTERVAL_NANOS);
         }
-        MergerState state = MergerState.newBuilder()
+        MergerState state = new ProgressRelay(readers, mergerRouter)
+                .updateSubscriptions(scheduler.readNanos())
                 .setIsAcceptingBatches(isAcceptingBatches && !isClosed)
-                .addAllReaders(new ProgressRelay(readers, mergerRouter).updateSubscriptions(scheduler.readNanos()))
                 .build();
         rootStreams.forEach(stream -> stream.publishState(state));
     }

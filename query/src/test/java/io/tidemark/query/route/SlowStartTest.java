@@ -3,6 +3,7 @@ package io.tidemark.query.route;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +31,7 @@ class SlowStartTest {
     void readerThatServesAtTheFirstContactIsWarm() {
         SlowStart firstContact = new SlowStart(0);
         assertThat(firstContact.isCold(0)).isFalse();
-        assertThat(firstContact.isWarmingUp(0)).isFalse();
+        assertThat(firstContact.isWarmingUp(0, new SplittableRandom(1))).isFalse();
         assertThat(firstContact.hasFullShare(0)).isTrue();
     }
 
@@ -44,7 +45,8 @@ class SlowStartTest {
         assertThat(slowStart.isCold(nowNanos)).isFalse();
         assertThat(slowStart.hasFullShare(nowNanos + SlowStart.RAMP_NANOS - 1)).isFalse();
         assertThat(slowStart.hasFullShare(nowNanos + SlowStart.RAMP_NANOS)).isTrue();
-        assertThat(slowStart.isWarmingUp(nowNanos + SlowStart.RAMP_NANOS)).isFalse();
+        assertThat(slowStart.isWarmingUp(nowNanos + SlowStart.RAMP_NANOS, new SplittableRandom(1)))
+                .isFalse();
     }
 
     @Test

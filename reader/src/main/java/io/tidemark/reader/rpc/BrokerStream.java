@@ -7,6 +7,7 @@ import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.stream.InboundBatch;
 import io.tidemark.query.stream.InboundStream;
+import io.tidemark.query.stream.ProgressPacer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,4 +1,4 @@
-package io.tidemark.reader.rpc;
+package io.tidemark.query.stream;
 
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when one broker needs a message that has no response in it. Progress otherwise travels with responses, so a
  * broker of hundreds of readers is not woken by each of them after each cut. Not thread-safe.
  */
-final class ProgressPacer {
+public final class ProgressPacer {
     /** With a check every 50 ms, a stream is never silent for 200 ms. */
     private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
 
@@ -21,22 +21,22 @@ final class ProgressPacer {
     private long intervalNanos;
     private long awaitedTs;
 
-    ProgressPacer(long nowNanos) {
+    public ProgressPacer(long nowNanos) {
         progressNanos = nowNanos;
         messageNanos = nowNanos;
     }
 
-    void setProgress(ReaderProgress progress) {
+    public void setProgress(ReaderProgress progress) {
         isSent &= progress.equals(latest);
         latest = progress;
     }
 
-    void setDemand(int intervalMs, long awaitedTs) {
+    public void setDemand(int intervalMs, long awaitedTs) {
         this.intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMs);
         this.awaitedTs = Math.max(this.awaitedTs, awaitedTs);
     }
 
-    boolean isMessageDue(long nowNanos) {
+    public boolean isMessageDue(long nowNanos) {
         boolean isSubscribed = intervalNanos >= 0;
         return (!isSent && sentAppliedTs < awaitedTs)
                 || (isSubscribed
@@ -45,8 +45,7 @@ final class ProgressPacer {
     }
 
     /** Records that a message leaves, and returns the progress to add to it, or null if the broker has it. */
-    @Nullable
-    ReaderProgress takeProgress(long nowNanos) {
+    public @Nullable ReaderProgress takeProgress(long nowNanos) {
         messageNanos = nowNanos;
         if (isSent) {
             return null;

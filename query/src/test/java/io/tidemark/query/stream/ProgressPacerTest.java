@@ -1,4 +1,4 @@
-package io.tidemark.reader.rpc;
+package io.tidemark.query.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,107 @@
+package io.tidemark.query.tree;
+
+import static io.tidemark.query.tree.SimulatedCluster.BROKER_COUNT;
+import static io.tidemark.query.tree.SimulatedCluster.PARTITION_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.tidemark.api.proto.Lane;
+import java.util.Collections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** The messages and the load of a simulated cluster. All times are virtual. */
+class QueryTreeTrafficTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(Long.getLong("tidemark.seed", 1));
+
+    @Test
+    void aRootHearsOnlyItsOwnReadersWhileMergersRelayTheOthers() {
+        checkSubscriptions(partition -> partition * BROKER_COUNT / PARTITION_COUNT);
+
+        SimulatedBroker lost = cluster.listBrokers().get(3);
+        cluster.network.killProcess(lost);
+        cluster.clock.advanceTime(300);
+        checkSubscriptions(partition -> partition / 20 == 3 ? 4 : partition / 20);
+
+        cluster.restartProcess(lost);
+        cluster.clock.advanceTime(1_000);
+        checkSubscriptions(partition -> partition * BROKER_COUNT / PARTITION_COUNT);
+    }
+
+    @Test
+    void aPartitionWithoutReplicasMovesNoRange() {
+        cluster.listReaders().subList(49, 51).forEach(reader -> reader.setPaused(true));
+        cluster.clock.advanceTime(500);
+        SimulatedReader neighbour = cluster.listReaders().get(45);
+        neighbour.sentMessageCounts.clear();
+
+        cluster.clock.advanceTime(500);
+
+        assertThat(neighbour.sentMessageCounts.elementSet()).containsExactly("broker-2");
+    }
+
+    private void checkSubscriptions(IntUnaryOperator mergerIndexByPartition) {
+        cluster.listReaders().forEach(reader -> reader.sentMessageCounts.clear());
+        cluster.clock.advanceTime(500);
+        for (SimulatedReader reader : cluster.listReaders()) {
+            assertThat(reader.sentMessageCounts.elementSet())
+                    .as(reader.name)
+                    .hasSameElementsAs(Lists.transform(
+                            reader.assignment.getPartitionsList(),
+                            partition -> "broker-" + mergerIndexByPartition.applyAsInt(partition)));
+        }
+        long nowTs = TimeUnit.NANOSECONDS.toMicros(cluster.clock.readNanos());
+        assertThat(cluster.listBrokers()).allMatch(root -> root.isKilled() || nowTs - root.selectSnapshot() < 100_000);
+    }
+
+    @Test
+    void anIdleTreeSendsBothLanesAtOnce() {
+        SimulatedBroker root = cluster.listBrokers().getFirst();
+        for (int i = 0; i < 20; i++) {
+            root.startRead(Lane.VECTOR);
+            root.startRead(Lane.KEYWORD);
+            cluster.clock.advanceTime(60);
+        }
+
+        // The keyword read has 10 hops of at most 0.5 ms, unless a message is delayed. A merger's window would add 10
+        // ms.
+        double fastestPairMs = Lists.partition(root.latenciesMs, 2).stream()
+                .mapToDouble(Collections::max)
+                .min()
+                .orElseThrow();
+        assertThat(fastestPairMs).isLessThan(5.2);
+    }
+
+    @Test
+    void batchesGrowWithTheLoad() {
+        assertThat(measureQueriesPerMessage(20, 1_000)).isLessThan(1.2);
+        assertThat(measureQueriesPerMessage(25_000, 100)).isGreaterThan(20);
+    }
+
+    private double measureQueriesPerMessage(int readsPerSecond, int durationMs) {
+        cluster.listReaders().forEach(reader -> reader.wideQueriesPerMessage = new LongSummaryStatistics());
+        cluster.runLoad(readsPerSecond, durationMs);
+        cluster.drainAndCheckIdle();
+        LongSummaryStatistics sizes = new LongSummaryStatistics();
+        cluster.listReaders().forEach(reader -> sizes.combine(reader.wideQueriesPerMessage));
+        return sizes.getAverage();
+    }
+
+    @Test
+    void aLostReadersLoadSpreadsOverManyReaders() {
+        List<SimulatedReader> vectorReaders = cluster.listReaders().subList(PARTITION_COUNT, 2 * PARTITION_COUNT);
+        cluster.network.killProcess(vectorReaders.get(110));
+        cluster.clock.advanceTime(400);
+
+        cluster.runLoad(400, 5_000);
+
+        LongSummaryStatistics loads = vectorReaders.stream()
+                .mapToLong(reader -> reader.partitionSearchCount)
+                .summaryStatistics();
+        // With equal shares, both neighbours would have 1.5 times the mean.
+        assertThat((double) loads.getMax() / loads.getAverage()).isLessThan(1.2);
+    }
+}

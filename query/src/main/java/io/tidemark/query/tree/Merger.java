@@ -80,6 +80,11 @@ final class Merger implements BatchTarget {
         addTasks(tasks);
     }
 
+    @Override
+    public String toString() {
+        return "the local merger";
+    }
+
     private void addTasks(List<MergeTask> tasks) {
         if (!tasks.isEmpty()) {
             window.addItems(

@@ -30,6 +30,7 @@ import java.util.function.Predicate;
  * query has results that cover its partitions exactly once. Its events run one at a time, on the threads that report them.
  */
 final class Scatter {
+    private static final String FAILURE_PREFIX = "Cannot read ";
     private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(5).toNanos();
     private static final int MAX_BACKOFF_DOUBLINGS = 6;
     private static final long REVIEW_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
@@ -356,11 +357,16 @@ final class Scatter {
     }
 
     private TidemarkException describeFailure(Attempt attempt, int query) {
+        String cause = attempt.getFailure(query).getMessage();
+        if (cause.startsWith(FAILURE_PREFIX)) {
+            // A merger has already named the partition and the reader.
+            return new TidemarkException(attempt.getFailureCode(query), cause);
+        }
         BatchScope scope = batch.scope().withPartitions(attempt.route.partitions());
         return new TidemarkException(
                 attempt.getFailureCode(query),
-                "Cannot read " + diagnosis.findWeakestPartition(scope, scheduler.readNanos()) + " at snapshot "
+                FAILURE_PREFIX + diagnosis.findWeakestPartition(scope, scheduler.readNanos()) + " at snapshot "
                         + scope.snapshotTs() + ": " + attempt.route.target() + " reported: "
-                        + attempt.getFailure(query).getMessage());
+                        + cause);
     }
 }

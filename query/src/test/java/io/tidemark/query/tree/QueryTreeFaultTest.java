@@ -3,6 +3,8 @@ package io.tidemark.query.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.proto.Lane;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -44,6 +46,26 @@ class QueryTreeFaultTest {
         for (SimulatedBroker root : roots) {
             assertThat(root.failures).isEmpty();
             assertThat(root.latenciesMs).isNotEmpty().allMatch(latencyMs -> latencyMs < 150);
+        }
+    }
+
+    @Test
+    void aRefusalOfBothReplicasReachesEveryRootUnchanged() {
+        SimulatedCluster cluster = new SimulatedCluster(SEED);
+        for (SimulatedReader reader : cluster.listReaders().subList(249, 251)) {
+            reader.refusalCode = ErrorCode.OVERLOADED;
+            reader.refusalPercent = 100;
+        }
+
+        cluster.listBrokers().forEach(root -> root.startRead(Lane.VECTOR));
+        cluster.clock.advanceTime(100);
+
+        for (SimulatedBroker root : cluster.listBrokers()) {
+            assertThat(root.failures)
+                    .singleElement()
+                    .asString()
+                    .matches(
+                            "WIDE: Cannot read partition [^:]*: reader vector-reader-(49|50) reported: Injected refusal");
         }
     }
 

@@ -1,6 +1,6 @@
 /**
- * Calls to the operating system: thread scheduling, CPU accounting, disk space and file output. Types are thread-safe unless they say
- * otherwise.
+ * Calls to the operating system: thread scheduling, CPU accounting, disk space, file output and child processes. Types are
+ * thread-safe unless they say otherwise.
  */
 @NullMarked
 package io.tidemark.platform;

@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks.cluster;
 
 import io.tidemark.client.Json;
+import io.tidemark.platform.ChildProcesses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -10,10 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -35,6 +38,8 @@ public final class ManagedCluster implements AutoCloseable {
     private final List<Process> processes = new ArrayList<>();
     private final Map<String, ClusterNode> nodes = new LinkedHashMap<>();
     private final List<URI> brokers = new ArrayList<>();
+    /** Unlike a pid, a handle never refers to a later process. */
+    private final Map<String, ProcessHandle> handlesByName = new HashMap<>();
 
     private ManagedCluster(Path directory, List<String> commandPrefix) {
         this.directory = directory.toAbsolutePath();
@@ -75,7 +80,7 @@ public final class ManagedCluster implements AutoCloseable {
         Descriptor descriptor = Json.MAPPER.readValue(getDescriptorFile(), Descriptor.class);
         synchronized (this) {
             brokers.addAll(descriptor.brokers());
-            descriptor.nodes().forEach(node -> nodes.put(node.name(), node));
+            descriptor.nodes().forEach(this::registerNode);
         }
     }
 
@@ -119,12 +124,21 @@ public final class ManagedCluster implements AutoCloseable {
     }
 
     public boolean isAlive(String name) {
-        return ProcessHandle.of(getNode(name).pid()).isPresent();
+        return findRunningProcess(name).isPresent();
+    }
+
+    private synchronized Optional<ProcessHandle> findRunningProcess(String name) {
+        return Optional.ofNullable(handlesByName.get(getNode(name).name())).filter(ProcessHandle::isAlive);
+    }
+
+    private synchronized void registerNode(ClusterNode node) {
+        nodes.put(node.name(), node);
+        ProcessHandle.of(node.pid()).ifPresent(handle -> handlesByName.put(node.name(), handle));
     }
 
     /** Sends SIGKILL and waits for the process to end. */
     public void killNode(String name) {
-        ProcessHandle.of(getNode(name).pid()).ifPresent(ProcessHandle::destroyForcibly);
+        findRunningProcess(name).ifPresent(ProcessHandle::destroyForcibly);
         waitUntil("the exit of " + name, EXIT_TIMEOUT, () -> !isAlive(name));
     }
 
@@ -184,7 +198,7 @@ public final class ManagedCluster implements AutoCloseable {
     }
 
     private synchronized void startNode(String name, List<String> roles, List<String> command, String dataDirectory) {
-        nodes.put(name, new ClusterNode(name, roles, startProcess(name, command).pid(), command, dataDirectory));
+        registerNode(new ClusterNode(name, roles, startProcess(name, command).pid(), command, dataDirectory));
         Json.MAPPER.writeValue(getDescriptorFile(), new Descriptor(brokers, listNodes()));
     }
 
@@ -222,10 +236,7 @@ public final class ManagedCluster implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        for (Process process : processes) {
-            process.descendants().forEach(ProcessHandle::destroyForcibly);
-            process.destroyForcibly().onExit().join();
-        }
+        ChildProcesses.killProcesses(processes);
         processes.clear();
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.cli.cluster;
 import io.tidemark.cli.node.DataDirectory;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.node.Settings;
+import io.tidemark.platform.ChildProcesses;
 import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
 import java.net.URI;
@@ -26,7 +27,6 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(15);
-    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
     /**
@@ -209,17 +209,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Nodes are crash-only, and SIGKILL also ends a paused one. */
     private synchronized void killNodes() {
         isClosed = true;
-        processes.forEach(Process::destroyForcibly);
-        try {
-            for (Process process : processes) {
-                // For a node that exited earlier, onExit() would wait for whichever process has its pid now.
-                if (!process.waitFor(EXIT_TIMEOUT)) {
-                    System.err.println("warning: process " + process.pid() + " has not exited after SIGKILL");
-                }
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
+        ChildProcesses.killProcesses(processes);
     }
 
     @Override

@@ -70,6 +70,10 @@ final class Recorder implements AutoCloseable {
             if (PERMANENT_ERRORS.contains(exchange.getOutcome())) {
                 throw new IllegalStateException("The cluster refused a request: " + exchange.error());
             }
+            if (exchange.getOutcome().endsWith("_expired")) {
+                throw new IllegalStateException("Data expired before it was verified; raise the cluster's log_retention"
+                        + " and snapshot_retention above the longest outage: " + exchange.error());
+            }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("The cluster did not recover within " + RECOVERY_TIMEOUT.toMinutes()
                         + " minutes: " + exchange.error());

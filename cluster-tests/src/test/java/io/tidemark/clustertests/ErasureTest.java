@@ -15,11 +15,14 @@ import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -116,6 +119,14 @@ class ErasureTest {
                 .untilAsserted(() ->
                         assertThat(deleted.findFiles(directory).toString()).contains(locations));
 
+        Map<Path, byte[]> storeCopy = new HashMap<>();
+        Path store = directory.resolve("objects");
+        await().atMost(TIMEOUT).ignoreException(NoSuchFileException.class).until(() -> {
+            for (String key : deleted.findFiles(store)) {
+                storeCopy.put(store.resolve(key), Files.readAllBytes(store.resolve(key)));
+            }
+            return !storeCopy.isEmpty();
+        });
         deleteMarker(deleted);
         commitWrite("tickets", WriteRequest.ofUpserts(List.of(new Document("replaced", "ticket").withVersion(2L))));
         ErasureMarker ignored = new ErasureMarker("ignored");
@@ -125,9 +136,13 @@ class ErasureTest {
                 WriteRequest.ofUpserts(List.of(ignored.createDocument().withVersion(1L))));
         purgeAndCheck("tickets", deleted, replaced, ignored);
 
+        // The indexer that wrote and deleted these objects is still running.
+        for (Map.Entry<Path, byte[]> object : storeCopy.entrySet()) {
+            Files.write(object.getKey(), object.getValue());
+        }
         client.deleteCollection("tenant");
         assertThat(dropped.findFiles(directory)).isNotEmpty();
-        purgeAndCheck("tenant", dropped);
+        purgeAndCheck("tenant", dropped, deleted);
         assertThat(live.findFiles(directory)).isNotEmpty();
         assertThat(client.getCollection("tickets").documentCount()).isEqualTo(10_002);
     }

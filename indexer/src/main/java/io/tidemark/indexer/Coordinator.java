@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -109,9 +110,10 @@ final class Coordinator {
         this.maxBufferBytes = maxBufferBytes;
         this.backlogMicros =
                 TimeUnit.MICROSECONDS.convert(config.settings().flushInterval().plus(BACKLOG_LAG));
-        this.committer =
-                new EditCommitter(nodeName, controller, loop, this::finishTask, garbageCollector::requestOrphanScan);
-        this.erasureTracker = new IndexerErasureTracker(view, garbageCollector::requestOrphanScan);
+        this.committer = new EditCommitter(
+                nodeName, controller, loop, this::finishTask, () -> garbageCollector.requestOrphanScan(_ -> false));
+        this.erasureTracker =
+                new IndexerErasureTracker(view, this::selectStartedTaskKeys, garbageCollector::requestOrphanScan);
         controller.addReportContributor(erasureTracker::fillReport);
         this.schedule =
                 new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());
@@ -349,6 +351,13 @@ final class Coordinator {
 
     private String createSegmentName(int partition) {
         return ObjectKeys.createSegmentName(committer.getAttemptId(), partition, segmentSequence++);
+    }
+
+    /** Selects the output keys of the tasks that the current attempt has started so far. */
+    private Predicate<String> selectStartedTaskKeys() {
+        long attemptId = committer.getAttemptId();
+        long endSequence = segmentSequence;
+        return key -> ObjectKeys.isBeforeSequence(key, attemptId, endSequence);
     }
 
     private ManifestEdit.Builder createEdit(int partition, List<SegmentInfo> removedSegments) {

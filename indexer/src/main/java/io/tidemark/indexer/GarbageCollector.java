@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.Assignments;
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
@@ -22,6 +23,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +48,10 @@ final class GarbageCollector {
     private final StepLoop loop;
     private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
     private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
-    private final List<CompletableFuture<Void>> requestedScans = new ArrayList<>();
+    private final List<ScanRequest> requestedScans = new ArrayList<>();
     private long nextOrphanScanNanos = System.nanoTime();
+
+    private record ScanRequest(Predicate<String> isTaskFinished, CompletableFuture<Void> completion) {}
 
     GarbageCollector(NodeConfig config, ControllerClient controller, ObjectStore store, StoreInventory inventory) {
         this.nodeName = config.name();
@@ -67,12 +73,17 @@ final class GarbageCollector {
         discardedKeys.addAll(keys);
     }
 
-    /** The result completes once a later pass has deleted all discarded objects and orphans, on any indexer. */
+    /**
+     * The result completes once a later pass has deleted all discarded objects and orphans, on any indexer.
+     *
+     * @param isTaskFinished selects keys that no edit can add to a manifest any more, although their attempt is active.
+     *     A restored copy of the store, or a late repair from a cache, recreates such objects after their deletion.
+     */
     @CanIgnoreReturnValue
-    CompletableFuture<Void> requestOrphanScan() {
-        CompletableFuture<Void> scan = new CompletableFuture<>();
+    CompletableFuture<Void> requestOrphanScan(Predicate<String> isTaskFinished) {
+        ScanRequest scan = new ScanRequest(isTaskFinished, new CompletableFuture<>());
         loop.execute(() -> requestedScans.add(scan));
-        return scan;
+        return scan.completion();
     }
 
     private void collectGarbage() {
@@ -89,7 +100,7 @@ final class GarbageCollector {
         boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue, this::deleteOrphans);
         steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
         if (areDiscardedDeleted && areOrphansDeleted) {
-            requestedScans.forEach(scan -> scan.complete(null));
+            requestedScans.forEach(scan -> scan.completion().complete(null));
             requestedScans.clear();
         }
     }
@@ -109,16 +120,32 @@ final class GarbageCollector {
     }
 
     private void deleteOrphans() throws IOException {
-        inventory.ensureChecked();
-        List<String> storedKeys = store.listKeys(ObjectKeys.PREFIX);
+        List<String> storedKeys = new ArrayList<>(store.listKeys(ObjectKeys.PREFIX));
+        // In a store that was just restored, an unreferenced object can be the only source for a repair.
+        inventory.reportMissingObjects();
+        // The view includes the edits of all finished tasks, which the state of the replying controller may lack.
+        storedKeys.removeAll(listManifestKeys());
         deleteObjects(
-                selectOrphans(storedKeys, awaitResult(controller.getGarbage(true))),
+                selectOrphans(
+                        storedKeys,
+                        awaitResult(controller.getGarbage(true)),
+                        key -> requestedScans.stream()
+                                .anyMatch(scan -> scan.isTaskFinished().test(key))),
                 keys -> LOG.info("Deleted {} orphan objects", keys.size()));
+    }
+
+    private Set<String> listManifestKeys() {
+        ClusterView view = controller.getView();
+        return IntStream.range(0, view.getPartitionCount())
+                .mapToObj(view::getManifest)
+                .flatMap(manifest -> ObjectKeys.listKeys(manifest.getSegmentsList()).stream())
+                .collect(Collectors.toSet());
     }
 
     private void abortOrphanUploads() throws IOException {
         Garbage references = awaitResult(controller.getGarbage(true));
-        store.abortUploads(key -> !selectOrphans(List.of(key), references).isEmpty());
+        store.abortUploads(
+                key -> !selectOrphans(List.of(key), references, _ -> false).isEmpty());
     }
 
     /** A key that cannot be deleted fails the call, but only after all others are deleted and passed on. */
@@ -142,14 +169,14 @@ final class GarbageCollector {
     }
 
     /** Safe on any committed state, however old: an attempt that was aborted in it can never add a reference. */
-    static List<String> selectOrphans(List<String> keys, Garbage garbage) {
+    static List<String> selectOrphans(List<String> keys, Garbage garbage, Predicate<String> isTaskFinished) {
         Set<Long> activeAttemptIds = Set.copyOf(garbage.getActiveAttemptIdsList());
         Set<String> referencedSegments = Set.copyOf(garbage.getReferencedSegmentsList());
         return keys.stream()
                 .filter(key -> {
                     long attemptId = ObjectKeys.parseAttemptId(key).orElse(Long.MAX_VALUE);
                     return attemptId < garbage.getNextAttemptId()
-                            && !activeAttemptIds.contains(attemptId)
+                            && (!activeAttemptIds.contains(attemptId) || isTaskFinished.test(key))
                             && !referencedSegments.contains(ObjectKeys.getSegmentName(key));
                 })
                 .toList();

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,17 +20,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexerErasureTracker {
     private final ClusterView view;
-    private final Supplier<CompletableFuture<?>> orphanScanner;
+    private final Supplier<Predicate<String>> startedTaskKeys;
+    private final Function<Predicate<String>, CompletableFuture<?>> orphanScanner;
     private final Set<Task> unfinishedTasks = new HashSet<>();
     private final Set<Task> awaitedTasks = new HashSet<>();
+    /** The output keys of the tasks that had started at {@link #checkedTs}. */
+    private Predicate<String> checkedTaskKeys = _ -> false;
+
     private @Nullable CompletableFuture<?> orphanScan;
     /** The cut that is being checked, if it is above {@link #cleanedTs}. */
     private long checkedTs;
 
     private volatile long cleanedTs;
 
-    IndexerErasureTracker(ClusterView view, Supplier<CompletableFuture<?>> orphanScanner) {
+    IndexerErasureTracker(
+            ClusterView view,
+            Supplier<Predicate<String>> startedTaskKeys,
+            Function<Predicate<String>, CompletableFuture<?>> orphanScanner) {
         this.view = view;
+        this.startedTaskKeys = startedTaskKeys;
         this.orphanScanner = orphanScanner;
     }
 
@@ -49,10 +59,11 @@ final class IndexerErasureTracker {
                 return;
             }
             checkedTs = latestTs;
+            checkedTaskKeys = startedTaskKeys.get();
             awaitedTasks.addAll(unfinishedTasks);
         }
         if (orphanScan == null && awaitedTasks.isEmpty() && cacheCleaner.getAsBoolean()) {
-            orphanScan = orphanScanner.get();
+            orphanScan = orphanScanner.apply(checkedTaskKeys);
         }
         if (orphanScan != null && orphanScan.state() == Future.State.SUCCESS) {
             orphanScan = null;

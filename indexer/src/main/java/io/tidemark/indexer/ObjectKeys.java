@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 public final class ObjectKeys {
     static final String PREFIX = "a";
 
-    private static final Pattern KEY = Pattern.compile(PREFIX + "([0-9]{1,18})-p[0-9]+-[0-9]+(-history)?\\.[^.]+");
+    private static final Pattern KEY =
+            Pattern.compile(PREFIX + "([0-9]{1,18})-p[0-9]+-([0-9]{1,18})(-history)?\\.[^.]+");
 
     private ObjectKeys() {}
 
@@ -23,6 +24,14 @@ public final class ObjectKeys {
     public static OptionalLong parseAttemptId(String key) {
         Matcher matcher = KEY.matcher(key);
         return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+    }
+
+    /** Returns true if {@code key} is of that attempt, and has a sequence number below {@code endSequence}. */
+    static boolean isBeforeSequence(String key, long attemptId, long endSequence) {
+        Matcher matcher = KEY.matcher(key);
+        return matcher.matches()
+                && Long.parseLong(matcher.group(1)) == attemptId
+                && Long.parseLong(matcher.group(2)) < endSequence;
     }
 
     static String getSegmentName(String key) {

@@ -76,7 +76,7 @@ final class StoreInventory {
         nextListingNanos = System.nanoTime() + delay.toNanos();
     }
 
-    private synchronized void reportMissingObjects() throws IOException {
+    synchronized void reportMissingObjects() throws IOException {
         // In this order: the objects of a manifest were uploaded before it was committed.
         List<PartitionManifest> manifests = IntStream.range(0, view.getPartitionCount())
                 .mapToObj(view::getManifest)

@@ -29,7 +29,7 @@ class IndexerPolicyTest {
                 "a2-p0-2.rows",
                 "a3-p0-0.rows",
                 "a1-notes.txt");
-        assertThat(GarbageCollector.selectOrphans(keys, garbage))
+        assertThat(GarbageCollector.selectOrphans(keys, garbage, _ -> false))
                 .containsExactly("a1-p0-1-history.rows", "a1-p0-10.rows");
     }
 

@@ -37,6 +37,10 @@ public final class DataDirectory implements AutoCloseable {
         return new DataDirectory(channel);
     }
 
+    static boolean isLockFile(Path path) {
+        return path.getFileName().toString().startsWith(LOCK_PREFIX);
+    }
+
     @Override
     public void close() throws IOException {
         lockChannel.close();

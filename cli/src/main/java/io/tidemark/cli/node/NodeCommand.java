@@ -180,6 +180,7 @@ public final class NodeCommand implements Callable<Integer> {
         ControllerClient controller = RemoteControllerClient.connect(context);
         controller.addReportContributor(raftHost::addReports);
         handshake.confirmCluster(controller.getView());
+        UnusedCaches.deleteCaches(context.getConfig().dataDirectory(), roles);
         StoreOwnership storeOwnership = new StoreOwnership(context.getConfig(), controller);
         diskMonitor.startMonitoring(controller);
         if (roles.contains(Role.LOG)) {

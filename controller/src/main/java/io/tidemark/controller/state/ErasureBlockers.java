@@ -7,6 +7,7 @@ import io.tidemark.api.proto.ErasureStatus.Blocker.Kind;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.Topology;
 import io.tidemark.controller.proto.Erasure;
@@ -50,6 +51,9 @@ record ErasureBlockers(
                 blockers.add(createSegmentsBlocker(erasure));
             } else {
                 addReplacedFiles(erasure, blockers);
+            }
+            if (!blockers.isEmpty()) {
+                addDamagedPartitions(blockers);
             }
         }
         if (erasure.getIsPurge()) {
@@ -101,6 +105,21 @@ record ErasureBlockers(
                 Kind.SEGMENTS,
                 "",
                 "The indexers have not rewritten the segments of partitions " + Arrays.toString(partitions));
+    }
+
+    /** Damage in any partition can delay every step: it holds the log, the inputs of merges and the partition's rewrite. */
+    private void addDamagedPartitions(List<Blocker> blockers) {
+        List<Integer> partitions = manifests.listManifests().stream()
+                .filter(manifest -> manifest.getDamageCount() > 0)
+                .map(PartitionManifest::getPartition)
+                .toList();
+        if (!partitions.isEmpty()) {
+            blockers.addFirst(createBlocker(
+                    Kind.DAMAGE,
+                    "",
+                    "Partitions " + partitions + " have damaged segments, for whose repair old files are kept;"
+                            + " if `tidemark accept-loss` lists them, restore their objects or accept the loss"));
+        }
     }
 
     private void addReplacedFiles(Erasure erasure, List<Blocker> blockers) {

@@ -9,6 +9,7 @@ import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.ConfirmDeletion;
+import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.LogShard;
@@ -17,6 +18,7 @@ import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.Pin;
+import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.ControllerFixtures;
@@ -107,6 +109,24 @@ class ErasuresTest {
         isReaderAlive = true;
         assertThat(listBlockers(purgeTs)).isEmpty();
         assertThatThrownBy(() -> listBlockers(purgeTs + 1)).hasMessageContaining("is not that of a pending purge");
+    }
+
+    @Test
+    void purgeNamesDamageThatHoldsTheLogFromAnotherPartition() {
+        appendLogEntry(100);
+        flushPartitions(createSegment("a1-damaged"));
+        executeCommand(Command.newBuilder()
+                .setReportDamage(ReportDamage.newBuilder()
+                        .addDamagedObjects(DamagedObject.newBuilder().setKey("a1-damaged.rows")))
+                .build());
+        long purgeTs = startPurge("second").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        reader.putCleanedTs("keyword-reader", state.getLatestTs());
+        assertThat(listBlockers(purgeTs)).containsExactly("DAMAGE ", "NODE log");
+
+        logNode.putErasedLogIndexes(0, lastLogIndex);
+        assertThat(listBlockers(purgeTs)).isEmpty();
     }
 
     @Test

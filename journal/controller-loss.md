@@ -18,6 +18,19 @@ Only the last one was built.
 The indexer that collects garbage writes the backup, because it can keep the objects that the newest backup names. Blocking all
 deletion after a failed backup was the first plan, but a full store would then never be collected.
 
+## Controllers restored from a backup
+
+Restoring all three disks from a backup emptied an intact store within 30 s, with the indexer restarted or left running. The cluster id
+matched, the old state took every later segment for an orphan, and merges had deleted the earlier ones.
+
+| Option | Finding |
+|---|---|
+| Detect it in the Raft recovery guard | The members agree with each other, so only the store and surviving nodes know better. |
+| Compare timestamps | The restored controllers' clock soon passes any stored timestamp. |
+| **Compare manifests** | `flushed_ts` advances only through an indexer's edit. An indexer exits if the catalog backup is ahead of a fresh view, and a running node's view refuses an older manifest. |
+
+A running indexer still gets replies while the restored clock is behind its view, so the orphan scan also keeps what that view names.
+
 ## Measured
 
 Default settings, four partitions, a busy machine, one run: 100,000 documents, then 2,272 requests of six operations over 80 s, with 21 merges. All nodes

@@ -56,8 +56,6 @@ public final class ReplaceMemberCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         oldAddress = NodeAddresses.normalizeAddress("--old", oldAddress);
         newAddress = NodeAddresses.normalizeAddress("--new", newAddress);
-        oldAddress = NodeAddresses.normalizeAddress("--old", oldAddress);
-        newAddress = NodeAddresses.normalizeAddress("--new", newAddress);
         try (TidemarkClient client = brokers.createInteractiveClient()) {
             waitUntilReplaced(client);
         }

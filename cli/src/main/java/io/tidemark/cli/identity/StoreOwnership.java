@@ -6,7 +6,9 @@ import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.ManifestOrder;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ObjectStoreBinding;
@@ -14,6 +16,7 @@ import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.indexer.CatalogBackups;
 import io.tidemark.indexer.ObjectKeys;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
@@ -110,7 +113,30 @@ public final class StoreOwnership {
     public ObjectStore openForWriting() throws IOException, InterruptedException {
         ObjectStore store = openStore();
         repeatAttempt(() -> tryMarkStore(store));
+        repeatAttempt(() -> {
+            checkNotRolledBack(store);
+            return true;
+        });
         return new MarkedObjectStore(store, verifiedMarker, config);
+    }
+
+    /** To controllers on old copies of their disks, every later segment is an orphan, and merges have deleted the earlier ones. */
+    private void checkNotRolledBack(ObjectStore store) throws IOException, ExecutionException, InterruptedException {
+        CatalogBackup backup = CatalogBackups.readNewest(store, _ -> {});
+        if (backup == null) {
+            return;
+        }
+        // In this order, the view includes everything that another indexer had seen when it wrote the backup.
+        controller.requestFreshCut().get();
+        ClusterView view = controller.getView();
+        if (backup.getManifestsCount() != view.getPartitionCount()
+                || backup.getManifestsList().stream()
+                        .anyMatch(stored -> ManifestOrder.isNewer(stored, view.getManifest(stored.getPartition())))) {
+            throw new IdentityException("--object-store " + config.objectStore()
+                    + " has newer manifests than the controllers of cluster " + clusterId
+                    + ", which therefore run on old copies of their disks. Stop the cluster, and give them their current"
+                    + " disks. If those are lost, see \"All controllers are lost\" in docs/operations.md");
+        }
     }
 
     /**
@@ -181,6 +207,7 @@ public final class StoreOwnership {
     private boolean tryMarkStore(ObjectStore store) throws IOException, ExecutionException, InterruptedException {
         ObjectStoreBinding binding = controller.getStatus().get().getObjectStore();
         if (isMarked(store, binding)) {
+            checkSoleOwner(store);
             verifiedMarker.complete(new StoreMarker(clusterId, binding.getId()));
             return true;
         }
@@ -208,6 +235,18 @@ public final class StoreOwnership {
         }
         store.deleteObjects(List.of(marker.getKey()));
         return false;
+    }
+
+    /** A backup that was copied into another cluster's store brings its marker along. */
+    private void checkSoleOwner(ObjectStore store) throws IOException {
+        for (StoreMarker marker : StoreMarker.listMarkers(store)) {
+            if (!marker.clusterId().equals(clusterId)) {
+                throw new IdentityException("--object-store " + config.objectStore() + " has objects of this cluster, "
+                        + clusterId + ", and of cluster " + marker.clusterId()
+                        + ". Give each cluster its own directory or prefix. If the other cluster does not use this one,"
+                        + " delete " + marker.getKey() + " and the objects catalog-* from it");
+            }
+        }
     }
 
     private ObjectStoreBinding bindStore(StoreMarker marker) throws ExecutionException, InterruptedException {

@@ -125,6 +125,16 @@ class StoreOwnershipTest {
     }
 
     @Test
+    void aCopyInsideTheStoreOfAnotherClusterIsRefused() throws Exception {
+        Path foreignStore = directory.resolve("foreign-store");
+        openForWriting(own, store);
+        openForWriting(startCluster("foreign"), foreignStore);
+        Files.copy(findMarker(), foreignStore.resolve(findMarker().getFileName()));
+
+        assertThatThrownBy(() -> openForWriting(own, foreignStore)).hasMessageContaining("and of cluster");
+    }
+
+    @Test
     void aNestedStoreIsSeparate() throws Exception {
         ControllerClient nested = startCluster("nested");
         openForWriting(nested, store.resolve("archive"));

@@ -2,6 +2,7 @@ package io.tidemark.controller.client;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ManifestOrder;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
@@ -56,9 +57,11 @@ final class LocalView implements ClusterView {
         }
         if (update.hasGenesis()
                 ? !update.getGenesis().equals(genesis)
+                        || update.getManifestsList().stream().anyMatch(this::isRolledBack)
                 : update.getCut().getPreviousTs() != latestCut.getTs()) {
             throw new IllegalStateException("Cut " + update.getCut().getTs() + " does not continue the view at "
-                    + latestCut.getTs() + "; if the controllers now host another cluster, restart this node");
+                    + latestCut.getTs() + ", so the controllers run on old copies of their disks; see"
+                    + " \"All controllers are lost\" in docs/operations.md");
         }
         gcHorizonTs = update.getGcHorizonTs();
         logTruncatedTs = update.getLogTruncatedTs();
@@ -77,6 +80,12 @@ final class LocalView implements ClusterView {
         }
         latestCut = update.getCut();
         return true;
+    }
+
+    /** A node that adopted an older manifest would delete the segments of the newer one. */
+    private boolean isRolledBack(PartitionManifest received) {
+        PartitionManifest known = manifests.get(received.getPartition());
+        return known != null && ManifestOrder.isNewer(known, received);
     }
 
     private void updateManifest(PartitionManifest difference) {

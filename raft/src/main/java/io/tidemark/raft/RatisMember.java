@@ -239,6 +239,8 @@ final class RatisMember implements AutoCloseable {
     RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException {
         checkRecipient(request.getServerRequest());
         transport.checkVote(request);
+        // A candidate that wins the pre-vote but cannot store its term never starts another election.
+        DiskLimits.claimSpace(directory, 0);
         RequestVoteReplyProto reply = server.requestVote(request);
         if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
             storageSync.syncDirectory();

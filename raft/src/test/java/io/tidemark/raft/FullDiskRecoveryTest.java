@@ -5,11 +5,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.ReserveFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FullDiskRecoveryTest {
+    @Test
+    void electionWaitsForDiskSpace(@TempDir Path directory) throws Exception {
+        AtomicLong freeBytes = new AtomicLong(1L << 30);
+        DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 30, 64 << 20);
+        DiskLimits.registerDirectory(directory, disk, new ReserveFile(directory.resolve("reserve"), disk));
+        try (RaftGroupFixture group = new RaftGroupFixture(directory)) {
+            group.appendValue("first");
+            for (int index = 0; index < 3; index++) {
+                group.waitForValues(index, "first");
+            }
+            freeBytes.set(0);
+            group.stopNode(Math.max(0, group.findLeader()));
+            Awaitility.await().during(Duration.ofSeconds(2)).until(() -> group.findLeader() < 0);
+
+            freeBytes.set(1L << 30);
+            group.appendValue("second");
+            assertThat(group.failures).isEmpty();
+        }
+    }
+
     @Test
     void memberRestartsAfterAFailedLogWriteOnAFullDisk(@TempDir Path directory) throws Exception {
         try (RaftGroupFixture group = new RaftGroupFixture(directory)) {
@@ -18,17 +43,20 @@ class FullDiskRecoveryTest {
             group.waitForValues(follower, "first");
 
             Path followerDirectory = group.getDirectory(follower);
-            // Only reserved space is left, and the creation of the next log segment fails.
+            // Only reserved space is left, and closing the open log segment fails.
             DiskSpace disk = new DiskSpace(() -> 1L << 30, 1L << 40, 1L << 33);
             DiskLimits.registerDirectory(
                     followerDirectory, disk, new ReserveFile(followerDirectory.resolve("reserve"), disk));
-            group.deleteDisk(follower);
+            try (Stream<Path> files = Files.walk(followerDirectory)) {
+                Files.delete(files.filter(file -> file.toString().contains("log_inprogress_"))
+                        .findAny()
+                        .orElseThrow());
+            }
             String largeValue = "x".repeat(8 << 20);
             group.appendValue(largeValue);
             group.appendValue("last");
 
             group.waitForValues(follower, "first", largeValue, "last");
-            assertThat(followerDirectory).isNotEmptyDirectory();
             assertThat(group.failures).isEmpty();
         }
     }

@@ -69,6 +69,32 @@ class QueryTreeFaultTest {
         }
     }
 
+    /** A hedge splits its attempt's partitions between two readers, so their answers overlap only in part. */
+    @Test
+    void answersThatRaceWithTheirHedgesCountOnce() {
+        SimulatedCluster cluster = new SimulatedCluster(SEED);
+        for (int step = 0; step < 10; step++) {
+            for (SimulatedReader reader : cluster.listReaders()) {
+                reader.extraDelayNanos = SimulatedClock.toNanos(cluster.clock.random.nextInt(8) == 0 ? cluster.clock.random.nextInt(250) : 0);
+            }
+            cluster.runLoad(READS_PER_SECOND, 50);
+        }
+
+        cluster.drainAndCheckIdle();
+        assertThat(cluster.listBrokers()).flatMap(root -> root.failures).isEmpty();
+    }
+
+    @Test
+    void noBatchStaysPendingForAProcessThatNeverAnswers() {
+        SimulatedCluster cluster = new SimulatedCluster(SEED);
+        cluster.chooseElement(cluster.listBrokers()).setPaused(true);
+        cluster.chooseElement(cluster.listReaders()).setPaused(true);
+
+        cluster.runLoad(READS_PER_SECOND, 200);
+
+        cluster.drainAndCheckIdle();
+    }
+
     @Test
     void aFaultOfOneReplicaFailsNoRead() {
         SimulatedCluster cluster = new SimulatedCluster(SEED);

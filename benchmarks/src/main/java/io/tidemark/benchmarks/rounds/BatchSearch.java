@@ -32,7 +32,9 @@ record BatchSearch(RoundExecutor readers, List<SearchRequest> queries, int probe
         List<KeywordRequest> requests =
                 queries.stream().map(BatchSearch::createKeywordRequest).toList();
         return switch (strategy) {
-            case PROBE -> searchAfterProbe(requests);
+            case PROBE ->
+                searchAfterProbe(mapQueries(i ->
+                        requests.get(i).toBuilder().setReturnsStatistics(true).build()));
             case STATISTICS -> searchAfterStatistics(requests);
             case CACHED -> searchWithCachedStatistics(requests);
             case VECTOR ->

@@ -48,9 +48,8 @@ public final class KeywordProbe {
         for (int term = 0; term < request.getTermsCount(); term++) {
             long frequency = term < sample.getDocumentFrequenciesCount() ? sample.getDocumentFrequencies(term) : 0;
             // The idf of a query's only term scales all scores alike, so its error cannot fail the proof.
-            double lowerBound = request.getTermsCount() == 1
-                    ? frequency
-                    : computeLowerBound(frequency, sample.getDocumentCount());
+            double lowerBound =
+                    request.getTermsCount() == 1 ? frequency : computeLowerBound(frequency, sample.getDocumentCount());
             estimate.addDocumentFrequencies((long) (lowerBound * partitionCount));
         }
         int rank = RankDepth.computeProbeRank(request.getHitCount(), partitionCount);

@@ -67,6 +67,18 @@ different snapshots of 0.3.0, so a report lists the sizes of its unsequenced ent
 4 KiB, because the controller keeps each retained cut in memory. A pin over the limit loses its changes; refusing writes instead would let
 a read key stop the cluster.
 
+## Files that return
+
+A purge reported success with deleted text on disk in three cases.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A backup copied into the store under a running indexer | Objects of an active attempt were never orphans. | The scan of an erasure includes the keys of that attempt's finished tasks. A new attempt for each erasure is simpler, but would abort running merges. |
+| A restore during a purge | The scan kept the restored inputs for the repair, and counted as complete. | It repeats until the store has no such input. |
+| Swapped disks of a reader, an indexer and a broker | Each role cleans only its own directory. | A starting node deletes the caches of other roles. Refusing to start would turn a harmless swap into an outage. |
+
+Ratis 3.3.1 deletes purged segments oldest first, according to its bytecode, so a process that crashes in a purge leaves no gap.
+
 ## Checks on real processes
 
 Retentions of 3 s, unless stated; each check searched all bytes under the cluster's directory.

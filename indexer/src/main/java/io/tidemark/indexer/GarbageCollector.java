@@ -50,6 +50,8 @@ final class GarbageCollector {
     private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
     private final List<ScanRequest> requestedScans = new ArrayList<>();
     private long nextOrphanScanNanos = System.nanoTime();
+    /** Whether the latest scan found inputs of a damaged segment's merges. They can become orphans after its repair. */
+    private boolean hasRepairSources;
 
     private record ScanRequest(Predicate<String> isTaskFinished, CompletableFuture<Void> completion) {}
 
@@ -99,7 +101,7 @@ final class GarbageCollector {
         steps.runStep("released_objects", isResponsible, this::deleteReleasedObjects);
         boolean areOrphansDeleted = steps.runStep("orphan_objects", isScanDue, this::deleteOrphans);
         steps.runStep("unfinished_uploads", isScanDue, this::abortOrphanUploads);
-        if (areDiscardedDeleted && areOrphansDeleted) {
+        if (areDiscardedDeleted && areOrphansDeleted && !hasRepairSources) {
             requestedScans.forEach(scan -> scan.completion().complete(null));
             requestedScans.clear();
         }
@@ -125,10 +127,15 @@ final class GarbageCollector {
         inventory.reportMissingObjects();
         // The view includes the edits of all finished tasks, which the state of the replying controller may lack.
         storedKeys.removeAll(listManifestKeys());
+        Garbage garbage = awaitResult(controller.getGarbage(true));
+        Set<String> repairSourceKeys = garbage.getDamagedLineageList().stream()
+                .flatMap(merge -> ObjectKeys.listKeys(merge.getInputsList()).stream())
+                .collect(Collectors.toSet());
+        hasRepairSources = storedKeys.stream().anyMatch(repairSourceKeys::contains);
         deleteObjects(
                 selectOrphans(
                         storedKeys,
-                        awaitResult(controller.getGarbage(true)),
+                        garbage,
                         key -> requestedScans.stream()
                                 .anyMatch(scan -> scan.isTaskFinished().test(key))),
                 keys -> LOG.info("Deleted {} orphan objects", keys.size()));

@@ -19,6 +19,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.integrity.VerifiedStore;
+import io.tidemark.node.NodeConfig;
 import io.tidemark.node.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -136,14 +138,40 @@ class StoreRepairTest {
     }
 
     @Test
+    void anOrphanScanIsIncompleteWhileARepairKeepsRestoredObjects() throws Exception {
+        Map<Path, byte[]> copy = copyStore();
+        mergeSegment(listSegments().getFirst());
+        wipeIndexer();
+        restoreStore(copy);
+        NodeConfig config = cluster.createConfig("other-indexer", Role.INDEXER);
+        StoreInventory inventory =
+                new StoreInventory(config, controller, cluster.store, new VerifiedStore(cluster.store, controller));
+        GarbageCollector collector = new GarbageCollector(config, controller, cluster.store, inventory);
+        CompletableFuture<Void> scan = collector.requestOrphanScan(_ -> false);
+        collector.start();
+        try {
+            // Each pass begins with the discarded objects, so two complete passes precede the last deletion.
+            for (int pass = 0; pass < 3; pass++) {
+                Path discarded = Files.createFile(directory.resolve("store/discarded-" + pass));
+                collector.discardObjects(List.of("discarded-" + pass));
+                waitUntil(() -> Files.notExists(discarded));
+            }
+            assertThat(scan).isNotDone();
+
+            startIndexer();
+            verifyRepair();
+            waitUntil(scan::isDone);
+        } finally {
+            collector.close();
+        }
+    }
+
+    @Test
     void completesARestoredCopyWhoseSegmentsWereMergedAndLeftTheLog() throws Exception {
         Map<Path, byte[]> copy = copyStore();
         SegmentInfo copiedSegment = listSegments().getFirst();
         truncateLog();
-        while (listSegments().contains(copiedSegment)) {
-            cluster.writeRecords(300);
-            waitUntilMerged();
-        }
+        mergeSegment(copiedSegment);
         wipeIndexer();
         restoreStore(copy);
         // All of the copy is now garbage.
@@ -286,6 +314,13 @@ class StoreRepairTest {
         waitUntilMerged();
         assertThat(listSegments()).hasSize(2);
         return listSegments().getLast();
+    }
+
+    private void mergeSegment(SegmentInfo segment) throws Exception {
+        while (listSegments().contains(segment)) {
+            cluster.writeRecords(300);
+            waitUntilMerged();
+        }
     }
 
     private Map<Path, byte[]> copyStore() throws IOException {

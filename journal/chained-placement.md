@@ -52,3 +52,11 @@ Starting a successor and then draining a reader computes two chains: 111 downloa
 - **A chain spreads load only if routing shifts it along the ring.** Without that, each of two neighbours takes half of the lost reader's
   load. A random placement of 12 partitions a reader spreads it over about 12 peers with any routing.
 - While a run of 13 partitions is vacant, its replicas are on 10 or more hosts, and its range touches 13 readers instead of 5.
+
+## On real processes
+
+A local cluster with 16 partitions grew from 2 to 8 keyword readers, lost one and got a replacement, all under `verify`, with no violation.
+It had the same chain of 8 runs before the loss and after the replacement.
+
+In an earlier run, two controllers were paused for 5 s before the loss, and the replacement had no partition when the run ended. The likely
+cause, from reading the code: a paused member takes every reader's silence for a restart, which stops moves for 3 minutes if it then leads.

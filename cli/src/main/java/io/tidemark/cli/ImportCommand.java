@@ -113,7 +113,7 @@ public final class ImportCommand implements Callable<Integer> {
             names = "--quoting",
             paramLabel = "RULE",
             description =
-                    "Of CSV cells: rfc4180; none, if quotes are text; or checked (default), which refuses an ambiguous cell.")
+                    "Of CSV cells: rfc4180; none, if quotes are text; backslash, for escapes such as \\t; or checked (default), which refuses an ambiguous cell.")
     private Quoting quoting = Quoting.CHECKED;
 
     @Option(

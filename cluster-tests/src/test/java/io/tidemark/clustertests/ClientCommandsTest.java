@@ -316,6 +316,31 @@ class ClientCommandsTest {
     }
 
     @Test
+    void importReadsTheOutputOfDatabaseClients() throws IOException {
+        Path file = directory.resolve("database.txt");
+        for (String content : List.of("id,text\n9,\"Pay now\n10,27\"\n", "id|text\n1|\"Pay now\n2|a|b\n3|27\"\n")) {
+            Files.writeString(file, content);
+            assertThat(runCommand("import", "--collection=database", file.toString())
+                            .errors())
+                    .contains("database.txt:2", "--quoting none");
+        }
+        for (String content :
+                List.of("id,text\n1,\"Leak\nThanks, Ann\"\n", " id | text\n----+-----\n  1 | Leak\n(1 row)\n")) {
+            Files.writeString(file, content);
+            assertThat(runCommand("import", "--collection=database", file.toString())
+                            .requireSuccess())
+                    .contains("Imported 1 documents");
+        }
+        Files.writeString(file, "id\ttext\tstatus\n1\t\"Pay\\nrefund C:\\\\new\t\\N\n");
+        runCommand("import", "--collection=database", "--quoting=backslash", file.toString())
+                .requireSuccess();
+        Path exportFile = directory.resolve("database.ndjson");
+        runCommand("export", "--collection=database", exportFile.toString()).requireSuccess();
+        assertThat(Files.readString(exportFile))
+                .contains("\"text\":\"\\\"Pay\\nrefund C:\\\\new\",\"attributes\":{}");
+    }
+
+    @Test
     void aSnapshotOfADroppedCollectionIsNotExportedAsEmpty() {
         try (TidemarkClient client = new TidemarkClient(cluster.getBrokers())) {
             client.createCollection("recreated");

@@ -1,6 +1,8 @@
 package io.tidemark.cli.importer;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -26,6 +30,10 @@ import tools.jackson.databind.node.StringNode;
 final class CsvRowReader {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+    /** The line below the header, and the row count at the end. */
+    private static final Pattern PSQL_DECORATION = Pattern.compile("-[-+]*|\\(\\d+ rows?\\)");
+
     private static final int MAX_HEADER_LINE_NUMBER = 50;
 
     /** @param repeatedNames issue trackers export a list, such as labels or comments, as one column for each element */
@@ -40,15 +48,14 @@ final class CsvRowReader {
         long lineNumber = header.lineNumber() + 1;
         try (CSVParser parser = header.format().parse(reader)) {
             for (CSVRecord record : parser) {
-                List<String> cells = record.toList();
+                List<String> cells = record.stream().map(Strings::nullToEmpty).toList();
                 if (quoting == Quoting.CHECKED && couldBeUnquotedRows(cells, header)) {
                     throw new ImportException(
                             fileName + ":" + lineNumber,
                             "a cell starts with a quote and spans lines that look like rows; pass --quoting none if quotes"
                                     + " are ordinary text in this file, or --quoting rfc4180 if the lines are one cell");
                 }
-                // Concatenated files repeat their header.
-                if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
+                if (isDataRow(cells, header)) {
                     sink.accept(buildRow(fileName, lineNumber, header, cells));
                 }
                 lineNumber = header.lineNumber() + parser.getCurrentLineNumber() + 1;
@@ -65,22 +72,38 @@ final class CsvRowReader {
     }
 
     /**
-     * Database clients write tabs or bars without quoting, so two unpaired quotes enclose whole rows. Commas and
-     * semicolons are too common in text for their count to show that.
+     * Database clients write cells without quoting, so two unpaired quotes enclose whole rows. Commas and semicolons are
+     * too common in text for their count alone to show that.
      */
     private static boolean couldBeUnquotedRows(List<String> cells, Header header) {
-        String delimiter = header.format().getDelimiterString();
-        if (!"\t|".contains(delimiter) || cells.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+        if (cells.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
             return false;
         }
-        List<String> lines = String.join(delimiter, cells)
+        String delimiter = header.format().getDelimiterString();
+        List<List<String>> lines = String.join(delimiter, cells)
                 .lines()
                 .filter(line -> !line.isEmpty())
+                .map(Splitter.on(delimiter)::splitToList)
                 .toList();
-        return lines.size() > 1
-                && lines.stream()
-                        .allMatch(line -> CharMatcher.anyOf(delimiter).countIn(line)
-                                == header.names().size() - 1);
+        if (lines.size() < 2) {
+            return false;
+        }
+        String idPattern = DIGIT.collapseFrom(lines.getFirst().getFirst(), '0');
+        Predicate<List<String>> isComplete =
+                line -> line.size() == header.names().size();
+        Predicate<List<String>> isSimilarRow = isComplete.and(line -> DIGIT.matchesAnyOf(line.getFirst())
+                && DIGIT.collapseFrom(line.getFirst(), '0').equals(idPattern));
+        return "\t|".contains(delimiter)
+                ? lines.stream().allMatch(isComplete) || lines.stream().skip(1).anyMatch(isSimilarRow)
+                : lines.stream().allMatch(isSimilarRow);
+    }
+
+    /** Concatenated files repeat their header. */
+    private static boolean isDataRow(List<String> cells, Header header) {
+        boolean isPsqlDecoration = cells.size() == 1
+                && header.names().size() > 1
+                && PSQL_DECORATION.matcher(cells.getFirst()).matches();
+        return !isPsqlDecoration && !cells.stream().allMatch(String::isBlank) && !cells.equals(header.names());
     }
 
     private static Header readHeader(
@@ -90,10 +113,8 @@ final class CsvRowReader {
                 lineNumber <= MAX_HEADER_LINE_NUMBER && (line = reader.readLine()) != null;
                 lineNumber++) {
             for (char delimiter : DELIMITERS) {
-                CSVFormat format = CSVFormat.RFC4180
-                        .builder()
+                CSVFormat format = quoting.createFormatBuilder()
                         .setDelimiter(delimiter)
-                        .setQuote(quoting == Quoting.NONE ? null : '"')
                         .setIgnoreSurroundingSpaces(true)
                         .get();
                 List<String> names = splitLine(line, format);
@@ -116,7 +137,11 @@ final class CsvRowReader {
 
     private static List<String> splitLine(String line, CSVFormat format) throws IOException {
         try (CSVParser parser = CSVParser.parse(line, format)) {
-            return parser.stream().flatMap(CSVRecord::stream).map(String::strip).toList();
+            return parser.stream()
+                    .flatMap(CSVRecord::stream)
+                    .map(Strings::nullToEmpty)
+                    .map(String::strip)
+                    .toList();
         } catch (UncheckedIOException notInThisFormat) {
             return List.of();
         }

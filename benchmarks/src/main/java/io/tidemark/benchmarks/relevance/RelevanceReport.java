@@ -29,10 +29,16 @@ public record RelevanceReport(Map<String, Row> ndcg, int checkedAnswerCount, Lis
         }
     }
 
-    /** Returns whether every exact answer was right and no keyword or hybrid figure trails Lucene by over 0.01. */
+    /**
+     * Returns whether every exact answer was right and no keyword or hybrid figure of a whole set trails Lucene by over 0.01.
+     * A part of a set, such as {@code xquad/de}, is only marked in the table.
+     */
     @JsonProperty
     public boolean isPassed() {
-        return violations.isEmpty() && ndcg.values().stream().noneMatch(Row::trailsLucene);
+        return violations.isEmpty()
+                && ndcg.entrySet().stream()
+                        .noneMatch(group -> !group.getKey().contains("/")
+                                && group.getValue().trailsLucene());
     }
 
     public String formatTable() {

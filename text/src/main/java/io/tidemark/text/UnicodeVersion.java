@@ -3,7 +3,10 @@ package io.tidemark.text;
 import com.ibm.icu.lang.UCharacter;
 import java.io.IOException;
 
-/** The version of the character data behind the tokens. Another version splits and folds some texts differently. */
+/**
+ * The version of the character data behind the tokens. Another version splits and folds some texts differently. The data
+ * is that of the bundled ICU library, never the JDK's.
+ */
 public record UnicodeVersion(int major, int minor) {
     public static final UnicodeVersion CURRENT = new UnicodeVersion(
             UCharacter.getUnicodeVersion().getMajor(),

@@ -22,6 +22,11 @@ public final class KeywordComponent implements IndexComponent<KeywordIndex> {
 
     @Override
     public int getFormatVersion() {
+        return 2;
+    }
+
+    @Override
+    public int getMinFormatVersion() {
         return 1;
     }
 

@@ -57,6 +57,7 @@ final class SegmentBlock extends Block {
     private final int rowCount;
     private final int termCount;
     private final int slotCount;
+    private final long hashSeed;
     private final long totalLength;
     private final float inverseReferenceLength;
     private final long recordOffsetsStart;
@@ -68,8 +69,9 @@ final class SegmentBlock extends Block {
 
     private long recentRowsTs = Long.MAX_VALUE;
 
-    SegmentBlock(Rows rows, int startRow, MemorySegment data) {
+    SegmentBlock(Rows rows, int startRow, MemorySegment data, long hashSeed) {
         super(rows);
+        this.hashSeed = hashSeed;
         this.data = data;
         this.startRow = startRow;
         rowCount = data.get(INT, 0);
@@ -217,7 +219,8 @@ final class SegmentBlock extends Block {
     void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
         for (int term = 0; term < keys.count; term++) {
             // Most probe sequences end within three slots.
-            long offset = HEADER_BYTES + (long) Long.BYTES * TermBatch.getFirstSlot(keys.hashes[term], slotCount);
+            long offset = HEADER_BYTES
+                    + (long) Long.BYTES * TermBatch.getFirstSlot(keys.computeHash(term, hashSeed), slotCount);
             prefetcher.addLine(data, offset);
             prefetcher.addLine(data, offset + 2 * Long.BYTES);
         }
@@ -226,7 +229,8 @@ final class SegmentBlock extends Block {
     /** Follows {@link #prefetchSlots}. It queues each term's likely record, and keeps its slot in {@code slots}. */
     void prefetchRecords(TermBatch keys, int[] slots, int firstIndex, Prefetcher prefetcher) {
         for (int term = 0; term < keys.count; term++) {
-            int slot = findSlot(keys.hashes[term], TermBatch.getFirstSlot(keys.hashes[term], slotCount));
+            int hash = keys.computeHash(term, hashSeed);
+            int slot = findSlot(hash, TermBatch.getFirstSlot(hash, slotCount));
             slots[firstIndex + term] = slot;
             long record = readSlot(slot) >>> Integer.SIZE;
             prefetcher.addLine(data, record);
@@ -240,7 +244,7 @@ final class SegmentBlock extends Block {
             int slot = slots[firstIndex + term];
             long value = readSlot(slot);
             while (value != 0 && !hasBytes(value >>> Integer.SIZE, keys, term)) {
-                slot = findSlot(keys.hashes[term], TermBatch.getNextSlot(slot, slotCount));
+                slot = findSlot(keys.computeHash(term, hashSeed), TermBatch.getNextSlot(slot, slotCount));
                 value = readSlot(slot);
             }
             if (value != 0) {

@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * The keyword index of a segment. Its body is a sequence of blocks in row order, each after its size as a long, and then
- * optionally the major and minor Unicode version of the tokens as two ints.
+ * a trailer: the major and minor Unicode version of the tokens as two ints, and the seed of the term hash as a long.
+ * Format version 1 has no trailer.
  */
 final class SegmentIndex extends KeywordIndex {
     private final List<SegmentBlock> blocks = new ArrayList<>();
@@ -18,17 +19,25 @@ final class SegmentIndex extends KeywordIndex {
 
     SegmentIndex(Rows rows, MemorySegment body) throws IOException {
         super(rows);
+        List<MemorySegment> blockBodies = new ArrayList<>();
         long offset = 0;
-        for (int row = 0; row < rows.getRowCount(); row += blocks.getLast().getRowCount()) {
+        for (int row = 0; row < rows.getRowCount(); row += blockBodies.getLast().get(SegmentBlock.INT, 0)) {
             long size = body.get(SegmentBlock.LONG, offset);
-            blocks.add(new SegmentBlock(rows, row, body.asSlice(offset + Long.BYTES, size)));
+            blockBodies.add(body.asSlice(offset + Long.BYTES, size));
             offset += Long.BYTES + size;
         }
-        UnicodeVersion version = offset == body.byteSize()
-                ? UnicodeVersion.UNRECORDED
-                : new UnicodeVersion(
-                        body.get(SegmentBlock.INT, offset), body.get(SegmentBlock.INT, offset + Integer.BYTES));
+        boolean hasTrailer = offset < body.byteSize();
+        UnicodeVersion version = hasTrailer
+                ? new UnicodeVersion(
+                        body.get(SegmentBlock.INT, offset), body.get(SegmentBlock.INT, offset + Integer.BYTES))
+                : UnicodeVersion.UNRECORDED;
         version.checkCurrent();
+        long hashSeed = hasTrailer ? body.get(SegmentBlock.LONG, offset + 2 * Integer.BYTES) : 0;
+        int startRow = 0;
+        for (MemorySegment blockBody : blockBodies) {
+            blocks.add(new SegmentBlock(rows, startRow, blockBody, hashSeed));
+            startRow += blocks.getLast().getRowCount();
+        }
         startRows = blocks.stream().mapToInt(block -> block.toSourceRow(0)).toArray();
     }
 

@@ -29,6 +29,7 @@ final class SegmentWriter {
         }
         output.writeInt(UnicodeVersion.CURRENT.major());
         output.writeInt(UnicodeVersion.CURRENT.minor());
+        output.writeLong(TermBatch.PROCESS_HASH_SEED);
     }
 
     /** Writes one block, or several if the rows are long. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.security.SecureRandom;
 import java.util.Collection;
 
 /**
@@ -15,12 +16,15 @@ final class TermBatch {
     /** The capacity of a batch that is filled repeatedly. */
     static final int CAPACITY = 256;
 
+    /** With a known seed, one document could put all its terms in one probe sequence. A file stores its writer's seed. */
+    static final long PROCESS_HASH_SEED = new SecureRandom().nextLong();
+
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     final long[] firstWords;
     final int[] byteCounts;
-    /** Part of the segment format. */
+    /** Under {@link #PROCESS_HASH_SEED}. */
     final int[] hashes;
     /** The result of a lookup. */
     final int[] ordinals;
@@ -80,16 +84,20 @@ final class TermBatch {
     }
 
     void finishTerm(long firstWord, int byteCount) {
-        long state = mixWord(0, firstWord);
-        if (byteCount > Long.BYTES) {
-            tailStarts[count] = tailsEnd - countWords(byteCount) + 1;
-            for (int i = tailStarts[count]; i < tailsEnd; i++) {
-                state = mixWord(state, tails[i]);
-            }
-        }
+        tailStarts[count] = tailsEnd - countWords(byteCount) + 1;
         firstWords[count] = firstWord;
         byteCounts[count] = byteCount;
-        hashes[count++] = (int) ((state * 0xBF58476D1CE4E5B9L) >>> 32);
+        hashes[count] = computeHash(count, PROCESS_HASH_SEED);
+        count++;
+    }
+
+    /** Part of the segment format. */
+    int computeHash(int term, long seed) {
+        long state = mixWord(seed, firstWords[term]);
+        for (int i = 1; i < countWords(byteCounts[term]); i++) {
+            state = mixWord(state, tails[tailStarts[term] + i - 1]);
+        }
+        return (int) ((state * 0xBF58476D1CE4E5B9L) >>> 32);
     }
 
     long getWord(int term, int wordIndex) {

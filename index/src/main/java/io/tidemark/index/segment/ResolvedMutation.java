@@ -4,6 +4,7 @@ import io.tidemark.api.AttributePatches;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.stored.StoredText;
+import io.tidemark.text.Analyzer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,8 @@ public record ResolvedMutation(
     public static long estimateWorkBytes(Mutation mutation, int index, List<? extends RowSource> newestFirst) {
         boolean countsLiveRow =
                 mutation.operation().getIsPatch() || (mutation.commitTs() + index) % ENDED_ROW_SAMPLE_INTERVAL == 0;
-        return measureBytes(mutation, countsLiveRow ? findLiveRow(createKey(mutation), newestFirst) : null);
+        return measureBytes(mutation, countsLiveRow ? findLiveRow(createKey(mutation), newestFirst) : null)
+                + Analyzer.estimateExpansionBytes(mutation.operation().getText());
     }
 
     /** Returns the size of the mutation and of the row that it patches. */

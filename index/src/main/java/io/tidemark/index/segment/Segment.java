@@ -67,7 +67,12 @@ public final class Segment extends RowSource implements AutoCloseable {
                 for (IndexComponent<?> component : components) {
                     extension = component.getFileExtension();
                     MemorySegment body = SegmentFiles.mapBody(
-                            directory, info, component.getFileExtension(), component.getFormatVersion(), arena);
+                            directory,
+                            info,
+                            extension,
+                            component.getMinFormatVersion(),
+                            component.getFormatVersion(),
+                            arena);
 
                     segment.indexes.put(component, component.openSegment(segment.rows, body));
                 }

@@ -150,7 +150,7 @@ public final class SegmentFiles {
 
     /** Maps the body of a file that {@link #verifyFiles} has accepted, and refuses another format version. */
     static MemorySegment mapBody(
-            Path directory, SegmentInfo segment, String extension, int expectedVersion, Arena arena)
+            Path directory, SegmentInfo segment, String extension, int minVersion, int expectedVersion, Arena arena)
             throws IOException {
         SegmentFile file = segment.getFilesList().stream()
                 .filter(candidate -> candidate.getExtension().equals(extension))
@@ -165,7 +165,6 @@ public final class SegmentFiles {
             throw new CorruptSegmentException(path, "it does not start with the header of " + getCodecName(extension));
         }
         int formatVersion = ByteBuffer.wrap(header).getInt(prefix.length);
-        int minVersion = extension.equals(ROWS_EXTENSION) ? RowsSection.MIN_FORMAT_VERSION : expectedVersion;
         if (formatVersion < minVersion || formatVersion > expectedVersion) {
             throw new IOException(path + " has format version " + formatVersion + ", but this release reads version "
                     + expectedVersion);
@@ -181,7 +180,8 @@ public final class SegmentFiles {
     }
 
     static MemorySegment mapRowsBody(Path directory, SegmentInfo segment, Arena arena) throws IOException {
-        return mapBody(directory, segment, ROWS_EXTENSION, RowsSection.FORMAT_VERSION, arena);
+        return mapBody(
+                directory, segment, ROWS_EXTENSION, RowsSection.MIN_FORMAT_VERSION, RowsSection.FORMAT_VERSION, arena);
     }
 
     private static String getCodecName(String extension) {

@@ -15,8 +15,13 @@ import org.apache.lucene.store.IndexOutput;
 public interface IndexComponent<I> {
     String getFileExtension();
 
-    /** The caller stores this in the file's header and refuses any other version. */
+    /** The caller stores this in the file's header and refuses a later version. */
     int getFormatVersion();
+
+    /** Returns the oldest version that {@link #openSegment} reads. */
+    default int getMinFormatVersion() {
+        return getFormatVersion();
+    }
 
     Head<I> createHead(Rows rows);
 

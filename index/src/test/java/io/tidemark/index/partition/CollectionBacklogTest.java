@@ -74,12 +74,16 @@ class CollectionBacklogTest {
         assertThat(fixture.runDirectory).isDirectoryNotContaining("glob:**.backlog");
     }
 
-    @Test
-    void vectorsCountTowardsTheSizeOfARequest() throws IOException {
-        Operation upsert = Operation.newBuilder()
-                .setId(ByteString.copyFromUtf8("new"))
-                .setVector(ByteString.copyFrom(new byte[17 << 10]))
-                .build();
+    static List<Operation.Builder> listUpsertsWithShortText() {
+        return List.of(
+                Operation.newBuilder().setVector(ByteString.copyFrom(new byte[17 << 10])),
+                Operation.newBuilder().setText(ByteString.copyFromUtf8("ligature \uFDFA".repeat(512))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listUpsertsWithShortText")
+    void vectorsAndNormalizationCountTowardsTheSizeOfARequest(Operation.Builder operation) throws IOException {
+        Operation upsert = operation.setId(ByteString.copyFromUtf8("new")).build();
         index.applyMutations(List.of(new Mutation(2, NEIGHBOUR, upsert)), 2);
 
         assertThat(index.getBacklogs())

@@ -46,8 +46,10 @@ and close the Vietnamese gap, but they need weighted query terms, which the cons
   distinct ones instead of 19,274; medquad has 204 instead of 200.
 - **Single CJK characters are indexed but are not query terms.** As terms they gained 0.004 for Chinese, but `手机` would match `机场`.
   Interleaving them with the pairs (A, AB, B) lets the phrase `SIM卡` match `SIM卡坏了` with no special case.
-- **Hangul as pairs** handles particles and unspaced compounds without a dictionary. Under `"match": "all"`, a query with a particle
-  still requires that particle.
+- **Hangul as pairs** handles particles and unspaced compounds without a dictionary. Under `"match": "all"`, a query's final particle
+  is optional. A stem of one syllable keeps it, or else `회의` (meeting) would match `회사` (company).
+- **One-letter Arabic and Hebrew prefixes are removed only in documents.** On both sides, `שלום` (hello) and `כלום` (nothing) would share `לום`.
+- **`đ` has no `dj` spelling.** It suits Serbian, but `DJI` would match the common Vietnamese word `đi`.
 - **Marks are folded by script**, because a Thai or Hindi word without its marks is another word.
 
 ## Speed
@@ -66,5 +68,5 @@ Before the early return for a word between two spaces, ASCII words took 2.9 agai
 ## Unicode version
 
 Merges copy tokens, so a later ICU could make queries miss old documents without any error. The keyword file now ends with the version.
-Release 0.3.0 never reads past the last block, so the format version stays. A node refuses another version, and a test fails if an ICU
-upgrade changes it. Tokenizing the stored text again would avoid the refusal, but has no use until such an upgrade.
+It is the bundled ICU's, and no token depends on the JDK's tables. A node refuses another version, and a checksum of every code point's
+tokens fails a test if any upgrade changes one. Tokenizing the stored text again would avoid the refusal, but has no use until such an upgrade.

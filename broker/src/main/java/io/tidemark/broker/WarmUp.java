@@ -2,6 +2,8 @@ package io.tidemark.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.json.ReadParser;
@@ -28,13 +30,16 @@ final class WarmUp {
             {"query": "Refund for the café", "filter": {"and": [{"field": "a", "eq": "b"}, {"field": "c", "gte": 1}]}}""";
     private static final String WRITE = """
             {"upserts": [{"id": "a", "text": "Refund for a kettle", "attributes": {"a": "b", "c": 1, "d": ["e"]}}]}""";
+    private static final Collection COLLECTION =
+            Collection.newBuilder().setAnalyzer(AnalyzerKind.MULTILINGUAL).build();
     private static final String PROBE = "GET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
 
     private WarmUp() {}
 
     static void exerciseCodecs() {
         for (int i = 0; i < ITERATION_COUNT; i++) {
-            SearchRequest request = ReadParser.parseSearch(SEARCH.getBytes(UTF_8));
+            SearchRequest request =
+                    ReadParser.parseSearch(SEARCH.getBytes(UTF_8)).bindCollection(COLLECTION);
             Operation upsert = WriteParser.parseWrite(WRITE.getBytes(UTF_8))
                     .operations()
                     .getFirst()

@@ -336,8 +336,7 @@ class ClientCommandsTest {
                 .requireSuccess();
         Path exportFile = directory.resolve("database.ndjson");
         runCommand("export", "--collection=database", exportFile.toString()).requireSuccess();
-        assertThat(Files.readString(exportFile))
-                .contains("\"text\":\"\\\"Pay\\nrefund C:\\\\new\",\"attributes\":{}");
+        assertThat(Files.readString(exportFile)).contains("\"text\":\"\\\"Pay\\nrefund C:\\\\new\",\"attributes\":{}");
     }
 
     @Test

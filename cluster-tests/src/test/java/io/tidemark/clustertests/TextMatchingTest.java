@@ -77,6 +77,16 @@ class TextMatchingTest {
             (202) 555-0143    | Call [2025550143]
             1299              | Charged $[1,299].00
             ab12cd            | Part [AB-12-CD]
+            0470123456        | Bel [0470.12.34.56]
+            чавоб             | [Ҷавоб]
+            فاتورة            | [وفاتورة]
+            חשבונית           | [בחשבונית]
+            החשבונית          | [חשבונית]
+            संबंध              | [सम्बन्ध]
+            അവൻ              | [അവന്\u200D]
+            배송을 SIM에서      | [SIM]이 [배송]이
+            brewo             | [Brewo]Ⓡ
+            C#                | [C♯]
             """)
     void matchesAndHighlightsAnotherSpelling(String query, String markedText) {
         writeCollection(CollectionSettings.DEFAULT, markedText.replaceAll("[\\[\\]]", ""), "Unrelated");
@@ -95,6 +105,7 @@ class TextMatchingTest {
             2.10.1             | Uses 2.1.10              | Uses kettle-2.10.1.jar
             192.0.2.11         | From 192.0.11.2          | From http://192.0.2.11:80
             a.team@example.com | Mail a-team@example.com  | Mail a.team@example.com
+            fe80::1            | From 1::fe80             | From fe80::1
             C#                 | A C++ or C client        | The C# client
             .NET               | The net amount           | The .NET client
             bán                | bạn ban bàn              | bán ban bàn
@@ -111,6 +122,8 @@ class TextMatchingTest {
             "SIM卡"               | 我的SIM卡坏了        | 卡和SIM
             router -wifi          | Wired router        | Wi-Fi router
             client -C++           | C client            | C++ client
+            שלום                  | שלום                | כלום
+            회의                   | 회의                 | 회사
             15                    | 15 kg               | 1.5 kg
             10.11.12.134          | 10.11.12.134        | 10.111.21.34
             काम                   | काम                 | कम

@@ -4,7 +4,7 @@ import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * Emits the spaced words of one folded text, and the variants that come from the punctuation around them. A
- * <i>compound</i> is a maximal sequence of words with exactly one connector between neighbours.
+ * <i>compound</i> is a maximal sequence of words with exactly one connector, or "::", between neighbours.
  */
 final class CompoundScanner {
     private final byte[] text;
@@ -87,7 +87,8 @@ final class CompoundScanner {
     }
 
     private void emitPunctuationVariants(int start, int end) {
-        if (start - 1 == previousEnd && isConnector(text[previousEnd])) {
+        if ((start - 1 == previousEnd && isConnector(text[previousEnd]))
+                || (start - 2 == previousEnd && text[previousEnd] == ':' && text[start - 1] == ':')) {
             if (compoundEnd != previousEnd) {
                 finishCompound();
                 compoundStart = previousStart;

@@ -2,10 +2,10 @@ package io.tidemark.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
-import java.util.Locale;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,7 @@ final class FoldedCharacter {
 
     private static String foldMark(int mark) {
         return switch (mark) {
-            case 0x093C, 0x0A3C -> ""; // The nukta of Devanagari and Gurmukhi.
+            case 0x093C, 0x09BC, 0x0A3C, 0x0ABC, 0x0B3C, 0x0CBC -> ""; // The nukta of six Indic scripts.
             case 0x0901 -> "\u0902"; // Candrabindu is typed as anusvara.
             default -> Character.toString(mark);
         };
@@ -104,6 +104,14 @@ final class FoldedCharacter {
         }
         if (codePoint >= 'ァ' && codePoint <= 'ヶ') {
             return Character.toString(codePoint - 'ァ' + 'ぁ');
+        }
+        // Older keyboards type these letters as a consonant, a virama and a joiner.
+        int chilluIndex = "ൺൻർൽൾൿ".indexOf(codePoint);
+        if (chilluIndex >= 0) {
+            return "ണനരലളക".charAt(chilluIndex) + "\u0D4D";
+        }
+        if (codePoint == 'ৎ') {
+            return "ত\u09CD";
         }
         // Every Cyrillic keyboard that needs these two letters has them.
         boolean isDecomposed = hasOptionalMarks(codePoint) && codePoint != 'й' && codePoint != 'ў';
@@ -117,9 +125,14 @@ final class FoldedCharacter {
         return switch (codePoint) {
             case '‘', '’', 'ʻ', 'ʼ', '`', 0x05F3, 0x05F4 -> '\''; // The last two are geresh and gershayim.
             case 0x2010, 0x2012, 0x2013, 0x2212, 0x05BE, '·' -> '-'; // Hyphen, two dashes, minus and maqaf.
+            case '♯' -> '#';
             case 'ə' -> 'e';
             case 'ґ', 'ғ' -> 'г';
-            case 'қ' -> 'к';
+            case 'қ', 'ҡ' -> 'к';
+            case 'җ' -> 'ж';
+            case 'ҙ' -> 'з';
+            case 'ҫ' -> 'с';
+            case 'ҷ' -> 'ч';
             case 'ң' -> 'н';
             case 'ү', 'ұ' -> 'у';
             case 'ө' -> 'о';
@@ -137,6 +150,6 @@ final class FoldedCharacter {
         char[] input = Character.toChars(letter);
         char[] output = new char[4 * input.length];
         int length = ASCIIFoldingFilter.foldToASCII(input, 0, output, 0, input.length);
-        return new String(output, 0, length).toLowerCase(Locale.ROOT);
+        return Ascii.toLowerCase(new String(output, 0, length));
     }
 }

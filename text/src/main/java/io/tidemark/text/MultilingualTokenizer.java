@@ -1,13 +1,8 @@
 package io.tidemark.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UProperty;
 import io.tidemark.text.FoldedCharacter.Kind;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +10,11 @@ import org.jspecify.annotations.Nullable;
 final class MultilingualTokenizer {
     private static final int ZERO_WIDTH_NON_JOINER = 0x200C;
 
-    private static final List<byte[]> ARABIC_ARTICLES = Stream.of("ال", "وال", "بال", "كال", "فال", "لل")
-            .map(article -> article.getBytes(UTF_8))
-            .toList();
-    /** Three Arabic letters. */
-    private static final int MIN_BYTES_AFTER_ARTICLE = 6;
-
     private final String normalized;
     private final byte[] folded;
     private final RangeTokenConsumer consumer;
     private final CompoundScanner compounds;
+    private final SpellingVariants spellings;
 
     private MultilingualTokenizer(String normalized, RangeTokenConsumer consumer) {
         BytesRefBuilder foldedText = foldText(normalized);
@@ -32,6 +22,7 @@ final class MultilingualTokenizer {
         this.folded = foldedText.bytes();
         this.consumer = consumer;
         this.compounds = new CompoundScanner(folded, foldedText.length(), consumer);
+        this.spellings = new SpellingVariants(folded, consumer);
     }
 
     static void tokenizeText(String text, RangeTokenConsumer consumer) {
@@ -65,7 +56,8 @@ final class MultilingualTokenizer {
     /** Returns a replacement for a character that normalization would merge into the adjacent word, or else null. */
     private static @Nullable String separateSign(int previous, int codePoint) {
         return switch (codePoint) {
-            case '™', '℠', 0x1F16A, 0x1F16B, 0x1F16C -> " "; // The last three are French and Spanish trademark signs.
+            // The last three are French and Spanish trademark signs.
+            case '™', '℠', 'ℹ', 'Ⓒ', 'ⓒ', 'Ⓡ', 'ⓡ', 0x1F16A, 0x1F16B, 0x1F16C -> " ";
             case '´' -> "'";
             // In Persian it is typed as a space, or not at all.
             case ZERO_WIDTH_NON_JOINER -> previous >= 0x0600 && previous <= 0x06FF ? "-" : null;
@@ -125,14 +117,8 @@ final class MultilingualTokenizer {
     }
 
     private void emitSpacedRun(int start, int end, @Nullable String unfolded) {
-        if (!compounds.addRun(start, end)) {
-            return;
-        }
-        if (unfolded != null) {
-            emitExactSpelling(unfolded, start, end);
-        }
-        if (folded[start] < 0) {
-            emitWithoutArticle(start, end);
+        if (compounds.addRun(start, end)) {
+            spellings.emitVariants(start, end, unfolded);
         }
     }
 
@@ -148,30 +134,6 @@ final class MultilingualTokenizer {
                 emitSlice(TokenRole.CHARACTER, second, offset + length);
             }
         });
-    }
-
-    /** Letters that have a conventional ASCII spelling get it, so that the same token also matches that spelling. */
-    private void emitExactSpelling(String word, int start, int end) {
-        byte[] spelling = word.replace("ä", "ae")
-                .replace("ö", "oe")
-                .replace("ü", "ue")
-                .replace("æ", "ae")
-                .replace("ø", "oe")
-                .replace("å", "aa")
-                .getBytes(UTF_8);
-        if (!Arrays.equals(spelling, 0, spelling.length, folded, start, end)) {
-            consumer.acceptToken(TokenRole.MINOR_VARIANT, spelling, 0, spelling.length, start, end);
-        }
-    }
-
-    private void emitWithoutArticle(int start, int end) {
-        for (byte[] article : ARABIC_ARTICLES) {
-            int nounStart = start + article.length;
-            if (end - nounStart >= MIN_BYTES_AFTER_ARTICLE
-                    && Arrays.equals(article, 0, article.length, folded, start, nounStart)) {
-                consumer.acceptToken(TokenRole.VARIANT, folded, nounStart, end - nounStart, start, end);
-            }
-        }
     }
 
     private void emitSlice(TokenRole role, int start, int end) {

@@ -1,5 +1,6 @@
 package io.tidemark.text;
 
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IntsRefBuilder;
 
 /** Emits the bare digits of numbers that are written in groups, such as phone numbers, card numbers and amounts. */
@@ -79,10 +80,10 @@ final class NumberScanner {
             dotCount += isDecimalSeparator(text[i]) ? 1 : 0;
             hasSpace |= text[i] == ' ';
         }
-        // One dot is a decimal fraction and three are an IP address: their digits alone would mean something else.
-        boolean isIdentifier = dotCount == 0
-                ? digitCount >= minDigitCount
-                : dotCount != 1 && dotCount != 3 && digitCount >= MIN_DOTTED_DIGITS;
+        // The digits of a decimal fraction or an IP address would mean something else without the dots.
+        boolean needsDots = dotCount == 1
+                || (dotCount == 3 && IntStream.rangeClosed(first, last).allMatch(group -> getGroupLength(group) <= 3));
+        boolean isIdentifier = !needsDots && digitCount >= (dotCount == 0 ? minDigitCount : MIN_DOTTED_DIGITS);
         if (hasSpace == isSpaced && (isIdentifier || (first == 0 && isGroupedByThousands(last)))) {
             consumer.acceptToken(TokenRole.VARIANT, digits, 0, digitCount, start, end);
         }

@@ -9,9 +9,15 @@ public enum TokenRole {
     /** Another spelling of one or more words. It scores, and stands in for those words under match "all". */
     VARIANT,
     /** A variant that only short queries use, because in a sentence it would overweight an ordinary word. */
-    MINOR_VARIANT;
+    MINOR_VARIANT,
+    /** A variant that no query uses, because it is often not a word, and unrelated words can share it. */
+    DOCUMENT_VARIANT;
 
     public boolean hasPosition() {
         return this == WORD || this == CHARACTER;
+    }
+
+    public boolean isQueryVariant() {
+        return this == VARIANT || this == MINOR_VARIANT;
     }
 }

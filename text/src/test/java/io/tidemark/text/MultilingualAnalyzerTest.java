@@ -3,6 +3,8 @@ package io.tidemark.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
 import java.util.ArrayList;
@@ -21,11 +23,11 @@ class MultilingualAnalyzerTest {
             Müller Søren Straße    | muller soren strasse | mueller soeren
             Bağlantı İPTAL ödəniş  | baglanti iptal odenis | bağlantı i\u0307ptal oedəniş
             Ελλάς ёлка мой         | ελλασ елка мой       | ελλάσ ёлка
-            שָׁלוֹם                   | שלום                 | שָׁלוֹם
+            שָׁלוֹם                   | שלום                 | שָׁלוֹם לום
             مرحـــبا شكراً ١٢۳      | مرحبا شكرا 123       | مرحـــبا شكراً ١٢۳
-            الفاتورة کتاب          | الفاتوره كتاب        | الفاتورة فاتوره کتاب
+            الفاتورة کتاب          | الفاتوره كتاب        | الفاتورة فاتوره کتاب تاب
             مي\u200Cروم            | مي روم               | ميروم
-            हिन्दी ज\u093Cरूर       | हिन्दी जरूर           | ज\u093Cरूर
+            हिन्दी ज\u093Cरूर       | हिन्दी जरूर           | ज\u093Cरूर हिंदी
             น้ำ                    | น้ ้ํ ํา              |
             ﾊﾟｽ SIM卡 환불을        | ぱ ぱす す sim 卡 환 환불 불 불을 을 |
             Kettlo™ Brewo® CO₂ 1½  | kettlo brewo co 2 1 1 2 | co2 1-1
@@ -71,6 +73,21 @@ class MultilingualAnalyzerTest {
                     .as("%s", text)
                     .isEqualTo(Analyzer.listTokens(AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(text + "😀")));
         }
+    }
+
+    /** Stored tokens must match later queries, so no upgrade of the JDK, ICU or Lucene may change these checksums. */
+    @ParameterizedTest
+    @CsvSource({"STANDARD, d94c5901", "MULTILINGUAL, b8ac76de"})
+    void tokenizesEveryCodePointAsReleased(AnalyzerKind analyzer, String expectedChecksum) {
+        Hasher checksum = Hashing.crc32c().newHasher();
+        for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
+            Analyzer.tokenizeText(
+                    analyzer,
+                    ByteString.copyFromUtf8("a" + Character.toString(codePoint).repeat(3)),
+                    (buffer, offset, length) ->
+                            checksum.putBytes(buffer, offset, length).putByte((byte) 0));
+        }
+        assertThat(checksum.hash()).hasToString(expectedChecksum);
     }
 
     @Test

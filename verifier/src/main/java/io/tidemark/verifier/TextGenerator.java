@@ -15,7 +15,8 @@ final class TextGenerator {
     private static final List<String> SPECIAL_WORDS = List.of("""
             Café cafe Straße ＡＢＣ can’t cant it's 😀 手机壳 SIM卡 卡 パスワード e\u0301tude ﬁnal 𐐀𐐁 Wi-Fi wifi Müller Mueller \
             Łódź Bağlantı ёлка Ελλάς إلغاء الطلب طلب ١٢٣ 환불을 환불 น้ำ हिन्दी Kettlo™ m² C++ C# .NET 2.10.1 2.1.10 (202) \
-            555-0143 2025550143 1,000 1000 192.0.2.7 billing.teams@example.com""".split(" "));
+            555-0143 2025550143 1,000 1000 192.0.2.7 fe80::1 환불에서 SIM을 وطلب החשבון בחשבון חשבון हिंदी \
+            billing.teams@example.com""".split(" "));
     private static final List<String> SEPARATORS = List.of(", ", ". ", "_", "\n", " - ", " \"");
 
     private TextGenerator() {}

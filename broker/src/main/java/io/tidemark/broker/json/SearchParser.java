@@ -6,7 +6,7 @@ import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Sort;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.broker.query.HighlightOptions;
-import io.tidemark.broker.query.QueryParser;
+import io.tidemark.broker.query.ParsedQuery;
 import io.tidemark.broker.query.QuerySyntax;
 import io.tidemark.broker.search.Aggregation;
 import io.tidemark.broker.search.FieldSelection;
@@ -74,7 +74,7 @@ final class SearchParser {
         }
         QuerySyntax syntax = new QuerySyntax(match, hasPhrases, hasExclusions, hasPrefix);
         return new SearchRequest(
-                QueryParser.parseQuery(query == null ? ByteString.EMPTY : query, syntax),
+                ParsedQuery.deferParsing(query == null ? ByteString.EMPTY : query, syntax),
                 syntax,
                 vector,
                 mode,

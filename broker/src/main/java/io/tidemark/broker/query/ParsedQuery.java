@@ -6,6 +6,7 @@ import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.text.TermMatcher;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text the query as sent
  * @param embeddedText the query without its excluded text
+ * @param analyzer null until the text is parsed
  * @param terms the distinct tokens that score, in the order of their sum
  * @param conditions null if a document matches exactly when it has any term
  */
@@ -20,9 +22,14 @@ public record ParsedQuery(
         ByteString text,
         ByteString embeddedText,
         QuerySyntax syntax,
-        AnalyzerKind analyzer,
+        @Nullable AnalyzerKind analyzer,
         List<ByteString> terms,
         @Nullable TextConditions conditions) {
+
+    /** Returns a query without terms or conditions, for {@link #applyAnalyzer} to parse once the collection is known. */
+    public static ParsedQuery deferParsing(ByteString text, QuerySyntax syntax) {
+        return new ParsedQuery(text, text, syntax, null, List.of(), null);
+    }
 
     public Match getMatch() {
         return conditions == null ? Match.ANY : conditions.getMatch();
@@ -46,7 +53,9 @@ public record ParsedQuery(
         return new TermMatcher(
                 terms,
                 conditions == null
-                        ? TextConditions.newBuilder().setAnalyzer(analyzer).build()
+                        ? TextConditions.newBuilder()
+                                .setAnalyzer(Objects.requireNonNull(analyzer))
+                                .build()
                         : conditions);
     }
 }

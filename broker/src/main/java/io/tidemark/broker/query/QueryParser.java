@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Splits a query into ordinary, quoted and excluded text, as docs/search.md specifies. Every text is a valid query. */
 public final class QueryParser {
@@ -25,7 +26,7 @@ public final class QueryParser {
     private final QuerySyntax syntax;
     private final AnalyzerKind analyzer;
     private final CharMatcher quotes;
-    private final QueryTerms terms = new QueryTerms();
+    private final QueryTerms terms;
     private final Set<Phrase> requiredPhrases = new LinkedHashSet<>();
     private final Set<Phrase> excludedPhrases = new LinkedHashSet<>();
     private final StringBuilder embeddedText = new StringBuilder();
@@ -43,28 +44,25 @@ public final class QueryParser {
     private QueryParser(QuerySyntax syntax, AnalyzerKind analyzer) {
         this.syntax = syntax;
         this.analyzer = analyzer;
+        this.terms = new QueryTerms(analyzer);
         this.quotes = syntax.hasPhrases() ? QUOTES : CharMatcher.none();
     }
 
-    /**
-     * Parses a query before its collection is known; {@link ParsedQuery#applyAnalyzer} must follow. Throws {@code
-     * invalid_request} if it has too many tokens under every analyzer.
-     */
-    public static ParsedQuery parseQuery(ByteString text, QuerySyntax syntax) {
-        try {
-            return parseQuery(text, syntax, AnalyzerKind.MULTILINGUAL);
-        } catch (TidemarkException _) {
-            return parseQuery(text, syntax, AnalyzerKind.STANDARD);
-        }
-    }
-
+    /** Throws {@code invalid_request} if {@code text} has too many distinct words. */
     static ParsedQuery parseQuery(ByteString text, QuerySyntax syntax, AnalyzerKind analyzer) {
         QueryParser parser = new QueryParser(syntax, analyzer);
         if (!syntax.equals(QuerySyntax.PLAIN)) {
             return parser.parseConditions(text);
         }
         parser.addTokens(text, PieceKind.ORDINARY);
-        return new ParsedQuery(text, text, syntax, analyzer, parser.terms.finishTerms(), null);
+        return parser.createQuery(text, text, parser.terms.finishTerms(), null);
+    }
+
+    /** A query without terms has no hits, although the embedding's standard analyzer finds a token in a sign such as ™. */
+    private ParsedQuery createQuery(
+            ByteString text, ByteString embedded, List<ByteString> scoringTerms, @Nullable TextConditions conditions) {
+        return new ParsedQuery(
+                text, scoringTerms.isEmpty() ? ByteString.EMPTY : embedded, syntax, analyzer, scoringTerms, conditions);
     }
 
     private ParsedQuery parseConditions(ByteString utf8) {
@@ -87,11 +85,9 @@ public final class QueryParser {
                     .forEach(conditions::addRequiredClauses);
         }
         boolean hasConditions = !conditions.build().equals(TextConditions.getDefaultInstance());
-        return new ParsedQuery(
+        return createQuery(
                 utf8,
                 ByteString.copyFromUtf8(embeddedText.toString()),
-                syntax,
-                analyzer,
                 scoringTerms,
                 hasConditions ? conditions.setAnalyzer(analyzer).build() : null);
     }
@@ -129,7 +125,6 @@ public final class QueryParser {
 
     private void addTokens(ByteString text, PieceKind kind) {
         Phrase.Builder phrase = Phrase.newBuilder();
-        terms.startPiece();
         Analyzer.splitText(analyzer, text, (role, buffer, offset, length, start, end) -> {
             ByteString unstemmed = ByteString.copyFrom(buffer, offset, length);
             ByteString token = role == TokenRole.WORD ? stemWord(unstemmed) : Analyzer.stemToken(analyzer, unstemmed);
@@ -141,10 +136,11 @@ public final class QueryParser {
             }
             if (kind != PieceKind.EXCLUDED && role == TokenRole.WORD) {
                 terms.addWord(token, start, end);
-            } else if (kind != PieceKind.EXCLUDED && !role.hasPosition()) {
+            } else if (kind != PieceKind.EXCLUDED && role.isQueryVariant()) {
                 terms.addVariant(role, token, start, end);
             }
         });
+        terms.finishPiece();
         if (phrase.getTokensCount() > 0) {
             (kind == PieceKind.EXCLUDED ? excludedPhrases : requiredPhrases).add(phrase.build());
         }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.search.SearchRequest;
@@ -90,11 +92,14 @@ class RequestParserTest {
     @Test
     void acceptsEachLimitAndRefusesOneMore() {
         assertLimit(SEARCH, 256 << 10, count -> "{'query': '" + "a".repeat(count) + "'}");
-        assertLimit(SEARCH, 8_192, count -> "{'query': '" + joinElements(count, " w#") + "'}");
+        assertLimit(RequestParserTest::bindSearch, 8_192, count -> "{'query': '" + joinElements(count, " w#") + "'}");
         assertLimit(
                 SEARCH, 32, depth -> wrapFilter("{'and': [".repeat(depth - 1) + "{'or': []}" + "]}".repeat(depth - 1)));
         assertLimit(SEARCH, 10_000, count -> wrapFilter("{'field': 'f', 'in': [" + joinElements(count, "#") + "]}"));
-        assertLimit(SEARCH, 8_192, count -> "{'exclusions': true, 'query': '" + joinElements(count, " -w#") + "'}");
+        assertLimit(
+                RequestParserTest::bindSearch,
+                8_192,
+                count -> "{'exclusions': true, 'query': '" + joinElements(count, " -w#") + "'}");
         assertLimit(SEARCH, 16, count -> "{'query': 'a', 'facets': [" + joinElements(count, "'#'") + "]}");
         assertLimit(SEARCH, 1_536, count -> "{'query': 'a', 'vector': [" + joinElements(count, "#") + "]}");
         assertLimit(WRITE, 10_000, count -> "{'deletes': [" + joinElements(count, "'#'") + "]}");
@@ -133,7 +138,18 @@ class RequestParserTest {
 
         assertThat(request.rankWindow()).isEqualTo(250);
         assertThat(request.timeoutMs()).isEqualTo(1_000);
-        assertThat(request.terms()).map(term -> term.toStringUtf8()).containsExactly("b", "a");
+    }
+
+    @Test
+    void parsesTheQueryOnlyUnderItsCollectionsAnalyzer() {
+        SearchRequest request = ReadParser.parseSearch(encodeBody("{'query': 'Runs a run'}"));
+        Collection collection =
+                Collection.newBuilder().setAnalyzer(AnalyzerKind.ENGLISH).build();
+
+        assertThat(request.terms()).isEmpty();
+        assertThat(request.bindCollection(collection).terms())
+                .map(term -> term.toStringUtf8())
+                .containsExactly("run", "a");
     }
 
     @Test
@@ -223,5 +239,9 @@ class RequestParserTest {
                 .hasMessageContaining(message)
                 .isInstanceOfSatisfying(
                         TidemarkException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST));
+    }
+
+    private static void bindSearch(byte[] body) {
+        ReadParser.parseSearch(body).bindCollection(Collection.getDefaultInstance());
     }
 }

@@ -85,8 +85,7 @@ class HighlighterTest {
 
     private static List<Snippet> listSnippets(String query, String text, Statistics statistics, int count, int length) {
         ParsedQuery parsed = QueryParser.parseQuery(
-                        ByteString.copyFromUtf8(query), new QuerySyntax(Match.ANY, false, false, true))
-                .applyAnalyzer(AnalyzerKind.ENGLISH);
+                ByteString.copyFromUtf8(query), new QuerySyntax(Match.ANY, false, false, true), AnalyzerKind.ENGLISH);
         return new Highlighter(parsed, statistics, new HighlightOptions(count, length))
                 .listSnippets(ByteString.copyFromUtf8(text));
     }

@@ -46,6 +46,12 @@ class QueryParserTest {
     }
 
     @Test
+    void embedsNothingOfAQueryWithoutTerms() {
+        assertThat(parseQuery("™", QuerySyntax.PLAIN).embeddedText()).isEmpty();
+        assertThat(parseQuery("™ -a", FULL).embeddedText()).isEmpty();
+    }
+
+    @Test
     void eachOperatorIsOptIn() {
         String text = "\"a b\" -\"c d\"";
 
@@ -76,6 +82,9 @@ class QueryParserTest {
             Wi-Fi café "a"      | wi fi cafe a café wifi | wi wifi,fi wifi,cafe café,a
             a b c d Wi-Fi café  | a b c d wi fi cafe wifi | a,b,c,d,wi wifi,fi wifi
             a -b-c 東京 a        | a 東京                  | a,東京
+            배송을 회의 앱에서 a     | 배송 송을 회의 앱에 에서 a | 배송,송을 배송,회의,앱에,에서
+            서울에서 SIM을 을 a    | 서울 울에 에서 sim 을 a   | 서울,울에 서울,에서 서울,sim,을 sim,을
+            배송이력 a           | 배송 송이 이력 a          | 배송,송이,이력
             """)
     void requiresEachWordOrOneOfItsVariants(String text, String terms, String clauses) {
         ParsedQuery query = parseQuery(text, new QuerySyntax(Match.ALL, true, true, true));
@@ -105,7 +114,7 @@ class QueryParserTest {
         String text = IntStream.range(0, Limits.MAX_QUERY_TOKEN_COUNT)
                 .mapToObj(index -> "가" + Character.toString('각' + index) + "가")
                 .collect(Collectors.joining(" "));
-        ParsedQuery query = parseQuery(text, QuerySyntax.PLAIN);
+        ParsedQuery query = ParsedQuery.deferParsing(ByteString.copyFromUtf8(text), QuerySyntax.PLAIN);
 
         assertThat(query.applyAnalyzer(AnalyzerKind.ENGLISH).terms()).hasSize(Limits.MAX_QUERY_TOKEN_COUNT);
         assertThatThrownBy(() -> query.applyAnalyzer(AnalyzerKind.MULTILINGUAL))
@@ -144,7 +153,7 @@ class QueryParserTest {
     }
 
     private static ParsedQuery parseQuery(String text, QuerySyntax syntax) {
-        return QueryParser.parseQuery(ByteString.copyFromUtf8(text), syntax);
+        return QueryParser.parseQuery(ByteString.copyFromUtf8(text), syntax, AnalyzerKind.MULTILINGUAL);
     }
 
     private static TextConditions getConditions(ParsedQuery query) {

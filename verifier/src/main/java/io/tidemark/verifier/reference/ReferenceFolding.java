@@ -14,7 +14,7 @@ import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 final class ReferenceFolding {
     static final UnicodeSet MARKS = new UnicodeSet("[[:M:]\\u0640]").freeze();
 
-    private static final UnicodeSet TRADEMARK_SIGNS = new UnicodeSet("[™℠\\U0001F16A-\\U0001F16C]").freeze();
+    private static final UnicodeSet TRADEMARK_SIGNS = new UnicodeSet("[™℠ℹⒸⓒⓇⓡ\\U0001F16A-\\U0001F16C]").freeze();
     private static final UnicodeSet OTHER_SIGNS =
             new UnicodeSet("[[[[:No:][:So:][:Sc:]]&[:CWKCF:]-[:Alphabetic:]-[:Radical:]]ªº]").freeze();
     private static final Pattern ARABIC_NON_JOINER = Pattern.compile("([\\u0600-\\u06FF])\\u200C");
@@ -22,13 +22,22 @@ final class ReferenceFolding {
     private static final UnicodeSet OPTIONALLY_MARKED =
             new UnicodeSet("[[:sc=Latn:][:sc=Grek:][:sc=Cyrl:][:sc=Hebr:][:sc=Arab:][:sc=Syrc:]]").freeze();
 
+    private static final UnicodeSet NUKTAS = new UnicodeSet("[\\u093C\\u09BC\\u0A3C\\u0ABC\\u0B3C\\u0CBC]").freeze();
+    private static final Map<String, String> DEAD_CONSONANTS =
+            Map.of("ൺ", "ണ്", "ൻ", "ന്", "ർ", "ര്", "ൽ", "ല്", "ൾ", "ള്", "ൿ", "ക്", "ৎ", "ত্");
+
     /** In each string, the first character replaces the others. */
     private static final Map<String, String> REPLACEMENTS = Stream.of(
                     "'‘’ʻʼ`\u05F3\u05F4",
                     "-\u2010\u2012\u2013\u2212\u05BE·",
                     "eə",
                     "гґғ",
-                    "кқ",
+                    "кқҡ",
+                    "жҗ",
+                    "зҙ",
+                    "сҫ",
+                    "чҷ",
+                    "#♯",
                     "нң",
                     "уүұ",
                     "оө",
@@ -75,7 +84,7 @@ final class ReferenceFolding {
                 String base = foldBase(character);
                 folded.append(base);
                 keepsMarks = UCharacter.isLetter(base.codePointAt(0)) && !OPTIONALLY_MARKED.contains(codePoint);
-            } else if (keepsMarks && codePoint != 0x093C && codePoint != 0x0A3C) {
+            } else if (keepsMarks && !NUKTAS.contains(codePoint)) {
                 folded.append(REPLACEMENTS.getOrDefault(character, character));
             }
         }
@@ -95,7 +104,7 @@ final class ReferenceFolding {
                         Normalizer2.getNFDInstance().normalize(character).codePointAt(0))
                 : character;
         if (REPLACEMENTS.containsKey(base) || !LATIN.contains(codePoint)) {
-            return REPLACEMENTS.getOrDefault(base, base);
+            return REPLACEMENTS.getOrDefault(base, DEAD_CONSONANTS.getOrDefault(base, base));
         }
         char[] ascii = new char[8];
         int length = ASCIIFoldingFilter.foldToASCII(base.toCharArray(), 0, ascii, 0, base.length());

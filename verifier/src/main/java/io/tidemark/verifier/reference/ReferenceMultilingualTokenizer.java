@@ -23,13 +23,21 @@ final class ReferenceMultilingualTokenizer {
             new RunClass("[" + BASES + "-" + CJK.bases() + "-" + SOUTHEAST_ASIAN.bases() + "]");
     private static final RunClass SEPARATOR = new RunClass("[^" + BASES + "]");
 
-    private static final Pattern CONNECTOR = Pattern.compile("[-_./\\\\:@'\"&]");
+    private static final Pattern CONNECTOR = Pattern.compile("::|[-_./\\\\:@'\"&]");
     private static final Pattern DROPPED_CONNECTOR = Pattern.compile("[-_/\\\\:@'\"&]|(?<!\\d)\\.|\\.(?!\\d)");
     private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final Pattern NAME_WITH_SUFFIX = Pattern.compile("[a-z](?:#|\\+\\+)");
     private static final Pattern LEADING_DOT = Pattern.compile("(?<![.)])\\.[a-z]");
-    private static final Pattern ARABIC_ARTICLE =
-            Pattern.compile("^(?:[\\u0648\\u0628\\u0643\\u0641]?\\u0627|\\u0644)\\u0644");
+    private static final Map<Kind, Pattern> PREFIXES = Map.of(
+            Kind.VARIANT,
+            Pattern.compile(
+                    "(?:[\u0643\u0641]|\u0648?\u0628?)\u0627\u0644|\u0648?\u0644\u0644|[\u05D5\u05DE\u05E9]?\u05D4"),
+            Kind.DOCUMENT_VARIANT,
+            Pattern.compile(
+                    "[\u0648\u0641\u0643\u05D5]|\u0648?[\u0628\u0644]|\u05D5?[\u05D1\u05DC\u05DE\u05E9]|\u05DB\u05E9?"));
+    private static final int MAX_PREFIX_LENGTH = 4;
+    private static final Pattern HALF_NASAL =
+            Pattern.compile("[\u0919\u091E\u0923\u0928\u092E]\u094D(?=[\u0915-\u092D])");
     private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2}(?:\\D+\\d{3})+");
     private static final Pattern UNSPACED_NUMBER_GAP = Pattern.compile("[.,']|[-()/]{1,3}");
     private static final Pattern SPACED_NUMBER_GAP = Pattern.compile("[.,']|[-()/ ]{1,3}");
@@ -132,9 +140,18 @@ final class ReferenceMultilingualTokenizer {
         if (!exact.equals(word)) {
             variants.add(new ReferenceToken(Kind.MINOR_VARIANT, exact, run.start(), run.end()));
         }
-        String noun = ARABIC_ARTICLE.matcher(word).replaceFirst("");
-        if (!noun.equals(word) && noun.getBytes(UTF_8).length >= 6) {
-            variants.add(new ReferenceToken(Kind.VARIANT, noun, run.start(), run.end()));
+        String withAnusvara = HALF_NASAL.matcher(word).replaceAll("\u0902");
+        if (!withAnusvara.equals(word) && word.charAt(0) >= 0x0900 && word.charAt(0) <= 0x093F) {
+            variants.add(new ReferenceToken(Kind.MINOR_VARIANT, withAnusvara, run.start(), run.end()));
+        }
+        for (int length = 1; length <= MAX_PREFIX_LENGTH && length < word.length(); length++) {
+            String prefix = word.substring(0, length);
+            String stem = word.substring(length);
+            PREFIXES.forEach((kind, pattern) -> {
+                if (stem.getBytes(UTF_8).length >= 6 && pattern.matcher(prefix).matches()) {
+                    variants.add(new ReferenceToken(kind, stem, run.start(), run.end()));
+                }
+            });
         }
     }
 
@@ -187,7 +204,8 @@ final class ReferenceMultilingualTokenizer {
                 boolean isIdentifier =
                         switch (range.term().replaceAll("[^.,]", "").length()) {
                             case 0 -> digits.length() >= (isWhole ? 5 : 7);
-                            case 1, 3 -> false;
+                            case 1 -> false;
+                            case 3 -> digits.length() >= 8 && range.term().matches(".*\\d{4}.*");
                             default -> digits.length() >= 8;
                         };
                 boolean isAmount = first == 0 && THOUSANDS.matcher(range.term()).matches();

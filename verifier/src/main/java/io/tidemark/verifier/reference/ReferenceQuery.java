@@ -7,11 +7,15 @@ import io.tidemark.client.SearchRequest;
 import io.tidemark.verifier.reference.ReferenceToken.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,8 @@ record ReferenceQuery(
         @Nullable String prefix) {
     private static final int MAX_SHORT_QUERY_WORD_COUNT = 6;
     private static final int MAX_VARIANT_COUNT = 8192;
+    private static final List<String> KOREAN_PARTICLES =
+            List.of("은 는 이 가 을 를 에 의 도 만 와 과 로 으로 에서 에게 에는 에도 까지 부터".split(" "));
     private static final String QUOTED = "[\"“”][^\"“”]*+[\"“”]?";
     private static final String HYPHEN = "(?<![^\\p{IsWhite_Space}])-";
     private static final Pattern TRAILING_WHITESPACE = Pattern.compile("\\p{IsWhite_Space}\\z");
@@ -45,8 +51,8 @@ record ReferenceQuery(
 
     private record Piece(Role role, String text, List<ReferenceToken> tokens) {
         Stream<List<String>> streamClauses(Set<String> terms) {
-            List<ReferenceToken> variants = tokens.stream()
-                    .filter(token -> token.isVariant() && terms.contains(token.term()))
+            List<ReferenceToken> variants = Stream.concat(tokens.stream(), listParticleStems().stream())
+                    .filter(token -> token.isQueryVariant() && terms.contains(token.term()))
                     .toList();
             return tokens.stream()
                     .filter(token -> token.kind() == Kind.WORD)
@@ -54,6 +60,28 @@ record ReferenceQuery(
                                     Stream.of(word), variants.stream().filter(word::overlapsToken))
                             .map(ReferenceToken::term)
                             .toList());
+        }
+
+        /** Returns each word that precedes the longest final Korean particle, as a variant that covers the particle. */
+        private List<ReferenceToken> listParticleStems() {
+            List<ReferenceToken> words = listWords(tokens);
+            Map<Integer, ReferenceToken> wordsByEnd = new HashMap<>();
+            BitSet innerOffsets = new BitSet();
+            for (ReferenceToken word : words) {
+                wordsByEnd.put(word.end(), word);
+                IntStream.range(word.start() + 1, word.end()).forEach(innerOffsets::set);
+            }
+            List<ReferenceToken> stems = new ArrayList<>();
+            for (ReferenceToken word : words) {
+                for (String particle : KOREAN_PARTICLES.reversed()) {
+                    ReferenceToken stem = wordsByEnd.get(word.end() - particle.length());
+                    if (stem != null && word.term().endsWith(particle) && !innerOffsets.get(word.end())) {
+                        stems.add(new ReferenceToken(Kind.VARIANT, stem.term(), stem.end(), word.end()));
+                        break;
+                    }
+                }
+            }
+            return stems;
         }
     }
 
@@ -71,9 +99,11 @@ record ReferenceQuery(
                 && !TRAILING_WHITESPACE.matcher(request.query()).find();
         return new ReferenceQuery(
                 analyzer,
-                scoringPieces.stream()
-                        .flatMap(piece -> ReferenceTokenizer.tokenizeText(piece.text()).stream())
-                        .toList(),
+                terms.isEmpty()
+                        ? List.of()
+                        : scoringPieces.stream()
+                                .flatMap(piece -> ReferenceTokenizer.tokenizeText(piece.text()).stream())
+                                .toList(),
                 terms,
                 scoringPieces.stream()
                         .flatMap(piece -> piece.streamClauses(termSet))
@@ -91,8 +121,9 @@ record ReferenceQuery(
         List<String> words =
                 listWords(tokens).stream().map(ReferenceToken::term).distinct().toList();
         Stream<String> variants = tokens.stream()
-                .filter(token ->
-                        words.size() <= MAX_SHORT_QUERY_WORD_COUNT ? token.isVariant() : token.kind() == Kind.VARIANT)
+                .filter(token -> words.size() <= MAX_SHORT_QUERY_WORD_COUNT
+                        ? token.isQueryVariant()
+                        : token.kind() == Kind.VARIANT)
                 .map(ReferenceToken::term)
                 .sorted(Comparator.comparing(term -> term.getBytes(UTF_8), Arrays::compareUnsigned));
         return Stream.concat(words.stream(), variants)

@@ -13,7 +13,8 @@ record ReferenceToken(Kind kind, String unstemmed, String term, int start, int e
         WORD,
         CHARACTER,
         VARIANT,
-        MINOR_VARIANT
+        MINOR_VARIANT,
+        DOCUMENT_VARIANT
     }
 
     ReferenceToken(Kind kind, String text, int start, int end) {
@@ -28,6 +29,10 @@ record ReferenceToken(Kind kind, String unstemmed, String term, int start, int e
     }
 
     boolean isVariant() {
+        return isQueryVariant() || kind == Kind.DOCUMENT_VARIANT;
+    }
+
+    boolean isQueryVariant() {
         return kind == Kind.VARIANT || kind == Kind.MINOR_VARIANT;
     }
 

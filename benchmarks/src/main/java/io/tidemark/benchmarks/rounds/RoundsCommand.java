@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,8 +30,6 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class RoundsCommand implements Callable<Integer> {
     private static final int BATCH_QUERY_COUNT = 64;
-
-    /** Searches of one partition, for each strategy, before the measurement. */
     private static final int WARM_UP_CALL_COUNT = 60_000;
 
     @Spec
@@ -62,6 +62,12 @@ public final class RoundsCommand implements Callable<Integer> {
     @Option(names = "--queries", paramLabel = "N", defaultValue = "10000", description = "Queries to measure.")
     private int queryCount;
 
+    @Option(
+            names = "--warm-up-queries",
+            paramLabel = "N",
+            description = "Default: " + WARM_UP_CALL_COUNT + " divided by --partitions.")
+    private @Nullable Integer warmUpQueryCount;
+
     @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "The workload's seed.")
     private long seed;
 
@@ -89,7 +95,11 @@ public final class RoundsCommand implements Callable<Integer> {
         try (PartitionedCorpus corpus =
                 new PartitionedCorpus(indexDirectory, partitionCount, documentsPerPartition, seed)) {
             SplittableRandom random = new SplittableRandom(seed).split();
-            measureQueries(corpus, Math.ceilDiv(WARM_UP_CALL_COUNT, partitionCount), random)
+            measureQueries(
+                            corpus,
+                            Objects.requireNonNullElse(
+                                    warmUpQueryCount, Math.ceilDiv(WARM_UP_CALL_COUNT, partitionCount)),
+                            random)
                     .checkKeywordHits();
             RoundsReport report = measureQueries(corpus, queryCount, random);
             report.checkKeywordHits();

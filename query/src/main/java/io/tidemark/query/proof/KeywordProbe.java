@@ -19,7 +19,7 @@ public final class KeywordProbe {
     /** Lets the proof separate a tie at the floor from the rows below it. */
     private static final float MARGIN = 0.005f;
 
-    private static final double FREQUENCY_STANDARD_DEVIATIONS = 1.5;
+    private static final double STANDARD_DEVIATIONS = 1.5;
 
     private KeywordProbe() {}
 
@@ -39,17 +39,22 @@ public final class KeywordProbe {
                 .build();
     }
 
-    /** Returns the request for the candidates of all partitions. */
+    /**
+     * Returns the request for the candidates of all partitions. Its statistics are confidence bounds on the side of higher scores:
+     * too high a score only adds candidates, whereas too low a one fails the proof.
+     */
     public static KeywordRequest createCandidateRequest(KeywordRequest request, Hits probe, int partitionCount) {
         Statistics sample = probe.getStatistics();
+        long documentCount = Math.max(1, sample.getDocumentCount());
+        // The standard deviation of document lengths is assumed to equal their mean.
+        double lengthFactor = 1 + STANDARD_DEVIATIONS / Math.sqrt((double) documentCount);
         Statistics.Builder estimate = Statistics.newBuilder()
-                .setDocumentCount(Math.max(1, sample.getDocumentCount()) * partitionCount)
-                .setTotalLength(Math.max(1, sample.getTotalLength()) * partitionCount);
+                .setDocumentCount(documentCount * partitionCount)
+                .setTotalLength((long) (lengthFactor * Math.max(1, sample.getTotalLength()) * partitionCount));
         for (int term = 0; term < request.getTermsCount(); term++) {
             long frequency = term < sample.getDocumentFrequenciesCount() ? sample.getDocumentFrequencies(term) : 0;
             // The idf of a query's only term scales all scores alike, so its error cannot fail the proof.
-            double lowerBound =
-                    request.getTermsCount() == 1 ? frequency : computeLowerBound(frequency, sample.getDocumentCount());
+            double lowerBound = request.getTermsCount() == 1 ? frequency : computeLowerBound(frequency, documentCount);
             estimate.addDocumentFrequencies((long) (lowerBound * partitionCount));
         }
         int rank = RankDepth.computeProbeRank(request.getHitCount(), partitionCount);
@@ -61,12 +66,9 @@ public final class KeywordProbe {
                 .build();
     }
 
-    /**
-     * Returns a lower confidence bound of a term's mean frequency in a partition. Too high an idf only adds candidates, whereas
-     * too low a one fails the proof.
-     */
+    /** Bounds a term's mean frequency in a partition, which is binomial. */
     private static double computeLowerBound(long frequency, long documentCount) {
-        double variance = frequency * (1 - (double) frequency / Math.max(1, documentCount));
-        return Math.max(0, frequency - FREQUENCY_STANDARD_DEVIATIONS * Math.sqrt(variance));
+        double variance = frequency * (1 - (double) frequency / documentCount);
+        return Math.max(0, frequency - STANDARD_DEVIATIONS * Math.sqrt(variance));
     }
 }

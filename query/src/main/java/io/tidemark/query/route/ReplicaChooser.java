@@ -21,6 +21,9 @@ final class ReplicaChooser {
     /** One broker of many has too few queries pending at a reader to show that it is slow; see {@code journal/scaling.md}. */
     private static final int COST_PER_LATENCY_MS = 2;
 
+    /** One dispatch of a busy merger has over 100 queries, which would override the shares; see {@code journal/query-path-tests.md}. */
+    private static final int WIDE_PENDING_QUERY_DIVISOR = 4;
+
     private static final int WARM_UP_COST = 128;
     private static final int SUSPECTED_COST = 1 << 18;
     private static final int BEHIND_COST = 1 << 19;
@@ -103,7 +106,9 @@ final class ReplicaChooser {
 
     private Candidate createCandidate(ReaderPeer reader) {
         boolean coversScope = reader.getServedPartitions().coversScope(scope);
-        int cost = reader.getPendingQueryCount()
+        boolean isWide =
+                scope.partitions().cardinality() > reader.getServedPartitions().countPartitions();
+        int cost = reader.getPendingQueryCount() / (isWide ? WIDE_PENDING_QUERY_DIVISOR : 1)
                 + (int) (COST_PER_LATENCY_MS * reader.getLatency().getLatencyMs(nowNanos))
                 + (coversScope ? 0 : PARTIAL_COVER_COST)
                 + (reader.isWarmingUp(nowNanos) ? WARM_UP_COST : 0)

@@ -72,6 +72,10 @@ final class ServedPartitions {
                         .orElse(null);
     }
 
+    int countPartitions() {
+        return served.cardinality();
+    }
+
     boolean isEmpty() {
         return served.isEmpty();
     }

@@ -75,7 +75,8 @@ class QueryTreeFaultTest {
         SimulatedCluster cluster = new SimulatedCluster(SEED);
         for (int step = 0; step < 10; step++) {
             for (SimulatedReader reader : cluster.listReaders()) {
-                reader.extraDelayNanos = SimulatedClock.toNanos(cluster.clock.random.nextInt(8) == 0 ? cluster.clock.random.nextInt(250) : 0);
+                reader.extraDelayNanos = SimulatedClock.toNanos(
+                        cluster.clock.random.nextInt(8) == 0 ? cluster.clock.random.nextInt(250) : 0);
             }
             cluster.runLoad(READS_PER_SECOND, 50);
         }

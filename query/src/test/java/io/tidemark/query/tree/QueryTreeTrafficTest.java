@@ -12,6 +12,8 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The messages and the load of a simulated cluster. All times are virtual. */
 class QueryTreeTrafficTest {
@@ -90,13 +92,14 @@ class QueryTreeTrafficTest {
         return sizes.getAverage();
     }
 
-    @Test
-    void aLostReadersLoadSpreadsOverManyReaders() {
+    @ParameterizedTest
+    @CsvSource({"400,3000", "25000,800"})
+    void aLostReadersLoadSpreadsOverManyReaders(int readsPerSecond, int durationMs) {
         List<SimulatedReader> vectorReaders = cluster.listReaders().subList(PARTITION_COUNT, 2 * PARTITION_COUNT);
         cluster.network.killProcess(vectorReaders.get(110));
         cluster.clock.advanceTime(400);
 
-        cluster.runLoad(400, 5_000);
+        cluster.runLoad(readsPerSecond, durationMs);
 
         LongSummaryStatistics loads = vectorReaders.stream()
                 .mapToLong(reader -> reader.partitionSearchCount)

@@ -39,7 +39,12 @@ final class LeadingScores {
         // It covers what a broker asks of one partition for a default query.
         int leadingHitCount = computeShareBound(COLLECTION_HIT_COUNT, partitionCount, 4) + 2;
         histogram = new ScoreHistogram(narrowRank, wideRank, leadingHitCount);
-        requiredCount = Math.max(MIN_SCORED_COUNT, computeShareBound(Limits.MAX_HIT_COUNT, partitionCount, 6));
+        requiredCount = Math.max(MIN_SCORED_COUNT, computePageShare(partitionCount));
+    }
+
+    /** Returns an upper bound of one partition's hits on the largest page. */
+    static int computePageShare(int partitionCount) {
+        return computeShareBound(Limits.MAX_HIT_COUNT, partitionCount, 6);
     }
 
     private static int computeShareBound(int count, int partitionCount, int standardDeviations) {

@@ -25,7 +25,7 @@ final class QuerySearch {
     private final QueryScorer scorer;
     private final HitCollector hits;
     private final RowBuffer buffer;
-    private final List<SourceSearch> exactSearches = new ArrayList<>();
+    private final List<SourceSearch> firstPassSearches = new ArrayList<>();
     private final List<ApproximateSearch> approximateSearches = new ArrayList<>();
 
     /** @param minListDocumentCount a partition with at least this many of the collection's documents uses lists */
@@ -52,17 +52,24 @@ final class QuerySearch {
             }
         }
         boolean usesLists = scorer instanceof EmbeddingScorer && documentCount >= minListDocumentCount;
+        boolean isExact =
+                query.request().getExact() || documentCount * partitionCount <= scorer.getMaxExactDocumentCount();
+        if (!isExact
+                && !usesLists
+                && scorer instanceof EmbeddingScorer embeddingScorer
+                && SinglePassSearch.isApplicable(sources, documentCount, partitionCount, embeddingScorer, buffer)) {
+            sources.forEach(source -> firstPassSearches.add(new SinglePassSearch(source, embeddingScorer, hits, buffer)));
+            return;
+        }
         LeadingScores leadingScores = new LeadingScores(partitionCount, usesLists);
-        long maxMatchCount =
-                sources.stream().mapToLong(SourceRows::getEstimatedMatchCount).sum();
-        if (query.request().getExact()
+        long maxMatchCount = SourceRows.sumEstimatedMatchCounts(sources);
+        if (isExact
                 // An approximate search would score every match too, so an upper bound can decide this.
                 || maxMatchCount < leadingScores.countMissingRows()
-                || documentCount * partitionCount <= scorer.getMaxExactDocumentCount()
                 || (usesLists
                         && query.request().hasFilter()
                         && !hasMatches(sources, documentCount / MAX_LIST_DOCUMENTS_PER_MATCH))) {
-            sources.forEach(source -> exactSearches.add(new ExactSearch(source, scorer, hits, buffer)));
+            sources.forEach(source -> firstPassSearches.add(new ExactSearch(source, scorer, hits, buffer)));
             return;
         }
         List<BlockLayout> layouts = sources.stream()
@@ -132,8 +139,8 @@ final class QuerySearch {
                 hasProgressed |= search.scoreLevels();
             }
         }
-        List<SourceSearch> searches = new ArrayList<>(exactSearches);
-        exactSearches.clear();
+        List<SourceSearch> searches = new ArrayList<>(firstPassSearches);
+        firstPassSearches.clear();
         approximateSearches.removeIf(search -> !searches.addAll(search.startScan()));
         return searches;
     }

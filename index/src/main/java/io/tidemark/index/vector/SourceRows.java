@@ -6,6 +6,8 @@ import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.Rows.RowFilter;
 import io.tidemark.index.spi.Rows.RowRange;
+import java.util.List;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +84,14 @@ final class SourceRows {
         return estimatedMatchCount;
     }
 
+    static long sumEstimatedMatchCounts(List<SourceRows> sources) {
+        long matchCount = 0;
+        for (SourceRows source : sources) {
+            matchCount += source.estimatedMatchCount;
+        }
+        return matchCount;
+    }
+
     int countVisibleRows() {
         return rows.countVisibleRows(collectionId, snapshotTs);
     }
@@ -120,6 +130,26 @@ final class SourceRows {
             buffer.count = keptCount;
         }
         return Math.min(block, endBlock);
+    }
+
+    /**
+     * Fills {@code buffer} with up to {@code maxCount} rows from {@code firstRow} on that are in the range and the filter's
+     * bit set. Returns the {@code firstRow} of the next call.
+     */
+    int listFirstRows(int firstRow, int maxCount, RowBuffer buffer) {
+        buffer.count = 0;
+        int row = firstRow;
+        for (; row < range.endRow() && buffer.count < maxCount; row++) {
+            if (filterBits != null) {
+                int bit = filterBits.nextSetBit(row - range.startRow());
+                if (bit == DocIdSetIterator.NO_MORE_DOCS) {
+                    return range.endRow();
+                }
+                row = range.startRow() + bit;
+            }
+            buffer.rows[buffer.count++] = row;
+        }
+        return row;
     }
 
     void removeInvisibleRows(RowBuffer buffer) {

@@ -77,7 +77,7 @@ final class DeltaCompactor {
     }
 
     /**
-     * Installs a manifest whose {@code flushed_ts} may fall inside a frozen head. Only the head's later rows become a run,
+     * Installs a manifest whose {@code flushed_ts} may fall inside a head. Only a frozen head's later rows become a run,
      * so a row that is flushed before its head is full is never written here.
      */
     synchronized void splitHeadAtManifest(PartitionManifest manifest) throws IOException {

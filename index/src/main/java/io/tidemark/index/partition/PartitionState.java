@@ -31,6 +31,9 @@ final class PartitionState {
     /** 1 MiB with the default head: text of distinct tokens takes up to 32 times its size there. */
     private static final int REQUEST_BYTES_PER_HEAD_OPERATION = 1024;
 
+    /** 256 KiB with the default head, which is copied in a few milliseconds. */
+    private static final int COPIED_BYTES_PER_HEAD_OPERATION = 256;
+
     private static final int PREFETCH_KEY_COUNT = 32;
 
     // Multiples of the options' head size; see journal/write-cost.md.
@@ -279,10 +282,15 @@ final class PartitionState {
     }
 
     /**
-     * Ensures that from now on only a frozen head has operations on both sides of {@code flushedTs}. Returns true if
-     * there is such a head.
+     * Returns true if a head has operations on both sides of {@code flushedTs}; otherwise none will. That head is frozen,
+     * unless it is small enough for {@link #publishSources} to copy.
      */
     synchronized boolean freezeHeadAt(long flushedTs) {
+        if (activeHead != null
+                && activeHead.isStraddling(flushedTs)
+                && activeHead.getSizeBytes() <= (long) COPIED_BYTES_PER_HEAD_OPERATION * options.headOperationLimit()) {
+            return true;
+        }
         boundaryTs = flushedTs;
         if (activeHead != null && activeHead.isStraddling(flushedTs)) {
             activeHead = null;
@@ -292,7 +300,8 @@ final class PartitionState {
 
     /**
      * Publishes new segments and runs, and removes the heads through {@code flushedTs} and those in {@code
-     * removedNames}. The applied timestamp advances to their end, which requires that no head remains.
+     * removedNames}. The applied timestamp advances to their end, which requires that no head remains. A head that
+     * straddles {@code flushedTs} is replaced by a copy of its later operations, so no seal may be running then.
      *
      * @param opened those that are not published yet; they have the ends from every newer segment and run
      * @param backlog the one whose first file the new runs replace, or null
@@ -320,11 +329,10 @@ final class PartitionState {
         }
         List<HeadSource> heads = sources.heads.stream()
                 .filter(head -> head.getThroughTs() > flushedTs && !removedNames.contains(head.getName()))
+                .map(head -> head.isStraddling(flushedTs) ? head.copyOperationsAfter(flushedTs) : head)
                 .toList();
         opened.forEach(segment -> segment.resolveEnds(heads, flushedTs));
-        if (heads.isEmpty()) {
-            activeHead = null;
-        }
+        activeHead = activeHead == null || heads.isEmpty() ? null : heads.getLast();
         swapSources(flushedTs, segments, runs, heads);
         appliedTs = Math.max(appliedTs, throughTs);
         if (backlog != null) {

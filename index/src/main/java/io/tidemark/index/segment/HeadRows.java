@@ -89,6 +89,21 @@ final class HeadRows implements RowTable {
         endedCount = index + 1;
     }
 
+    /** Ends the rows of {@code suffix}, a copy of this table's last rows, that a newer source has ended here. */
+    void copyEnds(HeadRows suffix) {
+        int firstRow = rowCount - suffix.rowCount;
+        for (int index = 0; index < endedCount; index++) {
+            int row = storage.endLog()[index];
+            if (row >= firstRow && suffix.getEndTs(row - firstRow) == NOT_ENDED) {
+                suffix.endRow(row - firstRow, getEndTs(row));
+            }
+        }
+    }
+
+    HeadKeys getKeys() {
+        return keys;
+    }
+
     @Override
     public int getRowCount() {
         return rowCount;

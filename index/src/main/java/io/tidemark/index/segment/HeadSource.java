@@ -4,7 +4,12 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.index.filter.AttributeTerms;
 import io.tidemark.index.spi.IndexComponent;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.index.segment.ResolvedMutation.SourceRow;
 import org.jspecify.annotations.Nullable;
 
 /** An append-only source on the Java heap. One thread at a time appends; any thread reads. */
@@ -13,11 +18,15 @@ public final class HeadSource extends RowSource {
     public static final long MAX_HEAP_BYTES = 24 << 20;
 
     private static final int MAX_SIZE_BYTES = 4 << 20;
+    private static final Operation DELETE = Operation.newBuilder().setIsDelete(true).build();
 
     private final String name;
     private final long afterTs;
     private final HeadRows rows = new HeadRows();
     private final List<ComponentHead<?>> componentHeads = new ArrayList<>();
+    /** By collection id, an operation with only the settings that components read. */
+    private final Map<Long, Operation> collectionSettings = new HashMap<>();
+
     private volatile long throughTs;
     private volatile long operationCount;
     private long sizeBytes;
@@ -38,22 +47,59 @@ public final class HeadSource extends RowSource {
     }
 
     /** Returns true if this head had the mutation's key, so that no older row is live. */
-    @SuppressWarnings("NonAtomicVolatileUpdate")
     public boolean appendMutation(ResolvedMutation resolved) {
-        Operation operation = resolved.expandOperation();
-        long commitTs = resolved.mutation().commitTs();
+        sizeBytes += resolved.getSizeBytes();
+        return appendOperation(
+                resolved.key(),
+                resolved.mutation().commitTs(),
+                resolved.getClientVersion(),
+                resolved.expandOperation(),
+                resolved.patchedRow());
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    private boolean appendOperation(
+            DocumentKey key, long commitTs, long clientVersion, Operation operation, @Nullable SourceRow copiedRow) {
         throughTs = commitTs;
         operationCount++;
-        sizeBytes += resolved.getSizeBytes();
         if (operation.getIsDelete()) {
-            return rows.appendDelete(resolved.key(), commitTs, resolved.getClientVersion());
+            return rows.appendDelete(key, commitTs, clientVersion);
         }
+        collectionSettings.computeIfAbsent(key.collectionId, _ -> Operation.newBuilder()
+                .setAnalyzer(operation.getAnalyzer())
+                .setVectorDimensionCount(operation.getVectorDimensionCount())
+                .build());
         byte[] terms = AttributeTerms.encodeTerms(operation.getAttributes());
         for (ComponentHead<?> componentHead : componentHeads) {
-            componentHead.appendRow(resolved.mutation().collectionId(), operation, resolved.patchedRow());
+            componentHead.appendRow(key.collectionId, operation, copiedRow);
         }
-        return rows.appendUpsert(
-                resolved.key(), commitTs, resolved.getClientVersion(), operation.getAttributes(), terms);
+        return rows.appendUpsert(key, commitTs, clientVersion, operation.getAttributes(), terms);
+    }
+
+    /** Returns a head of the same name with the operations above {@code timestamp}. No thread may write meanwhile. */
+    public HeadSource copyOperationsAfter(long timestamp) {
+        HeadSource copy = new HeadSource(name, timestamp, List.copyOf(indexes.keySet()));
+        HeadKeys keys = rows.getKeys();
+        for (int index = 0; index < operationCount; index++) {
+            if (keys.getCommitTs(index) > timestamp) {
+                SourceRow row = keys.getRow(index) == HeadKeys.NONE ? null : new SourceRow(this, keys.getRow(index));
+                Operation operation = row == null ? DELETE : restoreUpsert(row);
+                copy.sizeBytes += sizeBytes / operationCount;
+                copy.appendOperation(keys.getKey(index), keys.getCommitTs(index), keys.getClientVersion(index), operation, row);
+            }
+        }
+        rows.copyEnds(copy.rows);
+        return copy;
+    }
+
+    private Operation restoreUpsert(SourceRow row) {
+        Operation settings = Objects.requireNonNull(collectionSettings.get(rows.getCollectionId(row.row())));
+        return row.completeUpsert(settings.toBuilder().setAttributes(rows.getAttributes(row.row())));
+    }
+
+    /** Called by the appending thread. */
+    public long getSizeBytes() {
+        return sizeBytes;
     }
 
     /** Returns true if the head's range has {@code timestamp} and a later one. */
@@ -122,11 +168,11 @@ public final class HeadSource extends RowSource {
     }
 
     private record ComponentHead<I>(IndexComponent<I> component, IndexComponent.Head<I> head) {
-        void appendRow(long collectionId, Operation upsert, ResolvedMutation.@Nullable SourceRow patchedRow) {
-            if (patchedRow == null) {
+        void appendRow(long collectionId, Operation upsert, @Nullable SourceRow copiedRow) {
+            if (copiedRow == null) {
                 head.appendRow(collectionId, upsert);
             } else {
-                head.appendCopy(collectionId, upsert, patchedRow.source().getIndex(component), patchedRow.row());
+                head.appendCopy(collectionId, upsert, copiedRow.source().getIndex(component), copiedRow.row());
             }
         }
     }

@@ -18,7 +18,16 @@ public record ResolvedMutation(
         DocumentKey key, Mutation mutation, @Nullable SourceRow patchedRow) {
     private static final int ENDED_ROW_SAMPLE_INTERVAL = 32;
 
-    public record SourceRow(RowSource source, int row) {}
+    public record SourceRow(RowSource source, int row) {
+        /** Adds the row's text and vector, if the lane loads stored text. */
+        Operation completeUpsert(Operation.Builder upsert) {
+            StoredText stored = source.findStoredText();
+            if (stored != null) {
+                upsert.setText(stored.getText(row)).setVector(stored.getVector(row));
+            }
+            return upsert.build();
+        }
+    }
 
     public static DocumentKey createKey(Mutation mutation) {
         return new DocumentKey(mutation.collectionId(), mutation.operation().getId());
@@ -122,10 +131,6 @@ public record ResolvedMutation(
                 .setAttributes(AttributePatches.applyPatch(
                                 patchedRow.source().getAttributes(patchedRow.row()), operation.getAttributes())
                         .toByteString());
-        StoredText stored = patchedRow.source().findStoredText();
-        if (stored != null) {
-            upsert.setText(stored.getText(patchedRow.row())).setVector(stored.getVector(patchedRow.row()));
-        }
-        return upsert.build();
+        return patchedRow.completeUpsert(upsert);
     }
 }

@@ -32,6 +32,9 @@ public final class MergePolicy {
      */
     private static final int MINIMUM_SIZE = 64;
 
+    /** A manifest keeps at most one segment this small after its oldest, because each costs every query the same lookups. */
+    private static final int SMALL_SEGMENT_SIZE = 1024;
+
     private static final int ROWS_FILE_BYTES_PER_ENTRY = 256;
 
     /** A large document counts as many entries, so that a few small writes do not cause it to be rewritten. */
@@ -59,14 +62,14 @@ public final class MergePolicy {
 
     /** Returns the next merge for all {@code segments} of a manifest, in any order. Call it again after each edit. */
     public static Optional<Merge> selectMerge(List<SegmentInfo> segments, Retention retention) {
-        return selectTieredMerge(segments, OLDEST_SIZE_RATIO, SIZE_RATIO)
+        return selectTieredMerge(segments, OLDEST_SIZE_RATIO, SIZE_RATIO, SMALL_SEGMENT_SIZE)
                 .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()))
                 .or(() -> selectRewrite(segments, retention));
     }
 
     /** As {@link #selectMerge}, but leaves more segments and rewrites rows less often. */
     public static Optional<Merge> selectLazyMerge(List<SegmentInfo> segments, Retention retention) {
-        return selectTieredMerge(segments, LAZY_SIZE_RATIO, LAZY_SIZE_RATIO)
+        return selectTieredMerge(segments, LAZY_SIZE_RATIO, LAZY_SIZE_RATIO, 0)
                 .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()));
     }
 
@@ -86,7 +89,7 @@ public final class MergePolicy {
             return List.of();
         }
         double ratio = isLazy ? LAZY_SIZE_RATIO : RUN_SIZE_RATIO;
-        return selectTieredMerge(runs, ratio, ratio)
+        return selectTieredMerge(runs, ratio, ratio, 0)
                 .or(() -> selectHistoryMerge(runs, gcHorizonTs))
                 .map(Merge::inputs)
                 .orElse(List.of());
@@ -111,13 +114,13 @@ public final class MergePolicy {
         return size;
     }
 
-    private static Optional<Merge> selectTieredMerge(List<SegmentInfo> segments, double oldestRatio, double ratio) {
+    private static Optional<Merge> selectTieredMerge(List<SegmentInfo> segments, double oldestRatio, double ratio, int smallSize) {
         List<SegmentInfo> ordinary = listOrdinarySegments(segments);
         long newerSize = sumSizes(ordinary);
         for (int index = 0; index < ordinary.size() - 1; index++) {
             long size = getSize(ordinary.get(index));
             newerSize -= size;
-            if (size <= (index == 0 ? oldestRatio : ratio) * newerSize) {
+            if (size <= (index == 0 ? oldestRatio * newerSize : Math.max(smallSize, ratio * newerSize))) {
                 return Optional.of(new Merge(ordinary.subList(index, ordinary.size()), index == 0));
             }
         }

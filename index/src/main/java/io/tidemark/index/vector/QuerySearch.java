@@ -1,5 +1,6 @@
 package io.tidemark.index.vector;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
@@ -25,7 +26,7 @@ final class QuerySearch {
     private final QueryScorer scorer;
     private final HitCollector hits;
     private final RowBuffer buffer;
-    private final List<SourceSearch> firstPassSearches = new ArrayList<>();
+    private final int minListDocumentCount;
     private final List<ApproximateSearch> approximateSearches = new ArrayList<>();
 
     /** @param minListDocumentCount a partition with at least this many of the collection's documents uses lists */
@@ -35,12 +36,11 @@ final class QuerySearch {
         partitionCount = Math.max(1, query.request().getCollectionPartitionCount());
         scorer = QueryScorer.createScorer(query.request());
         hits = new HitCollector(query.request());
-        for (PartitionSources<VectorIndex> partition : query.partitions()) {
-            addPartition(partition, minListDocumentCount);
-        }
+        this.minListDocumentCount = minListDocumentCount;
     }
 
-    private void addPartition(PartitionSources<VectorIndex> partition, int minListDocumentCount) {
+    /** Returns the searches that finish the partition in one pass, or none if {@link #startPass} will return them. */
+    List<SourceSearch> startPartition(PartitionSources<VectorIndex> partition) {
         List<SourceRows> sources = new ArrayList<>();
         long documentCount = 0;
         for (Source<VectorIndex> source : partition.sources()) {
@@ -57,9 +57,10 @@ final class QuerySearch {
         if (!isExact
                 && !usesLists
                 && scorer instanceof EmbeddingScorer embeddingScorer
-                && SinglePassSearch.isApplicable(sources, documentCount, partitionCount, embeddingScorer, buffer)) {
-            sources.forEach(source -> firstPassSearches.add(new SinglePassSearch(source, embeddingScorer, hits, buffer)));
-            return;
+                && SinglePassSearch.isApplicable(documentCount, partitionCount)) {
+            return SinglePassSearch.canFillPage(sources, partitionCount, embeddingScorer, buffer)
+                    ? Lists.transform(sources, source -> new SinglePassSearch(source, embeddingScorer, hits, buffer))
+                    : listExactSearches(sources);
         }
         LeadingScores leadingScores = new LeadingScores(partitionCount, usesLists);
         long maxMatchCount = SourceRows.sumEstimatedMatchCounts(sources);
@@ -69,8 +70,7 @@ final class QuerySearch {
                 || (usesLists
                         && query.request().hasFilter()
                         && !hasMatches(sources, documentCount / MAX_LIST_DOCUMENTS_PER_MATCH))) {
-            sources.forEach(source -> firstPassSearches.add(new ExactSearch(source, scorer, hits, buffer)));
-            return;
+            return listExactSearches(sources);
         }
         List<BlockLayout> layouts = sources.stream()
                 .map(source -> scorer.createLayout(source, usesLists))
@@ -78,6 +78,11 @@ final class QuerySearch {
         double candidateCount = estimateCandidateCount(sources, documentCount, maxMatchCount, leadingScores);
         approximateSearches.add(
                 new ApproximateSearch(layouts, scorer, leadingScores, (int) candidateCount, hits, buffer));
+        return List.of();
+    }
+
+    private List<SourceSearch> listExactSearches(List<SourceRows> sources) {
+        return Lists.transform(sources, source -> new ExactSearch(source, scorer, hits, buffer));
     }
 
     /** Returns a number of candidates, invisible ones included, that nearly always covers the required levels. */
@@ -139,8 +144,7 @@ final class QuerySearch {
                 hasProgressed |= search.scoreLevels();
             }
         }
-        List<SourceSearch> searches = new ArrayList<>(firstPassSearches);
-        firstPassSearches.clear();
+        List<SourceSearch> searches = new ArrayList<>();
         approximateSearches.removeIf(search -> !searches.addAll(search.startScan()));
         return searches;
     }

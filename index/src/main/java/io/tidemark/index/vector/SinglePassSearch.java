@@ -13,15 +13,13 @@ record SinglePassSearch(SourceRows source, EmbeddingScorer scorer, HitCollector 
     private static final int MIN_PARTITION_COUNT = 24;
     private static final int MAX_DOCUMENT_COUNT = 65_536;
 
-    /**
-     * Decides from the partition's live documents only. Its share of the largest page must be filled by matches that are
-     * eligible at any level.
-     */
-    static boolean isApplicable(
-            List<SourceRows> sources, long documentCount, int partitionCount, EmbeddingScorer scorer, RowBuffer buffer) {
-        if (partitionCount < MIN_PARTITION_COUNT || documentCount > MAX_DOCUMENT_COUNT) {
-            return false;
-        }
+    /** @param documentCount the collection's live documents in the partition */
+    static boolean isApplicable(long documentCount, int partitionCount) {
+        return partitionCount >= MIN_PARTITION_COUNT && documentCount <= MAX_DOCUMENT_COUNT;
+    }
+
+    /** Returns true if the live matches that are eligible at any level fill the partition's share of the largest page. */
+    static boolean canFillPage(List<SourceRows> sources, int partitionCount, EmbeddingScorer scorer, RowBuffer buffer) {
         int missingCount = LeadingScores.computePageShare(partitionCount);
         if (SourceRows.sumEstimatedMatchCounts(sources) < missingCount) {
             return false;

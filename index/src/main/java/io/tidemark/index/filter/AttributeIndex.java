@@ -76,7 +76,7 @@ public final class AttributeIndex {
     }
 
     /** Returns a filter that evaluates all of {@code range} on first use. */
-    public RowFilter compileFilter(RowRange range, Filter filter) {
+    public RowFilter evaluateFilter(RowRange range, CompiledFilter filter) {
         return new BitmapFilter(range, filter);
     }
 
@@ -128,8 +128,7 @@ public final class AttributeIndex {
         return false;
     }
 
-    private Matches findMatches(RowRange range, Filter filter) {
-        CompiledFilter compiled = CompiledFilter.compileFilter(filter);
+    private Matches findMatches(RowRange range, CompiledFilter compiled) {
         if (range.getRowCount() >= MAX_ROW_COUNT
                 && compiled.condition() instanceof Condition.IntegerRange integers
                 && !overlapsAnyBlock(integers, range)) {
@@ -281,11 +280,11 @@ public final class AttributeIndex {
 
     private final class BitmapFilter implements RowFilter {
         private final RowRange range;
-        private final Filter filter;
+        private final CompiledFilter filter;
         /** A race only repeats the evaluation: the record's final fields publish it safely. */
         private @Nullable Matches matches;
 
-        BitmapFilter(RowRange range, Filter filter) {
+        BitmapFilter(RowRange range, CompiledFilter filter) {
             this.range = range;
             this.filter = filter;
         }

@@ -206,8 +206,8 @@ final class HeadRows implements RowTable {
     }
 
     @Override
-    public RowFilter compileFilter(long collectionId, Filter filter) {
-        Condition condition = CompiledFilter.compileFilter(filter).condition();
+    public RowFilter evaluateFilter(long collectionId, CompiledFilter filter) {
+        Condition condition = filter.condition();
         int filteredRowCount = rowCount;
         // With several collections, a query tests only the few rows of its own.
         FixedBitSet bits = filteredRowCount > 0

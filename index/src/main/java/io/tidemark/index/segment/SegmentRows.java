@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.index.filter.CompiledFilter;
 import static io.tidemark.index.io.Columns.getInt;
 import static io.tidemark.index.io.Columns.getLong;
 
@@ -186,8 +187,8 @@ final class SegmentRows implements RowTable {
     }
 
     @Override
-    public RowFilter compileFilter(long collectionId, Filter filter) {
-        return attributeIndex.compileFilter(getRange(collectionId), filter);
+    public RowFilter evaluateFilter(long collectionId, CompiledFilter filter) {
+        return attributeIndex.evaluateFilter(getRange(collectionId), filter);
     }
 
     @Override

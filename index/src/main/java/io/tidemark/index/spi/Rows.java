@@ -1,5 +1,6 @@
 package io.tidemark.index.spi;
 
+import io.tidemark.index.filter.CompiledFilter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.AttributeIndex;
@@ -70,7 +71,11 @@ public interface Rows {
     int countVisibleRows(long collectionId, long snapshotTs);
 
     /** Evaluates {@code filter} on the rows of one collection. It ignores visibility, so a segment can cache it. */
-    RowFilter compileFilter(long collectionId, Filter filter);
+    RowFilter evaluateFilter(long collectionId, CompiledFilter filter);
+
+    default RowFilter compileFilter(long collectionId, Filter filter) {
+        return evaluateFilter(collectionId, CompiledFilter.compileFilter(filter));
+    }
 
     record RowRange(int startRow, int endRow) {
         public int getRowCount() {

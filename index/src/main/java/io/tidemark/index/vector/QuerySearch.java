@@ -1,5 +1,7 @@
 package io.tidemark.index.vector;
 
+import io.tidemark.index.filter.CompiledFilter;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.index.spi.PartitionSources;
@@ -22,6 +24,7 @@ final class QuerySearch {
     private static final double MIN_CANDIDATES_PER_MISSING_ROW = 1.1;
 
     private final VectorQuery query;
+    private final @Nullable CompiledFilter filter;
     private final int partitionCount;
     private final QueryScorer scorer;
     private final HitCollector hits;
@@ -33,6 +36,7 @@ final class QuerySearch {
     QuerySearch(VectorQuery query, RowBuffer buffer, int minListDocumentCount) {
         this.query = query;
         this.buffer = buffer;
+        filter = query.request().hasFilter() ? CompiledFilter.compileFilter(query.request().getFilter()) : null;
         partitionCount = Math.max(1, query.request().getCollectionPartitionCount());
         scorer = QueryScorer.createScorer(query.request());
         hits = new HitCollector(query.request());
@@ -44,7 +48,7 @@ final class QuerySearch {
         List<SourceRows> sources = new ArrayList<>();
         long documentCount = 0;
         for (Source<VectorIndex> source : partition.sources()) {
-            SourceRows rows = new SourceRows(source, query);
+            SourceRows rows = new SourceRows(source, query, filter);
             int visibleCount = rows.countVisibleRows();
             documentCount += visibleCount;
             if (visibleCount > 0 && rows.getEstimatedMatchCount() > 0) {

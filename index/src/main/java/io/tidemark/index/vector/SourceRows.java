@@ -1,5 +1,6 @@
 package io.tidemark.index.vector;
 
+import io.tidemark.index.filter.CompiledFilter;
 import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
 
 import io.tidemark.index.spi.PartitionSources.Source;
@@ -23,14 +24,14 @@ final class SourceRows {
     private final @Nullable FixedBitSet filterBits;
     private final int estimatedMatchCount;
 
-    SourceRows(Source<VectorIndex> source, VectorQuery query) {
+    SourceRows(Source<VectorIndex> source, VectorQuery query, @Nullable CompiledFilter compiledFilter) {
         rows = source.rows();
         index = source.index();
         collectionId = query.collectionId();
         snapshotTs = query.snapshotTs();
         RowRange earlierRange = rows.getRange(collectionId);
-        filter = query.request().hasFilter() && earlierRange.getRowCount() > 0
-                ? rows.compileFilter(collectionId, query.request().getFilter())
+        filter = compiledFilter != null && earlierRange.getRowCount() > 0
+                ? rows.evaluateFilter(collectionId, compiledFilter)
                 : null;
         filterBits = filter == null ? null : filter.getBits();
         // A head can have grown since earlierRange was read.

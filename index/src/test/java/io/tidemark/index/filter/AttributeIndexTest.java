@@ -49,7 +49,7 @@ class AttributeIndexTest {
                             .setMinimum(minimum)
                             .setMaximum(maximum))
                     .build();
-            RowFilter actual = index.compileFilter(range, filter);
+            RowFilter actual = index.evaluateFilter(range, CompiledFilter.compileFilter(filter));
             assertThat(actual.getBits()).as("%s", filter).isEqualTo(expected);
             assertThat(actual.estimateRowCount()).isEqualTo(expected.cardinality());
         }

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword;
 
+import io.tidemark.index.filter.CompiledFilter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Operation;
@@ -164,7 +165,8 @@ final class FakeRows implements Rows {
     }
 
     @Override
-    public RowFilter compileFilter(long collectionId, Filter filter) {
+    public RowFilter evaluateFilter(long collectionId, CompiledFilter compiled) {
+        Filter filter = compiled.filter();
         RowRange range = getRange(collectionId);
         FixedBitSet bits = new FixedBitSet(range.getRowCount());
         IntStream.range(0, range.getRowCount())

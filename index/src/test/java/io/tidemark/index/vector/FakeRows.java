@@ -1,5 +1,6 @@
 package io.tidemark.index.vector;
 
+import io.tidemark.index.filter.CompiledFilter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.spi.IndexComponent.Input;
@@ -142,7 +143,8 @@ final class FakeRows implements Rows {
     }
 
     @Override
-    public RowFilter compileFilter(long collectionId, Filter filter) {
+    public RowFilter evaluateFilter(long collectionId, CompiledFilter compiled) {
+        Filter filter = compiled.filter();
         return filters.computeIfAbsent(
                 List.of(collectionId, filter), _ -> evaluateFilter(getRange(collectionId), filter));
     }

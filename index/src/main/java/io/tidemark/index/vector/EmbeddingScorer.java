@@ -34,6 +34,7 @@ final class EmbeddingScorer implements QueryScorer {
     private static final double NARROW_MARGIN = 0.057;
     private static final double WIDE_MARGIN = 0.066;
     private static final double DEEP_MARGIN = 0.09;
+    private static final double SINGLE_PASS_MARGIN = 0.1;
     /** A list's level is that of the estimate {@code LIST_SLOPE * cosine + LIST_OFFSET}. */
     private static final double LIST_SLOPE = 2.4;
 
@@ -139,6 +140,15 @@ final class EmbeddingScorer implements QueryScorer {
             case WIDE -> WIDE_MARGIN;
             case DEEP -> DEEP_MARGIN;
         };
+        return computeLevel(score, error);
+    }
+
+    /** Returns the level that a row with {@code score} needs in a {@link SinglePassSearch}. */
+    int computeSinglePassLevel(float score) {
+        return score <= ALWAYS_ELIGIBLE_SCORE ? MIN_LEVEL : computeLevel(score, SINGLE_PASS_MARGIN);
+    }
+
+    private static int computeLevel(float score, double error) {
         return convertToLevel(ProductQuantizer.ESTIMATE_SLOPE * Math.min(score, SCORE_CAP) - error);
     }
 

@@ -1,11 +1,10 @@
 package io.tidemark.index.vector;
 
-import io.tidemark.index.vector.QueryScorer.Margin;
 import java.util.List;
 
 /**
  * Searches one source of a small partition of a collection that has many. A row is eligible if its level is within
- * {@link Margin#DEEP} of its score. That depends on no other row, so the hits of all of a reader's partitions raise one
+ * a margin of its score. That depends on no other row, so the hits of all of a reader's partitions raise one
  * minimum level, and a partition without a hit costs little more than its scan. See journal/many-partitions.md.
  */
 record SinglePassSearch(SourceRows source, EmbeddingScorer scorer, HitCollector hits, RowBuffer buffer) implements SourceSearch {
@@ -47,7 +46,7 @@ record SinglePassSearch(SourceRows source, EmbeddingScorer scorer, HitCollector 
 
     @Override
     public void searchBlocks(int firstBlock, int endBlock) {
-        int minimumLevel = scorer.computeMinimumLevel(hits.getMinimumScore(), Margin.DEEP);
+        int minimumLevel = scorer.computeSinglePassLevel(hits.getMinimumScore());
         source.selectRows(firstBlock, endBlock, buffer.selection);
         CodeScanKernel.scanBlocks(source.getStorage().codes(), scorer.getTableAddress(buffer), (byte) minimumLevel, buffer);
         buffer.count = 0;
@@ -58,7 +57,7 @@ record SinglePassSearch(SourceRows source, EmbeddingScorer scorer, HitCollector 
         scorer.scoreRows(source, hits.getMinimumScore(), buffer);
         int firstRow = firstBlock * VectorStorage.BLOCK_ROW_COUNT;
         buffer.retainRows(i ->
-                buffer.getLevel(buffer.rows[i] - firstRow) >= scorer.computeMinimumLevel(buffer.scores[i], Margin.DEEP)
+                buffer.getLevel(buffer.rows[i] - firstRow) >= scorer.computeSinglePassLevel(buffer.scores[i])
                         && source.isMatch(buffer.rows[i]));
         if (buffer.count > 0) {
             hits.offerHits(source, buffer);

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,7 @@ final class BlockTerms {
     /** Up to this many terms, a SIMD search for each is faster than a hash lookup of each entry. */
     private static final int MAX_SEARCHED_TERM_COUNT = 16;
 
+    final BlockSnapshot snapshot;
     final Block block;
     final long snapshotTs;
     /** The length of the source's end log at the snapshot. */
@@ -32,11 +34,13 @@ final class BlockTerms {
     /** A hash table from ordinal to query term plus 1, built on first use and sparse enough to rarely collide. */
     private int[] slots = NO_SLOTS;
 
-    private BlockTerms(Block block, long snapshotTs, int endedCount, int[][] results, int blockIndex) {
-        this.block = block;
-        this.snapshotTs = snapshotTs;
-        this.endedCount = endedCount;
-        rowCount = block.countSearchedRows(snapshotTs);
+    /** @param blockIndex the block's position in {@code results}, which are from {@link #allocateResults} */
+    BlockTerms(BlockSnapshot snapshot, int[][] results, int blockIndex) {
+        this.snapshot = snapshot;
+        block = snapshot.block();
+        snapshotTs = snapshot.snapshotTs();
+        endedCount = snapshot.endedCount();
+        rowCount = snapshot.rowCount();
         densePostingCount =
                 block instanceof SegmentBlock ? SegmentBlock.computeDensePostingCount(rowCount) : Integer.MAX_VALUE;
         this.results = results;
@@ -48,7 +52,9 @@ final class BlockTerms {
             List<? extends Block> blocks, long snapshotTs, int endedCount, int[][] results) {
         List<BlockTerms> views = new ArrayList<>(blocks.size());
         for (int index = 0; index < blocks.size(); index++) {
-            views.add(new BlockTerms(blocks.get(index), snapshotTs, endedCount, results, index));
+            Block block = blocks.get(index);
+BlockSnapshot snapshot = new BlockSnapshot(block, snapshotTs, endedCount, block.countSearchedRows(snapshotTs), null);
+views.add(new BlockTerms(snapshot, results, index));
         }
         return views;
     }
@@ -141,6 +147,6 @@ final class BlockTerms {
 
     /** Returns an instance for the same block and snapshot, whose terms are yet to be looked up. */
     BlockTerms createForOtherTerms(int termCount) {
-        return new BlockTerms(block, snapshotTs, endedCount, allocateResults(termCount, 1), 0);
+        return new BlockTerms(snapshot, allocateResults(termCount, 1), 0);
     }
 }

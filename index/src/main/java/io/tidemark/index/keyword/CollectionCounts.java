@@ -5,6 +5,9 @@ import io.tidemark.api.proto.Statistics;
 /** The mutable form of {@link Statistics}, to which each block adds its visible rows. */
 final class CollectionCounts {
     final long[] documentFrequencies;
+    /** Scratch memory for one block. */
+    final int[] blockFrequencies;
+
     long documentCount;
     long totalLength;
     /** Stored so that the compiler cannot remove the loads. */
@@ -12,6 +15,16 @@ final class CollectionCounts {
 
     CollectionCounts(int termCount) {
         documentFrequencies = new long[termCount];
+        blockFrequencies = new int[termCount];
+    }
+
+    /** Adds a block whose document frequencies are in {@link #blockFrequencies}. */
+    void addBlock(int blockDocumentCount, long blockLength) {
+        documentCount += blockDocumentCount;
+        totalLength += blockLength;
+        for (int term = 0; term < blockFrequencies.length; term++) {
+            documentFrequencies[term] += blockFrequencies[term];
+        }
     }
 
     Statistics toStatistics() {

@@ -1,12 +1,14 @@
 package io.tidemark.index.keyword;
 
+import org.jspecify.annotations.Nullable;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
  * Exact statistics of one block at any snapshot. Each ended row is subtracted once, through its term vector, when the
  * first query sees it ended. A query at an older snapshot corrects the result by the rows whose visibility differs.
- * The block's monitor guards this object.
+ * The block's monitor guards this object, except for optimistic reads that {@link #version} validates.
  */
 final class LiveCounts {
     /** One correction costs about as much as counting this many rows again. */
@@ -27,16 +29,25 @@ final class LiveCounts {
     private char[] subtractedFrequencies = {};
     private long subtractedLength;
 
+    /** Incremented before the sums change. */
+    private volatile int version;
+
+    /** The visible rows of a snapshot for which the sums of {@code version} need no correction. */
+    record Totals(int version, int documentCount, long totalLength) {}
+
     void addEndedRow(int endLogIndex, int row) {
         endLog = Buffers.ensureCapacity(endLog, endLogSize + 1);
         endLog[endLogSize++] = ((long) endLogIndex << Integer.SIZE) | row;
     }
 
     /** Subtracts the block's rows among the first {@code endedCount} entries of the whole end log. */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
     void subtractEndedRows(Block block, int endedCount) {
         if (!hasEntryBelow(subtractedCount, endedCount)) {
             return;
         }
+        version++;
+        VarHandle.storeStoreFence();
         if (subtractedFrequencies.length < block.getTermCount()) {
             subtractedFrequencies = Arrays.copyOf(
                     subtractedFrequencies, Math.max(block.getTermCount(), 2 * subtractedFrequencies.length));
@@ -57,8 +68,47 @@ final class LiveCounts {
         }
     }
 
+    /** Returns null if the snapshot is older than a subtracted end or a searched row. */
+    @Nullable
+    Totals computeTotals(Block block, long snapshotTs, int endedCount, int rowCount) {
+        synchronized (block) {
+            subtractEndedRows(block, endedCount);
+            return lastSubtractedIndex >= endedCount || hasUncommittedRows(block, snapshotTs)
+                    ? null
+                    : new Totals(version, rowCount - subtractedCount, block.sumLengths(rowCount) - subtractedLength);
+        }
+    }
+
+    private static boolean hasUncommittedRows(Block block, long snapshotTs) {
+        return block instanceof SegmentBlock && snapshotTs < block.rows.getMaxCommitTs();
+    }
+
+    /** Returns true if the sums that were read before this call belong to {@code totals}. */
+    private boolean isUnchanged(Totals totals) {
+        VarHandle.acquireFence();
+        return version == totals.version();
+    }
+
+    private void readFrequencies(BlockTerms terms, int[] frequencies) {
+        char[] subtracted = subtractedFrequencies;
+        for (int term = 0; term < frequencies.length; term++) {
+            int ordinal = terms.getOrdinal(term);
+            frequencies[term] =
+                    terms.getPostingCount(term) - (ordinal >= 0 && ordinal < subtracted.length ? subtracted[ordinal] : 0);
+        }
+    }
+
     /** Adds the rows that are visible at the snapshot of {@code terms}. */
     void countVisibleRows(BlockTerms terms, CollectionCounts counts) {
+        // Taking the monitor would invalidate the block's cache line on every other core.
+        Totals totals = terms.snapshot.totals();
+        if (totals != null) {
+            readFrequencies(terms, counts.blockFrequencies);
+            if (isUnchanged(totals)) {
+                counts.addBlock(totals.documentCount(), totals.totalLength());
+                return;
+            }
+        }
         FixedBitSet unendedRows;
         synchronized (terms.block) {
             subtractEndedRows(terms.block, terms.endedCount);
@@ -99,8 +149,12 @@ final class LiveCounts {
 
     /** Retains the visible ones among {@code count} candidates, and returns their number. */
     int retainVisibleRows(BlockTerms terms, int[] candidates, int count) {
+        Totals totals = terms.snapshot.totals();
+        if (totals != null && !hasSubtractedRow(candidates, count) && isUnchanged(totals)) {
+            return count;
+        }
         Block block = terms.block;
-        boolean hasUncommittedRows = block instanceof SegmentBlock && terms.snapshotTs < block.rows.getMaxCommitTs();
+        boolean hasUncommittedRows = hasUncommittedRows(block, terms.snapshotTs);
         int retainedCount = 0;
         synchronized (block) {
             subtractEndedRows(block, terms.endedCount);
@@ -121,15 +175,8 @@ final class LiveCounts {
     private void addVisibleRows(BlockTerms terms, CollectionCounts counts) {
         Block block = terms.block;
         int endedCount = terms.endedCount;
-        counts.documentCount += terms.rowCount - subtractedCount;
-        counts.totalLength += block.sumLengths(terms.rowCount) - subtractedLength;
-        for (int term = 0; term < terms.getTermCount(); term++) {
-            int ordinal = terms.getOrdinal(term);
-            if (ordinal >= 0) {
-                counts.documentFrequencies[term] += terms.getPostingCount(term)
-                        - (ordinal < subtractedFrequencies.length ? subtractedFrequencies[ordinal] : 0);
-            }
-        }
+        readFrequencies(terms, counts.blockFrequencies);
+        counts.addBlock(terms.rowCount - subtractedCount, block.sumLengths(terms.rowCount) - subtractedLength);
         RowCorrections corrections = listCorrections(terms, endedCount);
         if (corrections.getCount() > 0) {
             for (int i = 0; i < corrections.getCount(); i++) {
@@ -163,8 +210,18 @@ final class LiveCounts {
         return bits;
     }
 
+    private boolean hasSubtractedRow(int[] candidates, int count) {
+        for (int i = 0; i < count; i++) {
+            if (getSubtractedBit(ImpactKernels.getRow(candidates[i])) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private int getSubtractedBit(int row) {
-        return row >>> 6 < subtractedRows.length ? (int) (subtractedRows[row >>> 6] >>> row) & 1 : 0;
+        long[] words = subtractedRows;
+        return row >>> 6 < words.length ? (int) (words[row >>> 6] >>> row) & 1 : 0;
     }
 
     private RowCorrections listCorrections(BlockTerms terms, int endedCount) {

@@ -1,5 +1,7 @@
 package io.tidemark.index.keyword;
 
+import com.google.common.collect.Lists;
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.spi.PartitionSources;
@@ -15,30 +17,41 @@ record SourceTerms(Source<KeywordIndex> source, List<BlockTerms> blocks) {
             long collectionId,
             long snapshotTs,
             List<ByteString> terms) {
-        List<BlockTerms> uncachedBlocks = new ArrayList<>(32);
-        List<SourceTerms> sources = new ArrayList<>(16);
-        for (PartitionSources<KeywordIndex> partition : partitions) {
-            for (Source<KeywordIndex> source : partition.sources()) {
-                List<? extends Block> blocks = source.index().listBlocks(collectionId);
-                if (blocks.isEmpty()) {
-                    continue;
+        List<Source<KeywordIndex>> sources = new ArrayList<>();
+        partitions.forEach(partition -> sources.addAll(partition.sources()));
+        // Each step is a short loop over all sources, so that their cache misses overlap.
+        BlockSnapshot[][] snapshots = new BlockSnapshot[sources.size()][];
+        int uncachedCount = 0;
+        for (int i = 0; i < snapshots.length; i++) {
+            snapshots[i] = sources.get(i).index().captureBlocks(collectionId, snapshotTs);
+            uncachedCount += isCached(snapshots[i]) ? 0 : snapshots[i].length;
+        }
+        int[][] uncachedResults = BlockTerms.allocateResults(terms.size(), uncachedCount);
+        List<BlockTerms> uncachedBlocks = new ArrayList<>(uncachedCount);
+        List<SourceTerms> found = new ArrayList<>(snapshots.length);
+        for (int i = 0; i < snapshots.length; i++) {
+            BlockSnapshot[] blocks = snapshots[i];
+            BlockTerms[] blockTerms = new BlockTerms[blocks.length];
+            if (isCached(blocks)) {
+                int[][] results =
+                        TermLookup.findCachedTerms(terms, Lists.transform(Arrays.asList(blocks), BlockSnapshot::block));
+                Arrays.setAll(blockTerms, index -> new BlockTerms(blocks[index], results, index));
+            } else {
+                for (int index = 0; index < blocks.length; index++) {
+                    blockTerms[index] = new BlockTerms(blocks[index], uncachedResults, uncachedBlocks.size());
+                    uncachedBlocks.add(blockTerms[index]);
                 }
-                int endedCount = source.rows().countEndedRows(collectionId, snapshotTs);
-                source.index().getEndLogCursor(blocks).distributeEndedRows(source.index(), collectionId, endedCount);
-                boolean isCached =
-                        blocks.size() >= TermLookup.MIN_CACHED_BLOCK_COUNT && source.index() instanceof SegmentIndex;
-                int[][] results = isCached
-                        ? TermLookup.findCachedTerms(terms, blocks)
-                        : BlockTerms.allocateResults(terms.size(), blocks.size());
-                List<BlockTerms> blockTerms = BlockTerms.createForBlocks(blocks, snapshotTs, endedCount, results);
-                if (!isCached) {
-                    uncachedBlocks.addAll(blockTerms);
-                }
-                sources.add(new SourceTerms(source, blockTerms));
+            }
+            if (blocks.length > 0) {
+                found.add(new SourceTerms(sources.get(i), Arrays.asList(blockTerms)));
             }
         }
         TermLookup.findTerms(TermBatch.copyOf(terms), uncachedBlocks);
-        return sources;
+        return found;
+    }
+
+    private static boolean isCached(BlockSnapshot[] blocks) {
+        return blocks.length >= TermLookup.MIN_CACHED_BLOCK_COUNT && blocks[0].block() instanceof SegmentBlock;
     }
 
     SourceFilter createFilter(long collectionId, KeywordRequest request) {

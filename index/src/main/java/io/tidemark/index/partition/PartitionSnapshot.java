@@ -38,16 +38,7 @@ public final class PartitionSnapshot implements AutoCloseable {
     /** Returns sources that are valid until {@link #close()}. */
     public <I> PartitionSources<I> getSources(IndexComponent<I> component) {
         checkAccess();
-        List<PartitionSources.Source<I>> result = new ArrayList<>(largestFirst.size());
-        for (RowSource source : largestFirst) {
-            if (source.mayHaveVisibleRows(snapshotTs)) {
-                result.add(new PartitionSources.Source<>(
-                        source.getRows(),
-                        source.getIndex(component),
-                        row -> source.getIndex(StoredTextComponent.INSTANCE).getText(row)));
-            }
-        }
-        return new PartitionSources<>(result, this::checkAccess);
+        return new PartitionSources<>(sources.listSources(component, snapshotTs), this::checkAccess);
     }
 
     /** Returns the live document, or null. Requires {@code StoredTextComponent}. */

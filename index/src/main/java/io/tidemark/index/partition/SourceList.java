@@ -1,5 +1,10 @@
 package io.tidemark.index.partition;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
@@ -28,6 +33,11 @@ final class SourceList implements AutoCloseable {
 
     private final Executor unmapExecutor;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    /** A race only repeats the work: the record's final fields publish it safely. */
+    private @Nullable Listing<?> lastListing;
+
+    private record Listing<I>(IndexComponent<I> component, long snapshotTs, List<Source<I>> sources) {}
 
     SourceList(
             long flushedTs,
@@ -63,6 +73,27 @@ final class SourceList implements AutoCloseable {
     /** Returns the sources that a snapshot needs, in the order in which a lane raises its score threshold soonest. */
     List<RowSource> listLargestFirst(long snapshotTs) {
         return snapshotTs >= historyEndTs ? largestFirstWithoutHistory : largestFirst;
+    }
+
+    /** Returns those of {@link #listLargestFirst} that can have a visible row. The queries of a snapshot share the list. */
+    @SuppressWarnings("unchecked")
+    <I> List<Source<I>> listSources(IndexComponent<I> component, long snapshotTs) {
+        Listing<?> last = lastListing;
+        if (last != null && last.snapshotTs() == snapshotTs && last.component().equals(component)) {
+            return ((Listing<I>) last).sources();
+        }
+        List<Source<I>> sources = new ArrayList<>();
+        for (RowSource source : listLargestFirst(snapshotTs)) {
+            if (source.mayHaveVisibleRows(snapshotTs)) {
+                sources.add(new Source<>(
+                        source.getRows(),
+                        source.getIndex(component),
+                        row -> source.getIndex(StoredTextComponent.INSTANCE).getText(row)));
+            }
+        }
+        Listing<I> listing = new Listing<>(component, snapshotTs, List.copyOf(sources));
+        lastListing = listing;
+        return listing.sources();
     }
 
     /** Adds a reference, unless the last one was closed. */

@@ -34,6 +34,9 @@ abstract sealed class Block permits HeadBlock, SegmentBlock {
         return entryCount + TERM_SIZE * dictionary.getTermCount() + 2 * dictionary.countTailWords() >= MAX_SIZE;
     }
 
+    /** Loads the objects that a search reads into the CPU cache, without the monitor. Returns an arbitrary value. */
+    abstract int prefetchFields();
+
     abstract int getRowCount();
 
     abstract int getTermCount();

@@ -108,6 +108,16 @@ final class HeadBlock extends Block {
     }
 
     @Override
+    int prefetchFields() {
+        return dictionary.getSlotCount() + postings.prefetchFields() + liveCounts.prefetchFields();
+    }
+
+    /** As {@link #prefetchFields}, for the dictionary slots of {@code keys}. */
+    int prefetchSlots(TermBatch keys) {
+        return dictionary.prefetchSlots(keys);
+    }
+
+    @Override
     synchronized int getRowCount() {
         return rowCount;
     }

@@ -69,6 +69,10 @@ final class HeadPostings {
         return end - start;
     }
 
+    int prefetchFields() {
+        return slices.length + postings.length;
+    }
+
     int getPosting(int index) {
         return postings[index];
     }

@@ -137,6 +137,10 @@ final class LiveCounts {
         return bits;
     }
 
+    int prefetchFields() {
+        return subtractedFrequencies.length;
+    }
+
     /** Loads the counters of {@code terms} into the CPU cache without the monitor, and returns an arbitrary value. */
     int prefetchFrequencies(BlockTerms terms) {
         char[] frequencies = subtractedFrequencies;

@@ -102,6 +102,11 @@ final class SegmentBlock extends Block {
     }
 
     @Override
+    int prefetchFields() {
+        return (int) data.byteSize() + liveCounts.prefetchFields();
+    }
+
+    @Override
     int getRowCount() {
         return rowCount;
     }

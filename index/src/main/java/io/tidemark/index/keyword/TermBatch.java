@@ -30,6 +30,8 @@ final class TermBatch {
     final int[] ordinals;
 
     int count;
+    /** Stored so that the compiler cannot remove the loads. */
+    int prefetchResult;
 
     /** The further words of the terms that have more than one. */
     private long[] tails = {};

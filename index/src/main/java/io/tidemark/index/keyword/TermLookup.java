@@ -38,6 +38,16 @@ final class TermLookup {
         int[] slots = new int[Math.min(batchSize, blocks.size()) * keys.count];
         for (int start = 0; start < blocks.size(); start += batchSize) {
             int end = Math.min(blocks.size(), start + batchSize);
+            int checksum = 0;
+            for (int i = start; i < end; i++) {
+                checksum += blocks.get(i).block.prefetchFields();
+            }
+            for (int i = start; i < end; i++) {
+                if (blocks.get(i).block instanceof HeadBlock block) {
+                    checksum += block.prefetchSlots(keys);
+                }
+            }
+            prefetcher.keepResult(checksum);
             for (int i = start; i < end; i++) {
                 if (blocks.get(i).block instanceof SegmentBlock block) {
                     block.prefetchSlots(keys, prefetcher);

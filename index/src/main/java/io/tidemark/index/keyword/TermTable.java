@@ -40,7 +40,7 @@ final class TermTable {
 
     /** Sets the ordinal of each term of {@code batch}, or -1. */
     void findTerms(TermBatch batch, int[] ordinals) {
-        prefetchSlots(batch, ordinals);
+        batch.prefetchResult = prefetchSlots(batch);
         for (int i = 0; i < batch.count; i++) {
             ordinals[i] = getOrdinal(slots[findSlot(batch, i)]);
         }
@@ -50,7 +50,7 @@ final class TermTable {
     void internTerms(TermBatch batch) {
         reserveTerms(termCount + batch.count);
         int[] ordinals = batch.ordinals;
-        prefetchSlots(batch, ordinals);
+        batch.prefetchResult = prefetchSlots(batch);
         for (int i = 0; i < batch.count; i++) {
             int slot = findSlot(batch, i);
             ordinals[i] = slots[slot] != 0 ? getOrdinal(slots[slot]) : addTerm(batch, i, slot);
@@ -76,11 +76,18 @@ final class TermTable {
         }
     }
 
-    /** Loads each term's first slot into the CPU cache, and overwrites {@code results}. */
-    private void prefetchSlots(TermBatch batch, int[] results) {
+    int getSlotCount() {
+        return slots.length >>> 1;
+    }
+
+    /** Loads each term's first slot into the CPU cache, and returns an arbitrary value. It may race with a writer. */
+    int prefetchSlots(TermBatch batch) {
+        long[] table = slots;
+        long sum = 0;
         for (int i = 0; i < batch.count; i++) {
-            results[i] = (int) slots[getFirstSlot(batch.hashes[i])];
+            sum += table[2 * TermBatch.getFirstSlot(batch.hashes[i], table.length >>> 1)];
         }
+        return (int) sum;
     }
 
     private int findSlot(TermBatch batch, int term) {

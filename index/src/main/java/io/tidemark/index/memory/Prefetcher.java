@@ -59,6 +59,11 @@ public final class Prefetcher {
         count = 0;
     }
 
+    /** Keeps the compiler from removing the heap loads that {@code result} depends on. */
+    public void keepResult(int result) {
+        checksum = result;
+    }
+
     private void addAddress(long address) {
         addresses[count++] = address;
         if (count == addresses.length) {

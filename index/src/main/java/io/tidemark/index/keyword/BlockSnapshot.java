@@ -14,6 +14,10 @@ record BlockSnapshot(Block block, long snapshotTs, int endedCount, int rowCount,
     static BlockSnapshot captureBlock(Block block, long snapshotTs, int endedCount) {
         int rowCount = block.countSearchedRows(snapshotTs);
         return new BlockSnapshot(
-                block, snapshotTs, endedCount, rowCount, block.liveCounts.computeTotals(block, snapshotTs, endedCount, rowCount));
+                block,
+                snapshotTs,
+                endedCount,
+                rowCount,
+                block.liveCounts.computeTotals(block, snapshotTs, endedCount, rowCount));
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.index.keyword;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,8 +52,9 @@ final class BlockTerms {
         List<BlockTerms> views = new ArrayList<>(blocks.size());
         for (int index = 0; index < blocks.size(); index++) {
             Block block = blocks.get(index);
-BlockSnapshot snapshot = new BlockSnapshot(block, snapshotTs, endedCount, block.countSearchedRows(snapshotTs), null);
-views.add(new BlockTerms(snapshot, results, index));
+            BlockSnapshot snapshot =
+                    new BlockSnapshot(block, snapshotTs, endedCount, block.countSearchedRows(snapshotTs), null);
+            views.add(new BlockTerms(snapshot, results, index));
         }
         return views;
     }

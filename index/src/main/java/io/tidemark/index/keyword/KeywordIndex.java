@@ -1,14 +1,15 @@
 package io.tidemark.index.keyword;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.index.spi.Rows;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The keyword index of one head or segment. {@link KeywordSearch} searches it from any number of threads. */
 public abstract sealed class KeywordIndex permits HeadIndex, SegmentIndex {
     final Rows rows;
 
-    // Brokers move to a new snapshot at different times. A race only repeats work: a record publishes its fields safely.
+    // Brokers move to a new snapshot at different times. A race only repeats work: a record publishes its fields
+    // safely.
     private @Nullable CachedSnapshot latestSnapshot;
     private @Nullable CachedSnapshot previousSnapshot;
 

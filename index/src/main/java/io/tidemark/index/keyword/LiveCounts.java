@@ -1,9 +1,9 @@
 package io.tidemark.index.keyword;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exact statistics of one block at any snapshot. Each ended row is subtracted once, through its term vector, when the
@@ -73,10 +73,19 @@ final class LiveCounts {
     Totals computeTotals(Block block, long snapshotTs, int endedCount, int rowCount) {
         synchronized (block) {
             subtractEndedRows(block, endedCount);
-            return lastSubtractedIndex >= endedCount || hasUncommittedRows(block, snapshotTs)
+            return lastSubtractedIndex >= endedCount || hasUncommittedRows(block, snapshotTs) || hasSubtractedRowFrom(rowCount, block)
                     ? null
                     : new Totals(version, rowCount - subtractedCount, block.sumLengths(rowCount) - subtractedLength);
         }
+    }
+
+    private boolean hasSubtractedRowFrom(int firstRow, Block block) {
+        for (int row = block.getRowCount() - 1; row >= firstRow; row--) {
+            if (getSubtractedBit(row) != 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasUncommittedRows(Block block, long snapshotTs) {
@@ -93,8 +102,8 @@ final class LiveCounts {
         char[] subtracted = subtractedFrequencies;
         for (int term = 0; term < frequencies.length; term++) {
             int ordinal = terms.getOrdinal(term);
-            frequencies[term] =
-                    terms.getPostingCount(term) - (ordinal >= 0 && ordinal < subtracted.length ? subtracted[ordinal] : 0);
+            frequencies[term] = terms.getPostingCount(term)
+                    - (ordinal >= 0 && ordinal < subtracted.length ? subtracted[ordinal] : 0);
         }
     }
 

@@ -1,12 +1,12 @@
 package io.tidemark.index.keyword;
 
 import com.google.common.collect.Lists;
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The terms of one query, looked up in the collection's blocks of one source. */

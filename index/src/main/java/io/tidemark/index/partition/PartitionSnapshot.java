@@ -12,7 +12,6 @@ import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.stored.StoredText;
 import io.tidemark.index.stored.StoredTextComponent;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;

@@ -1,18 +1,18 @@
 package io.tidemark.index.partition;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import io.tidemark.index.spi.IndexComponent;
-import io.tidemark.index.spi.PartitionSources.Source;
-import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.stored.StoredTextComponent;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of sources, each list oldest first. It holds a reference to each of its segments until its own

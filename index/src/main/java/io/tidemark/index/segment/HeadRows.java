@@ -1,7 +1,6 @@
 package io.tidemark.index.segment;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.Condition;
 import io.tidemark.index.filter.HeadAttributeIndex;

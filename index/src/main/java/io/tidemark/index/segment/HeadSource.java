@@ -2,14 +2,13 @@ package io.tidemark.index.segment;
 
 import io.tidemark.api.proto.Operation;
 import io.tidemark.index.filter.AttributeTerms;
+import io.tidemark.index.segment.ResolvedMutation.SourceRow;
 import io.tidemark.index.spi.IndexComponent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.index.segment.ResolvedMutation.SourceRow;
 import org.jspecify.annotations.Nullable;
 
 /** An append-only source on the Java heap. One thread at a time appends; any thread reads. */
@@ -18,7 +17,8 @@ public final class HeadSource extends RowSource {
     public static final long MAX_HEAP_BYTES = 24 << 20;
 
     private static final int MAX_SIZE_BYTES = 4 << 20;
-    private static final Operation DELETE = Operation.newBuilder().setIsDelete(true).build();
+    private static final Operation DELETE =
+            Operation.newBuilder().setIsDelete(true).build();
 
     private final String name;
     private final long afterTs;
@@ -65,10 +65,12 @@ public final class HeadSource extends RowSource {
         if (operation.getIsDelete()) {
             return rows.appendDelete(key, commitTs, clientVersion);
         }
-        collectionSettings.computeIfAbsent(key.collectionId, _ -> Operation.newBuilder()
-                .setAnalyzer(operation.getAnalyzer())
-                .setVectorDimensionCount(operation.getVectorDimensionCount())
-                .build());
+        collectionSettings.computeIfAbsent(
+                key.collectionId,
+                _ -> Operation.newBuilder()
+                        .setAnalyzer(operation.getAnalyzer())
+                        .setVectorDimensionCount(operation.getVectorDimensionCount())
+                        .build());
         byte[] terms = AttributeTerms.encodeTerms(operation.getAttributes());
         for (ComponentHead<?> componentHead : componentHeads) {
             componentHead.appendRow(key.collectionId, operation, copiedRow);
@@ -85,7 +87,8 @@ public final class HeadSource extends RowSource {
                 SourceRow row = keys.getRow(index) == HeadKeys.NONE ? null : new SourceRow(this, keys.getRow(index));
                 Operation operation = row == null ? DELETE : restoreUpsert(row);
                 copy.sizeBytes += sizeBytes / operationCount;
-                copy.appendOperation(keys.getKey(index), keys.getCommitTs(index), keys.getClientVersion(index), operation, row);
+                copy.appendOperation(
+                        keys.getKey(index), keys.getCommitTs(index), keys.getClientVersion(index), operation, row);
             }
         }
         rows.copyEnds(copy.rows);

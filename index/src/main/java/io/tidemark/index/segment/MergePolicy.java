@@ -114,7 +114,8 @@ public final class MergePolicy {
         return size;
     }
 
-    private static Optional<Merge> selectTieredMerge(List<SegmentInfo> segments, double oldestRatio, double ratio, int smallSize) {
+    private static Optional<Merge> selectTieredMerge(
+            List<SegmentInfo> segments, double oldestRatio, double ratio, int smallSize) {
         List<SegmentInfo> ordinary = listOrdinarySegments(segments);
         long newerSize = sumSizes(ordinary);
         for (int index = 0; index < ordinary.size() - 1; index++) {

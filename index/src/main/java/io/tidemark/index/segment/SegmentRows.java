@@ -1,12 +1,11 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.filter.CompiledFilter;
 import static io.tidemark.index.io.Columns.getInt;
 import static io.tidemark.index.io.Columns.getLong;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.AttributeIndex;
+import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.Arena;

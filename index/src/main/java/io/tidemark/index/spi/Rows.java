@@ -1,10 +1,10 @@
 package io.tidemark.index.spi;
 
-import io.tidemark.index.filter.CompiledFilter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.AttributeIndex;
 import io.tidemark.index.filter.AttributeTerms;
+import io.tidemark.index.filter.CompiledFilter;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;

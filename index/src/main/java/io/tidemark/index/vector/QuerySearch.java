@@ -1,14 +1,14 @@
 package io.tidemark.index.vector;
 
-import io.tidemark.index.filter.CompiledFilter;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import io.tidemark.api.proto.Hits;
+import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one query in a batch. It selects each partition's method from the live documents at the snapshot only,
@@ -36,7 +36,9 @@ final class QuerySearch {
     QuerySearch(VectorQuery query, RowBuffer buffer, int minListDocumentCount) {
         this.query = query;
         this.buffer = buffer;
-        filter = query.request().hasFilter() ? CompiledFilter.compileFilter(query.request().getFilter()) : null;
+        filter = query.request().hasFilter()
+                ? CompiledFilter.compileFilter(query.request().getFilter())
+                : null;
         partitionCount = Math.max(1, query.request().getCollectionPartitionCount());
         scorer = QueryScorer.createScorer(query.request());
         hits = new HitCollector(query.request());

@@ -7,7 +7,8 @@ import java.util.List;
  * a margin of its score. That depends on no other row, so the hits of all of a reader's partitions raise one
  * minimum level, and a partition without a hit costs little more than its scan. See journal/many-partitions.md.
  */
-record SinglePassSearch(SourceRows source, EmbeddingScorer scorer, HitCollector hits, RowBuffer buffer) implements SourceSearch {
+record SinglePassSearch(SourceRows source, EmbeddingScorer scorer, HitCollector hits, RowBuffer buffer)
+        implements SourceSearch {
     // Both determine results. With fewer partitions, the leading hits of all are about those of the collection.
     private static final int MIN_PARTITION_COUNT = 24;
     private static final int MAX_DOCUMENT_COUNT = 65_536;
@@ -48,7 +49,8 @@ record SinglePassSearch(SourceRows source, EmbeddingScorer scorer, HitCollector 
     public void searchBlocks(int firstBlock, int endBlock) {
         int minimumLevel = scorer.computeSinglePassLevel(hits.getMinimumScore());
         source.selectRows(firstBlock, endBlock, buffer.selection);
-        CodeScanKernel.scanBlocks(source.getStorage().codes(), scorer.getTableAddress(buffer), (byte) minimumLevel, buffer);
+        CodeScanKernel.scanBlocks(
+                source.getStorage().codes(), scorer.getTableAddress(buffer), (byte) minimumLevel, buffer);
         buffer.count = 0;
         buffer.appendSelection();
         if (buffer.count == 0) {
@@ -56,8 +58,8 @@ record SinglePassSearch(SourceRows source, EmbeddingScorer scorer, HitCollector 
         }
         scorer.scoreRows(source, hits.getMinimumScore(), buffer);
         int firstRow = firstBlock * VectorStorage.BLOCK_ROW_COUNT;
-        buffer.retainRows(i ->
-                buffer.getLevel(buffer.rows[i] - firstRow) >= scorer.computeSinglePassLevel(buffer.scores[i])
+        buffer.retainRows(
+                i -> buffer.getLevel(buffer.rows[i] - firstRow) >= scorer.computeSinglePassLevel(buffer.scores[i])
                         && source.isMatch(buffer.rows[i]));
         if (buffer.count > 0) {
             hits.offerHits(source, buffer);

@@ -1,8 +1,8 @@
 package io.tidemark.index.vector;
 
-import io.tidemark.index.filter.CompiledFilter;
 import static io.tidemark.index.vector.VectorStorage.BLOCK_ROW_COUNT;
 
+import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.Rows.RowFilter;

@@ -44,12 +44,18 @@ public final class VectorSearch {
             searches.add(new QuerySearch(query, buffer, minListDocumentCount));
         }
         Map<ScanRange, List<SourceSearch>> groups = new LinkedHashMap<>();
-        int partitionCount = queries.stream().mapToInt(query -> query.partitions().size()).max().orElse(0);
+        int partitionCount = queries.stream()
+                .mapToInt(query -> query.partitions().size())
+                .max()
+                .orElse(0);
         // The queries also take turns on each partition, so that only the first misses the cache for its metadata.
         for (int partition = 0; partition < partitionCount; partition++) {
             for (int i = 0; i < queries.size(); i++) {
                 if (partition < queries.get(i).partitions().size()) {
-                    addToGroups(searches.get(i).startPartition(queries.get(i).partitions().get(partition)), groups);
+                    addToGroups(
+                            searches.get(i)
+                                    .startPartition(queries.get(i).partitions().get(partition)),
+                            groups);
                 }
             }
             groups.forEach(VectorSearch::searchGroup);
@@ -65,7 +71,8 @@ public final class VectorSearch {
 
     private static void addToGroups(List<SourceSearch> sources, Map<ScanRange, List<SourceSearch>> groups) {
         for (SourceSearch source : sources) {
-            groups.computeIfAbsent(source.getScanRange(), _ -> new ArrayList<>()).add(source);
+            groups.computeIfAbsent(source.getScanRange(), _ -> new ArrayList<>())
+                    .add(source);
         }
     }
 

@@ -1,9 +1,9 @@
 package io.tidemark.index.keyword;
 
-import io.tidemark.index.filter.CompiledFilter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;

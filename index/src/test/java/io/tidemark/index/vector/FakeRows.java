@@ -1,8 +1,8 @@
 package io.tidemark.index.vector;
 
-import io.tidemark.index.filter.CompiledFilter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
+import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;

@@ -146,7 +146,7 @@ public final class PartitionCommand implements Callable<Integer> {
         }
     }
 
-    private static SearchRequest generateQuery(Tenant tenant, SplittableRandom random) {
+    static SearchRequest generateQuery(Tenant tenant, SplittableRandom random) {
         return ReadParser.parseSearch(Json.MAPPER.writeValueAsBytes(
                         tenant.generateQuery(random).toRequest()))
                 .bindCollection(Collection.newBuilder()

@@ -73,7 +73,9 @@ final class LiveCounts {
     Totals computeTotals(Block block, long snapshotTs, int endedCount, int rowCount) {
         synchronized (block) {
             subtractEndedRows(block, endedCount);
-            return lastSubtractedIndex >= endedCount || hasUncommittedRows(block, snapshotTs) || hasSubtractedRowFrom(rowCount, block)
+            return lastSubtractedIndex >= endedCount
+                            || hasUncommittedRows(block, snapshotTs)
+                            || hasSubtractedRowFrom(rowCount, block)
                     ? null
                     : new Totals(version, rowCount - subtractedCount, block.sumLengths(rowCount) - subtractedLength);
         }

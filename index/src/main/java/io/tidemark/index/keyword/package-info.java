@@ -17,7 +17,8 @@
  *
  * <p>Invariant: a row is skipped only if its upper bound is below the final k-th score, or if it loses a tie on id.
  *
- * <p>Threading: a block's monitor guards its live counts and, in a head, its contents. An index's monitor is acquired
+ * <p>Threading: a block's monitor guards its live counts, which fresh queries read optimistically, and, in a head, its
+ * contents. The queries of a snapshot share its {@link io.tidemark.index.keyword.BlockSnapshot}s. An index's monitor is acquired
  * before a block's, never after. Search state belongs to the calling thread, which retains about 850 KB of buffers.
  */
 @NullMarked

@@ -8,7 +8,7 @@
  *
  * <p>Invariant: a search returns the exact top k of the <em>eligible</em> rows. In exact mode every row is eligible.
  * Otherwise eligibility depends only on the query and on the live matches of the row's partition at the snapshot (see
- * {@code ApproximateSearch}). Segment layout, batch, k, cursor and vector width change the cost and never the result, so
+ * {@code ApproximateSearch} and {@code SinglePassSearch}). Segment layout, batch, k, cursor and vector width change the cost and never the result, so
  * all replicas return the same pages.
  *
  * <p>One thread appends to a head. Searches take no locks and run on the calling thread.

@@ -42,6 +42,16 @@ class MergePolicyTest {
     }
 
     @Test
+    void keepsOneSmallSegmentAfterTheOldest() {
+        List<SegmentInfo> segments =
+                List.of(createSegment(1, 5000, 0), createSegment(2, 900, 0), createSegment(3, 70, 0));
+        assertThat(MergePolicy.selectMerge(segments, Retention.KEEP_ALL))
+                .contains(new MergePolicy.Merge(segments.subList(1, 3), false));
+        assertThat(MergePolicy.selectMerge(segments.subList(1, 3), Retention.KEEP_ALL))
+                .isEmpty();
+    }
+
+    @Test
     void mergesEverythingAfterATombstoneFlood() {
         SegmentInfo tombstones =
                 createSegment(2, 0, 0).toBuilder().setKeyCount(40_000).build();

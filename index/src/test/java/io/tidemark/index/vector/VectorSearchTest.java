@@ -30,9 +30,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VectorSearchTest {
     private static final int PARTITION_COUNT = 2;
+    private static final int SINGLE_PASS_PARTITION_COUNT = 100;
     private static final long LARGE_COLLECTION = 2;
     private static final int DOCUMENT_COUNT = 75_000;
     private static final int LAST_TS = 100;
@@ -81,11 +84,13 @@ class VectorSearchTest {
                 .isEqualTo(queries.stream().map(VectorSearchTest::searchNaively).toList());
     }
 
-    @Test
-    void approximateResultIsIndependentOfLayoutBatchAndCallGrouping() {
+    @ParameterizedTest
+    @ValueSource(ints = {PARTITION_COUNT, SINGLE_PASS_PARTITION_COUNT})
+    void approximateResultIsIndependentOfLayoutBatchAndCallGrouping(int partitionCount) {
         Random random = new Random(4);
         List<VectorQuery> queries = Stream.generate(
                         () -> createQuery(random, LARGE_COLLECTION, 1 + random.nextInt(150)))
+                .map(query -> withPartitionCount(query, partitionCount))
                 .limit(200)
                 .toList();
         List<Hits> expected = searchInBatches(queries, VectorSearch.MAX_BATCH_SIZE);
@@ -162,24 +167,27 @@ class VectorSearchTest {
                 .isBetween(0.95, 0.999);
     }
 
-    @Test
-    void pagesJoinIntoOnePage() {
+    @ParameterizedTest
+    @ValueSource(ints = {PARTITION_COUNT, SINGLE_PASS_PARTITION_COUNT})
+    void pagesJoinIntoOnePage(int partitionCount) {
         Random random = new Random(5);
         for (int i = 0; i < 20; i++) {
-            VectorQuery query = createQuery(random, LARGE_COLLECTION, 400);
+            VectorQuery query = withPartitionCount(createQuery(random, LARGE_COLLECTION, 400), partitionCount);
             assertThat(readPages(query, 3 + random.nextInt(60), 400, List.of(mergedLayout, tieredLayout)))
                     .isEqualTo(streamHits(search(query)).toList());
         }
     }
 
-    @Test
-    void deepPagingReachesEveryLowScoringMatchOnce() {
+    @ParameterizedTest
+    @ValueSource(ints = {PARTITION_COUNT, SINGLE_PASS_PARTITION_COUNT})
+    void deepPagingReachesEveryLowScoringMatchOnce(int partitionCount) {
         VectorQuery query = new VectorQuery(
                 tieredLayout,
                 LARGE_COLLECTION,
                 LAST_TS,
                 createRequest(createVector(new Random(6), 3), DOCUMENT_COUNT)
                         .setFilter(FakeRows.createRangeFilter(0, 199))
+                        .setCollectionPartitionCount(partitionCount)
                         .build());
         List<Hit> expected = streamHits(searchNaively(query)).toList();
         List<Hit> actual = readPages(query, 1000, DOCUMENT_COUNT, List.of(mergedLayout, tieredLayout));
@@ -192,15 +200,18 @@ class VectorSearchTest {
                         .toList());
     }
 
-    @Test
-    void recallMeetsTargetForShortAndLongQueries() {
+    @ParameterizedTest
+    @ValueSource(ints = {PARTITION_COUNT, SINGLE_PASS_PARTITION_COUNT})
+    void recallMeetsTargetForShortAndLongQueries(int partitionCount) {
         Random random = new Random(7);
         for (int tokenCount : new int[] {1, 2, 60}) {
             List<VectorQuery> queries = Stream.generate(() -> new VectorQuery(
                             tieredLayout,
                             LARGE_COLLECTION,
                             LAST_TS,
-                            createRequest(createVector(random, tokenCount), 100).build()))
+                            createRequest(createVector(random, tokenCount), 100)
+                                    .setCollectionPartitionCount(partitionCount)
+                                    .build()))
                     .limit(250)
                     .toList();
             List<Hits> expected = searchExactly(queries);
@@ -215,14 +226,15 @@ class VectorSearchTest {
         }
     }
 
-    @Test
-    void fillsPageWhenFilterMatchesOnlyDuplicatesOfAnIneligibleRow() {
+    @ParameterizedTest
+    @ValueSource(ints = {20, SINGLE_PASS_PARTITION_COUNT})
+    void fillsPageWhenFilterMatchesOnlyDuplicatesOfAnIneligibleRow(int partitionCount) {
         Random random = new Random(8);
         byte[] queryVector = createVector(random, 3);
         byte[] duplicate = Stream.generate(() -> createVector(random, 30))
                 .filter(vector -> computeLevel(queryVector, vector)
                         < new EmbeddingScorer(queryVector, /* hasFilter= */ true)
-                                .computeMinimumLevel(computeCosine(queryVector, vector), QueryScorer.Margin.DEEP))
+                                .computeSinglePassLevel(computeCosine(queryVector, vector)))
                 .findFirst()
                 .orElseThrow();
         List<TestDocument> rows = new ArrayList<>();
@@ -232,7 +244,7 @@ class VectorSearchTest {
                     1, number, attribute == 0 ? duplicate : createRowVector(random), attribute, 1, Long.MAX_VALUE));
         }
         VectorRequest request = createRequest(queryVector, 1000)
-                .setCollectionPartitionCount(100)
+                .setCollectionPartitionCount(partitionCount)
                 .setFilter(FakeRows.createRangeFilter(0, 0))
                 .build();
         assertThat(search(new VectorQuery(buildLayout(rows, 1), 1, 1, request)).getIdsCount())
@@ -385,6 +397,10 @@ class VectorSearchTest {
             request.setFilter(FakeRows.createRangeFilter(0, new int[] {0, 3, 32, 99, 499}[random.nextInt(5)]));
         }
         return new VectorQuery(tieredLayout, collectionId, 1 + 33 * random.nextInt(4), request.build());
+    }
+
+    private static VectorQuery withPartitionCount(VectorQuery query, int partitionCount) {
+        return withRequest(query, query.request().toBuilder().setCollectionPartitionCount(partitionCount));
     }
 
     private static List<Hits> searchWithLists(

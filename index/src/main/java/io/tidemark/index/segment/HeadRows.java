@@ -1,7 +1,6 @@
 package io.tidemark.index.segment;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.filter.Condition;
 import io.tidemark.index.filter.HeadAttributeIndex;
@@ -21,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeadRows implements RowTable {
     private static final int INITIAL_CAPACITY = 8;
+    /** A smaller head seldom has a candidate, so testing those costs less than a bitmap. */
+    private static final int MIN_INDEXED_ROW_COUNT = 192;
 
     /** The attribute index takes up to five times the size of the terms, and is not part of a head's estimated heap. */
     private static final int MAX_INDEXED_TERM_BYTES = 2 << 20;
@@ -87,6 +88,21 @@ final class HeadRows implements RowTable {
         current.endTimestamps()[row] = endTs;
         current.endLog()[index] = row;
         endedCount = index + 1;
+    }
+
+    /** Ends the rows of {@code suffix}, a copy of this table's last rows, that a newer source has ended here. */
+    void copyEnds(HeadRows suffix) {
+        int firstRow = rowCount - suffix.rowCount;
+        for (int index = 0; index < endedCount; index++) {
+            int row = storage.endLog()[index];
+            if (row >= firstRow && suffix.getEndTs(row - firstRow) == NOT_ENDED) {
+                suffix.endRow(row - firstRow, getEndTs(row));
+            }
+        }
+    }
+
+    HeadKeys getKeys() {
+        return keys;
     }
 
     @Override
@@ -191,11 +207,11 @@ final class HeadRows implements RowTable {
     }
 
     @Override
-    public RowFilter compileFilter(long collectionId, Filter filter) {
-        Condition condition = CompiledFilter.compileFilter(filter).condition();
+    public RowFilter evaluateFilter(long collectionId, CompiledFilter filter) {
+        Condition condition = filter.condition();
         int filteredRowCount = rowCount;
         // With several collections, a query tests only the few rows of its own.
-        FixedBitSet bits = filteredRowCount > 0
+        FixedBitSet bits = filteredRowCount >= MIN_INDEXED_ROW_COUNT
                         && termBytes <= MAX_INDEXED_TERM_BYTES
                         && !hasSeveralCollections
                         && getCollectionId(0) == collectionId

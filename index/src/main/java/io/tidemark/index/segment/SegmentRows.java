@@ -4,8 +4,8 @@ import static io.tidemark.index.io.Columns.getInt;
 import static io.tidemark.index.io.Columns.getLong;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.AttributeIndex;
+import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.Arena;
@@ -186,8 +186,8 @@ final class SegmentRows implements RowTable {
     }
 
     @Override
-    public RowFilter compileFilter(long collectionId, Filter filter) {
-        return attributeIndex.compileFilter(getRange(collectionId), filter);
+    public RowFilter evaluateFilter(long collectionId, CompiledFilter filter) {
+        return attributeIndex.evaluateFilter(getRange(collectionId), filter);
     }
 
     @Override

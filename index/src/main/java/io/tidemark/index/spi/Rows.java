@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.AttributeIndex;
 import io.tidemark.index.filter.AttributeTerms;
+import io.tidemark.index.filter.CompiledFilter;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,11 @@ public interface Rows {
     int countVisibleRows(long collectionId, long snapshotTs);
 
     /** Evaluates {@code filter} on the rows of one collection. It ignores visibility, so a segment can cache it. */
-    RowFilter compileFilter(long collectionId, Filter filter);
+    RowFilter evaluateFilter(long collectionId, CompiledFilter filter);
+
+    default RowFilter compileFilter(long collectionId, Filter filter) {
+        return evaluateFilter(collectionId, CompiledFilter.compileFilter(filter));
+    }
 
     record RowRange(int startRow, int endRow) {
         public int getRowCount() {

@@ -1,11 +1,14 @@
 package io.tidemark.index.vector;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.proto.Hits;
+import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one query in a batch. It selects each partition's method from the live documents at the snapshot only,
@@ -21,30 +24,33 @@ final class QuerySearch {
     private static final double MIN_CANDIDATES_PER_MISSING_ROW = 1.1;
 
     private final VectorQuery query;
+    private final @Nullable CompiledFilter filter;
     private final int partitionCount;
     private final QueryScorer scorer;
     private final HitCollector hits;
     private final RowBuffer buffer;
-    private final List<SourceSearch> exactSearches = new ArrayList<>();
+    private final int minListDocumentCount;
     private final List<ApproximateSearch> approximateSearches = new ArrayList<>();
 
     /** @param minListDocumentCount a partition with at least this many of the collection's documents uses lists */
     QuerySearch(VectorQuery query, RowBuffer buffer, int minListDocumentCount) {
         this.query = query;
         this.buffer = buffer;
+        filter = query.request().hasFilter()
+                ? CompiledFilter.compileFilter(query.request().getFilter())
+                : null;
         partitionCount = Math.max(1, query.request().getCollectionPartitionCount());
         scorer = QueryScorer.createScorer(query.request());
         hits = new HitCollector(query.request());
-        for (PartitionSources<VectorIndex> partition : query.partitions()) {
-            addPartition(partition, minListDocumentCount);
-        }
+        this.minListDocumentCount = minListDocumentCount;
     }
 
-    private void addPartition(PartitionSources<VectorIndex> partition, int minListDocumentCount) {
+    /** Returns the searches that finish the partition in one pass, or none if {@link #startPass} will return them. */
+    List<SourceSearch> startPartition(PartitionSources<VectorIndex> partition) {
         List<SourceRows> sources = new ArrayList<>();
         long documentCount = 0;
         for (Source<VectorIndex> source : partition.sources()) {
-            SourceRows rows = new SourceRows(source, query);
+            SourceRows rows = new SourceRows(source, query, filter);
             int visibleCount = rows.countVisibleRows();
             documentCount += visibleCount;
             if (visibleCount > 0 && rows.getEstimatedMatchCount() > 0) {
@@ -52,18 +58,25 @@ final class QuerySearch {
             }
         }
         boolean usesLists = scorer instanceof EmbeddingScorer && documentCount >= minListDocumentCount;
+        boolean isExact =
+                query.request().getExact() || documentCount * partitionCount <= scorer.getMaxExactDocumentCount();
+        if (!isExact
+                && !usesLists
+                && scorer instanceof EmbeddingScorer embeddingScorer
+                && SinglePassSearch.isApplicable(documentCount, partitionCount)) {
+            return SinglePassSearch.canFillPage(sources, partitionCount, embeddingScorer, buffer)
+                    ? Lists.transform(sources, source -> new SinglePassSearch(source, embeddingScorer, hits, buffer))
+                    : listExactSearches(sources);
+        }
         LeadingScores leadingScores = new LeadingScores(partitionCount, usesLists);
-        long maxMatchCount =
-                sources.stream().mapToLong(SourceRows::getEstimatedMatchCount).sum();
-        if (query.request().getExact()
+        long maxMatchCount = SourceRows.sumEstimatedMatchCounts(sources);
+        if (isExact
                 // An approximate search would score every match too, so an upper bound can decide this.
                 || maxMatchCount < leadingScores.countMissingRows()
-                || documentCount * partitionCount <= scorer.getMaxExactDocumentCount()
                 || (usesLists
                         && query.request().hasFilter()
                         && !hasMatches(sources, documentCount / MAX_LIST_DOCUMENTS_PER_MATCH))) {
-            sources.forEach(source -> exactSearches.add(new ExactSearch(source, scorer, hits, buffer)));
-            return;
+            return listExactSearches(sources);
         }
         List<BlockLayout> layouts = sources.stream()
                 .map(source -> scorer.createLayout(source, usesLists))
@@ -71,6 +84,11 @@ final class QuerySearch {
         double candidateCount = estimateCandidateCount(sources, documentCount, maxMatchCount, leadingScores);
         approximateSearches.add(
                 new ApproximateSearch(layouts, scorer, leadingScores, (int) candidateCount, hits, buffer));
+        return List.of();
+    }
+
+    private List<SourceSearch> listExactSearches(List<SourceRows> sources) {
+        return Lists.transform(sources, source -> new ExactSearch(source, scorer, hits, buffer));
     }
 
     /** Returns a number of candidates, invisible ones included, that nearly always covers the required levels. */
@@ -132,8 +150,7 @@ final class QuerySearch {
                 hasProgressed |= search.scoreLevels();
             }
         }
-        List<SourceSearch> searches = new ArrayList<>(exactSearches);
-        exactSearches.clear();
+        List<SourceSearch> searches = new ArrayList<>();
         approximateSearches.removeIf(search -> !searches.addAll(search.startScan()));
         return searches;
     }

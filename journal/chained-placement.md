@@ -58,5 +58,12 @@ Starting a successor and then draining a reader computes two chains: 111 downloa
 A local cluster with 16 partitions grew from 2 to 8 keyword readers, lost one and got a replacement, all under `verify`, with no violation.
 It had the same chain of 8 runs before the loss and after the replacement.
 
-In an earlier run, two controllers were paused for 5 s before the loss, and the replacement had no partition when the run ended. The likely
-cause, from reading the code: a paused member takes every reader's silence for a restart, which stops moves for 3 minutes if it then leads.
+In an earlier run, two controllers were paused for 5 s before the loss, and the replacement had no partition when the run ended.
+`PlacementPlannerTest` reproduced that symptom: a member took every reader's silence for a restart, even if the member itself had been paused or cut
+off, and as the leader it then started no move for 3 minutes. The run on real processes was not repeated.
+
+| Option | Result |
+|---|---|
+| Ignore silence, and count only a report without loaded replicas as a restart | Not chosen: the weights also lack the calls of a reader that was paused. |
+| A new leader discards what it inferred from silence | Built. It covers a member that was cut off, but not one that still leads after its pause. |
+| Silence counts only while heartbeats of other nodes arrive | Built. It covers a pause, but not a member that is cut off from only some nodes. |

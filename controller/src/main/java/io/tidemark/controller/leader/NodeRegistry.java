@@ -7,6 +7,7 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.controller.client.ClientProtocol;
 import io.tidemark.controller.proto.Placement;
 import java.time.Duration;
 import java.util.HashMap;
@@ -38,6 +39,9 @@ final class NodeRegistry {
     private final LongSupplier monotonicMicros;
     private final Map<String, NodeRecord> nodes = new TreeMap<>();
     private long graceStartMicros;
+    private long latestHeartbeatMicros;
+    /** A clock that stops while no node's heartbeats arrive, as when this member is paused. */
+    private long receivingMicros;
 
     private record Replica(Role role, int partition) {}
 
@@ -47,6 +51,10 @@ final class NodeRegistry {
         long heartbeatMicros;
         long lagExpiryMicros = Long.MIN_VALUE;
         long recoveryEndMicros = Long.MIN_VALUE;
+        /** The end of a recovery that was inferred from missing heartbeats alone. */
+        long silenceRecoveryEndMicros = Long.MIN_VALUE;
+        /** The value of receivingMicros at the latest heartbeat or the start of the grace period. */
+        long silenceStartMicros;
         /** The replicas that have finished loading, and whether each one is caught up. */
         Map<Replica, Boolean> loadedReplicas = Map.of();
         /** When the planner first saw each assigned replica behind. */
@@ -67,12 +75,20 @@ final class NodeRegistry {
     /** Restarts every timeout: silence or lag before this leadership may have been this member's own fault. */
     void startGracePeriod() {
         graceStartMicros = monotonicMicros.getAsLong();
-        nodes.values().forEach(node -> node.behindSinceMicros.clear());
+        for (NodeRecord node : nodes.values()) {
+            node.behindSinceMicros.clear();
+            node.silenceStartMicros = receivingMicros;
+            node.silenceRecoveryEndMicros = Long.MIN_VALUE;
+        }
     }
 
     /** Returns true if this is the node's first heartbeat. */
     boolean recordHeartbeat(NodeReport report, long latestTs) {
         long nowMicros = monotonicMicros.getAsLong();
+        if (nowMicros - latestHeartbeatMicros <= ClientProtocol.HEARTBEAT_INTERVAL_MICROS) {
+            receivingMicros += nowMicros - latestHeartbeatMicros;
+        }
+        latestHeartbeatMicros = nowMicros;
         boolean isNewNode = !nodes.containsKey(report.getNode().getName());
         NodeRecord node = nodes.computeIfAbsent(report.getNode().getName(), _ -> new NodeRecord(nowMicros));
         Map<Replica, Boolean> loadedReplicas = new HashMap<>();
@@ -86,11 +102,15 @@ final class NodeRegistry {
                 }
             }
         }
-        boolean hasRestarted = !node.removedReplicas.containsAll(node.loadedReplicas.keySet())
-                && (loadedReplicas.isEmpty() || !isAlive(node));
-        if (hasRestarted && nowMicros - node.heartbeatMicros <= replicaTimeoutMicros) {
-            node.recoveryEndMicros = node.heartbeatMicros + RECOVERY_MICROS;
+        boolean wasServing = !node.removedReplicas.containsAll(node.loadedReplicas.keySet());
+        if (wasServing && nowMicros - node.heartbeatMicros <= replicaTimeoutMicros) {
+            if (loadedReplicas.isEmpty()) {
+                node.recoveryEndMicros = node.heartbeatMicros + RECOVERY_MICROS;
+            } else if (receivingMicros - node.silenceStartMicros > ALIVE_TIMEOUT_MICROS) {
+                node.silenceRecoveryEndMicros = node.heartbeatMicros + RECOVERY_MICROS;
+            }
         }
+        node.silenceStartMicros = receivingMicros;
         node.report = report;
         node.heartbeatMicros = nowMicros;
         node.loadedReplicas = loadedReplicas;
@@ -181,7 +201,10 @@ final class NodeRegistry {
     /** Returns true if the node is silent, or has recently stopped serving all of its replicas. */
     boolean isRecovering(String nodeName) {
         NodeRecord node = nodes.get(nodeName);
-        return node != null && (!isAlive(node) || monotonicMicros.getAsLong() < node.recoveryEndMicros);
+        return node != null
+                && (!isAlive(node)
+                        || monotonicMicros.getAsLong()
+                                < Math.max(node.recoveryEndMicros, node.silenceRecoveryEndMicros));
     }
 
     /** For a node that serves nothing because nothing is assigned to it. */
@@ -189,6 +212,7 @@ final class NodeRegistry {
         NodeRecord node = nodes.get(nodeName);
         if (node != null) {
             node.recoveryEndMicros = Long.MIN_VALUE;
+            node.silenceRecoveryEndMicros = Long.MIN_VALUE;
         }
     }
 

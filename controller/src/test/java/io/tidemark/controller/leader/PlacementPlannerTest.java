@@ -248,6 +248,48 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void pauseOfTheLeaderDelaysNoMove() {
+        startReaders("a", "b");
+        nowMicros += 5_000_000;
+        startReaders("c");
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 16, "b", 16, "c", 16));
+    }
+
+    @Test
+    void isolationOfAMemberDelaysNoMoveOnceItLeads() {
+        startReaders("a", "b");
+        liveNodes.clear();
+        addNode("self", "controller", "");
+        runSeconds(5);
+        // One reader reconnects before the election, and one after it.
+        addNode("a", READER, "");
+        runSeconds(1);
+        registry.startGracePeriod();
+        startReaders("b", "c");
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 16, "b", 16, "c", 16));
+    }
+
+    @Test
+    void pauseOfOneReaderDelaysMoves() {
+        startReaders("a", "b");
+        liveNodes.remove("a");
+        runSeconds(5);
+        startReaders("a", "c");
+        assertThat(countPartitions().getOrDefault("c", 0)).isZero();
+    }
+
+    @Test
+    void restartOfAReaderDelaysMovesUnderANewLeader() {
+        startReaders("a", "b");
+        loadingNodes.add("a");
+        runSeconds(1);
+        loadingNodes.clear();
+        registry.startGracePeriod();
+        startReaders("c");
+        assertThat(countPartitions().getOrDefault("c", 0)).isZero();
+    }
+
+    @Test
     void randomChangesKeepEveryPartitionReplicatedAndEndInBalance() {
         for (int seed = 0; seed < 30; seed++) {
             Random random = new Random(seed);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.cluster.LocalCluster;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Document;
 import io.tidemark.client.Hit;
 import io.tidemark.client.SearchRequest;
@@ -33,7 +32,7 @@ class ClusterTest {
     }
 
     private static TidemarkClient connect(LocalCluster cluster) {
-        return new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+        return TestClients.createRetryingClient(cluster.getBrokers());
     }
 
     @Test

@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
@@ -39,8 +38,7 @@ class ControllerRollbackTest {
         ErasureMarker marker = new ErasureMarker("later");
         try (ManagedCluster cluster =
                         ManagedCluster.start(TestLauncher.writeScript(directory), directory, OPTIONS, List.of());
-                TidemarkClient client =
-                        new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+                TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers());
                 ObjectStore objects = ObjectStore.open(store.toString())) {
             client.createCollection(
                     "tickets", CollectionSettings.DEFAULT.withVectorDimensions(ErasureMarker.DIMENSION_COUNT));

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Analyzer;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
@@ -16,8 +15,6 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,17 +48,15 @@ class DamagedStoreTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = ManagedCluster.start(
-                TestLauncher.writeScript(directory),
-                directory.resolve("cluster"),
+        cluster = TestLauncher.startCluster(
+                directory,
                 List.of(
                         "--partitions=1",
                         "--replicas=1",
                         "--set=flush_interval=200ms",
                         "--set=log_retention=500ms",
-                        "--set=scrub_interval=500ms"),
-                List.of());
-        client = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+                        "--set=scrub_interval=500ms"));
+        client = TestClients.createRetryingClient(cluster.getBrokers());
         client.createCollection(
                 COLLECTION,
                 CollectionSettings.DEFAULT.withAnalyzer(Analyzer.ENGLISH).withVectorDimensions(2));
@@ -137,12 +132,8 @@ class DamagedStoreTest {
         deleteAllCopies(key);
 
         waitUntilAsserted(() -> assertThat(getDamagedObjects().toString()).contains(key, "\"lost\"", "it is missing"));
-        try (InputStream metrics =
-                cluster.getBrokers().getFirst().resolve("/metrics").toURL().openStream()) {
-            assertThat(metrics)
-                    .asString(StandardCharsets.UTF_8)
-                    .contains("tidemark_damaged_objects 1", "tidemark_lost_segments 1");
-        }
+        assertThat(TestClients.fetchMetrics(cluster.getBrokers().getFirst()))
+                .contains("tidemark_damaged_objects 1", "tidemark_lost_segments 1");
         assertThat(runAcceptLoss().requireSuccess()).contains("Collections: tickets\n", "replaced: up to 400\n");
         assertThat(runAcceptLoss("--all").errors()).contains("--older-documents");
         assertThat(runAcceptLoss("a9-p0-9").errors()).contains("'a9-p0-9' is not lost");

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.benchmarks.cluster.ManagedCluster;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
 import io.tidemark.client.GetRequest;
@@ -48,7 +47,7 @@ class ErasureTest {
                 List.of("--partitions=2", "--replicas=1", "--set=snapshot_retention=2s", "--set=log_retention=1s"));
         Arrays.stream(settings).forEach(setting -> arguments.add("--set=" + setting));
         cluster = ManagedCluster.start(TestLauncher.writeScript(directory), directory, arguments, List.of());
-        client = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+        client = TestClients.createRetryingClient(cluster.getBrokers());
         client.createCollection("tickets", SETTINGS);
     }
 

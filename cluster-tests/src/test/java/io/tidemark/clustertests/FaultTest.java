@@ -1,6 +1,7 @@
 package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.benchmarks.faults.Fault;
@@ -31,18 +32,14 @@ class FaultTest {
 
     @Test
     void promisesHoldWhileLeadersFailAndFilesAreCorrupted() throws Exception {
-        try (ManagedCluster cluster = ManagedCluster.start(
-                        TestLauncher.writeScript(directory),
-                        directory.resolve("cluster"),
-                        List.of("--partitions=2", "--set=flush_interval=1s"),
-                        List.of());
+        try (ManagedCluster cluster =
+                        TestLauncher.startCluster(directory, List.of("--partitions=2", "--set=flush_interval=1s"));
                 TidemarkClient client = new TidemarkClient(cluster.getBrokers());
                 FaultInjector injector = new FaultInjector(cluster, 1)) {
             FutureTask<Boolean> faults = new FutureTask<>(() -> {
-                ManagedCluster.waitUntil(
-                        "the first segment",
-                        Duration.ofMinutes(3),
-                        () -> client.getStatus().segmentCount() > 0);
+                await("the first segment")
+                        .atMost(Duration.ofMinutes(3))
+                        .until(() -> client.getStatus().segmentCount() > 0);
                 for (Fault fault : FAULTS) {
                     injector.injectFault(fault);
                 }

@@ -7,7 +7,6 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.tidemark.api.Limits;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Document;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
@@ -63,14 +62,13 @@ class LimitsTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = ManagedCluster.start(
-                TestLauncher.writeScript(directory),
-                directory.resolve("cluster"),
+        cluster = TestLauncher.startCluster(
+                directory,
                 List.of("--partitions=8", "--replicas=1", "--set=flush_interval=1s"),
-                List.of("env", "JDK_JAVA_OPTIONS=-Xmx448m -XX:ActiveProcessorCount=4"));
+                "env",
+                "JDK_JAVA_OPTIONS=-Xmx448m -XX:ActiveProcessorCount=4");
         api = new JsonApi(cluster.getBrokers().getFirst());
-        try (TidemarkClient client =
-                new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30))) {
+        try (TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers())) {
             client.createCollection("neighbour");
             client.write(
                     "neighbour", WriteRequest.ofUpserts(createList(100, id -> new Document("t" + id, "refund " + id))));

@@ -14,8 +14,6 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,7 +93,7 @@ class MemberReplacementTest {
         cluster.killNode("log-2");
         addLogNode();
         waitForGroups("degraded", "log-0", "log-1");
-        waitUntil(() -> assertThat(fetchMetrics())
+        waitUntil(() -> assertThat(TestClients.fetchMetrics(cluster.getBrokers().getFirst()))
                 .contains("tidemark_raft_live_members{group=\"log-1\"} 2", "tidemark_nodes_without_raft_group 1"));
         assertThat(replaceNode("log-2", "broker-0").errors())
                 .contains("not the address of a running controller or log node");
@@ -143,11 +141,8 @@ class MemberReplacementTest {
     }
 
     private void startCluster(int shardCount) throws IOException {
-        cluster = ManagedCluster.start(
-                TestLauncher.writeScript(directory),
-                directory.resolve("cluster"),
-                List.of("--partitions=1", "--replicas=1", "--set=log_shard_count=" + shardCount),
-                List.of());
+        cluster = TestLauncher.startCluster(
+                directory, List.of("--partitions=1", "--replicas=1", "--set=log_shard_count=" + shardCount));
         client = new TidemarkClient(cluster.getBrokers());
     }
 
@@ -215,18 +210,7 @@ class MemberReplacementTest {
                 .toList();
     }
 
-    private String fetchMetrics() throws IOException {
-        try (InputStream input =
-                cluster.getBrokers().getFirst().resolve("/metrics").toURL().openStream()) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-        }
-    }
-
     private String getAddress(String name) {
-        return cluster.getNode(name).command().stream()
-                .filter(argument -> argument.startsWith("--rpc-port="))
-                .map(argument -> argument.replace("--rpc-port=", "127.0.0.1:"))
-                .findFirst()
-                .orElseThrow();
+        return TestLauncher.getRpcAddress(cluster.getNode(name).command());
     }
 }

@@ -13,11 +13,8 @@ import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.Verification;
 import io.tidemark.verifier.VerificationReport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -50,17 +47,16 @@ class MergerFaultTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = ManagedCluster.start(
-                TestLauncher.writeScript(directory),
-                directory.resolve("cluster"),
-                List.of("--partitions=18", "--set=readers_per_merger=2", "--set=flush_interval=2s"),
-                List.of());
+        cluster = TestLauncher.startCluster(
+                directory, List.of("--partitions=18", "--set=readers_per_merger=2", "--set=flush_interval=2s"));
         cluster.addNode("keyword-reader");
         cluster.addNode("broker");
         await("the third broker")
                 .atMost(TIMEOUT)
-                .ignoreExceptionsInstanceOf(IOException.class)
-                .until(() -> sendGet(2, "/readyz").statusCode() == 200);
+                .ignoreExceptionsInstanceOf(UncheckedIOException.class)
+                .until(() -> TestClients.sendGet(cluster.getBrokers().get(2).resolve("/readyz"))
+                                .statusCode()
+                        == 200);
     }
 
     @AfterAll
@@ -112,28 +108,19 @@ class MergerFaultTest {
     private static void waitUntilMerging(int brokerIndex) {
         long initialCount = await("the metrics of broker-" + brokerIndex)
                 .atMost(TIMEOUT)
-                .ignoreExceptionsInstanceOf(IOException.class)
+                .ignoreExceptionsInstanceOf(UncheckedIOException.class)
                 .until(() -> countMergedQueries(brokerIndex), _ -> true);
         await("merged queries on broker-" + brokerIndex)
                 .atMost(TIMEOUT)
                 .until(() -> countMergedQueries(brokerIndex) > initialCount + 100);
     }
 
-    private static long countMergedQueries(int brokerIndex) throws IOException, InterruptedException {
-        return sendGet(brokerIndex, "/metrics")
-                .body()
+    private static long countMergedQueries(int brokerIndex) {
+        return TestClients.fetchMetrics(cluster.getBrokers().get(brokerIndex))
                 .lines()
                 .filter(line -> line.startsWith("tidemark_merged_queries_total"))
                 .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();
-    }
-
-    private static HttpResponse<String> sendGet(int brokerIndex, String path) throws IOException, InterruptedException {
-        URI url = cluster.getBrokers().get(brokerIndex).resolve(path);
-        try (HttpClient http = HttpClient.newHttpClient()) {
-            return http.send(
-                    HttpRequest.newBuilder(url).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
-        }
     }
 
     /** Threads that repeat one hybrid search without retries, and compare each answer with the first. */

@@ -1,14 +1,11 @@
 package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,24 +32,15 @@ class MonitoringTest {
 
     @BeforeAll
     static void scrapeMetrics() throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 1, 1, 3, Map.of()));
-                HttpClient client = HttpClient.newHttpClient()) {
+        try (LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 1, 1, 3, Map.of()))) {
             URI broker = cluster.getBrokers().getFirst();
             // The error counter appears at the first error.
-            fetchText(client, broker.resolve("/unknown"));
-            ManagedCluster.waitUntil("the controller's status", Duration.ofMinutes(2), () -> {
-                metrics = fetchText(client, broker.resolve("/metrics"));
+            TestClients.sendGet(broker.resolve("/unknown"));
+            await("the controller's status").atMost(Duration.ofMinutes(2)).until(() -> {
+                metrics = TestClients.fetchMetrics(broker);
                 return metrics.contains("tidemark_controller_up 1") && metrics.contains("tidemark_disk_low");
             });
         }
-    }
-
-    private static String fetchText(HttpClient client, URI url) {
-        HttpRequest request =
-                HttpRequest.newBuilder(url).timeout(Duration.ofMinutes(1)).build();
-        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
-                .join()
-                .body();
     }
 
     @Test

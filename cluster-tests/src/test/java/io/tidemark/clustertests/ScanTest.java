@@ -3,7 +3,6 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.LocalCluster;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Document;
 import io.tidemark.client.ScanRequest;
 import io.tidemark.client.ScanResponse;
@@ -26,8 +25,7 @@ class ScanTest {
                 .mapToObj(index -> new Document("é" + index, "x".repeat(index % 40 == 0 ? 900_000 : 1)))
                 .toList();
         try (LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 11, 1, 3, Map.of()));
-                TidemarkClient client =
-                        new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30))) {
+                TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers())) {
             client.createCollection("tickets");
             long commitTs =
                     client.write("tickets", WriteRequest.ofUpserts(documents).withTimeoutMs(30_000));

@@ -8,7 +8,6 @@ import com.google.common.collect.ObjectArrays;
 import io.tidemark.api.Limits;
 import io.tidemark.api.SortKey;
 import io.tidemark.cli.cluster.LocalCluster;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.HighlightOptions;
@@ -50,7 +49,7 @@ class SearchSemanticsTest {
     static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         cluster =
                 LocalCluster.start(new LocalCluster.Options(directory, 0, 3, 1, 3, Map.of("flush_interval", "500ms")));
-        client = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+        client = TestClients.createRetryingClient(cluster.getBrokers());
     }
 
     @AfterAll

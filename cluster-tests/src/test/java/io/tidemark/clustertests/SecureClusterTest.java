@@ -2,8 +2,8 @@ package io.tidemark.clustertests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
-import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.node.CredentialsCommand;
 import io.tidemark.cli.node.ExcludeMemberCommand;
@@ -197,15 +197,13 @@ class SecureClusterTest {
     void keyChangesNeedNoRestart() throws Exception {
         addKey("temporary", "read", "*");
         try {
-            ManagedCluster.waitUntil(
-                    "the new key",
-                    TIMEOUT,
-                    () -> sendRequest("temporary", "GET", "/v1/pins", "").statusCode() == 200);
+            await("the new key")
+                    .atMost(TIMEOUT)
+                    .until(() -> sendRequest("temporary", "GET", "/v1/pins", "").statusCode() == 200);
             runCredentials("revoke-key", "--name=temporary");
-            ManagedCluster.waitUntil(
-                    "the revocation",
-                    TIMEOUT,
-                    () -> sendRequest("temporary", "GET", "/v1/pins", "").statusCode() == 401);
+            await("the revocation")
+                    .atMost(TIMEOUT)
+                    .until(() -> sendRequest("temporary", "GET", "/v1/pins", "").statusCode() == 401);
         } finally {
             SECRETS.remove("temporary");
         }
@@ -229,11 +227,9 @@ class SecureClusterTest {
 
     @Test
     void excludingAMemberNeedsANodeCertificate() {
-        String address = cluster.getDescriptor().nodes().getFirst().command().stream()
-                .filter(argument -> argument.startsWith("--rpc-port="))
-                .map(argument -> argument.replace("--rpc-port=", "--node=127.0.0.1:"))
-                .findFirst()
-                .orElseThrow();
+        String address = "--node="
+                + TestLauncher.getRpcAddress(
+                        cluster.getDescriptor().nodes().getFirst().command());
         ExcludeMemberCommand anonymous =
                 CommandLine.populateCommand(new ExcludeMemberCommand(), address, "--lost-member=none");
         assertThatThrownBy(anonymous::call).hasMessageContaining("UNAVAILABLE");
@@ -282,11 +278,11 @@ class SecureClusterTest {
 
     /** Repeats a request that a loaded machine made the cluster refuse. */
     private static JsonNode requireSuccess(String keyName, String method, String path, String body) {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        HttpResponse<String> response;
-        do {
-            response = sendRequest(keyName, method, path, body);
-        } while ((response.statusCode() == 429 || response.statusCode() > 500) && System.nanoTime() < deadlineNanos);
+        HttpResponse<String> response = await().atMost(TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .until(
+                        () -> sendRequest(keyName, method, path, body),
+                        reply -> reply.statusCode() != 429 && reply.statusCode() <= 500);
         assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
         return JSON.readTree(response.body());
     }
@@ -302,12 +298,6 @@ class SecureClusterTest {
     }
 
     private static HttpResponse<String> sendRequest(HttpClient sender, HttpRequest.Builder request) {
-        try {
-            return sender.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } catch (InterruptedException e) {
-            throw new AssertionError(e);
-        }
+        return TestClients.sendRequest(sender, request.timeout(TIMEOUT).build());
     }
 }

@@ -40,13 +40,14 @@ class StalledClientTest {
 
     @BeforeAll
     static void loadManuals() throws IOException {
-        cluster = ManagedCluster.start(
-                TestLauncher.writeScript(directory),
-                directory.resolve("cluster"),
+        cluster = TestLauncher.startCluster(
+                directory,
                 List.of("--partitions=1", "--replicas=1"),
-                List.of("sh", "-c", "ulimit -n 1024 && JDK_JAVA_OPTIONS=-Xmx384m exec \"$@\"", "sh"));
-        try (TidemarkClient client =
-                new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30))) {
+                "sh",
+                "-c",
+                "ulimit -n 1024 && JDK_JAVA_OPTIONS=-Xmx384m exec \"$@\"",
+                "sh");
+        try (TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers())) {
             client.createCollection("manuals");
             client.createCollection("tickets");
             for (int batch = 0; batch < 10; batch++) {

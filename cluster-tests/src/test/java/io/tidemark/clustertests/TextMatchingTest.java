@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.client.Analyzer;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.Document;
 import io.tidemark.client.Highlight;
@@ -42,7 +41,7 @@ class TextMatchingTest {
     @BeforeAll
     void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
         cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 2, 1, 3, Map.of()));
-        client = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT.withMaxAttemptCount(30));
+        client = TestClients.createRetryingClient(cluster.getBrokers());
     }
 
     @AfterAll

@@ -3,7 +3,6 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -16,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
@@ -122,14 +120,11 @@ class UpgradeTest {
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .timeout(TIMEOUT)
                 .build();
-        Instant deadline = Instant.now().plus(TIMEOUT);
-        while (true) {
-            HttpResponse<String> response = httpClient.send(request, HttpResponse.BodyHandlers.ofString());
-            if (!List.of(429, 503, 504).contains(response.statusCode())
-                    || Instant.now().isAfter(deadline)) {
-                return response;
-            }
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
-        }
+        return await().atMost(TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(200))
+                .until(
+                        () -> TestClients.sendRequest(httpClient, request),
+                        response -> !List.of(429, 503, 504).contains(response.statusCode()));
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -67,17 +69,10 @@ class S3ObjectStoreTest {
                 "http://" + address);
         connection = new S3Connection(environment, S3ObjectStore.IDLE_TIMEOUT);
         client = connection.getClient();
-        for (int attempt = 0; ; attempt++) {
-            try {
-                client.createBucket(request -> request.bucket("test"));
-                return;
-            } catch (SdkException notReady) {
-                if (attempt == 100) {
-                    throw notReady;
-                }
-                Thread.sleep(200);
-            }
-        }
+        await().atMost(Duration.ofSeconds(20))
+                .pollInterval(Duration.ofMillis(200))
+                .ignoreExceptionsInstanceOf(SdkException.class)
+                .untilAsserted(() -> client.createBucket(request -> request.bucket("test")));
     }
 
     @AfterAll

@@ -2,6 +2,7 @@ package io.tidemark.clustertests.openapi;
 
 import static io.tidemark.clustertests.openapi.SpecifiedApi.JSON;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -239,15 +240,16 @@ class OpenApiTest {
 
     /** A loaded machine may cause retryable refusals. */
     private static HttpResponse<String> callWithRetries(String operationId, String argument, String body) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            HttpResponse<String> response = api.callOperation(operationId, argument, body);
-            if (response.statusCode() == 200
-                    || attemptCount == MAX_ATTEMPT_COUNT
-                    || !JSON.readTree(response.body()).at("/error/retryable").asBoolean()) {
-                return response;
-            }
-            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
-        }
+        AtomicInteger attemptCount = new AtomicInteger();
+        return await().forever()
+                .pollDelay(Duration.ZERO)
+                .until(
+                        () -> api.callOperation(operationId, argument, body),
+                        response -> response.statusCode() == 200
+                                || attemptCount.incrementAndGet() == MAX_ATTEMPT_COUNT
+                                || !JSON.readTree(response.body())
+                                        .at("/error/retryable")
+                                        .asBoolean());
     }
 
     private void collectFieldNames(JsonNode node) {

@@ -8,6 +8,7 @@
 
   <modules>
     <module>api</module>
+    <module>test-support</module>
     <module>platform</module>
     <module>security</module>
     <module>node</module>
@@ -36,6 +37,7 @@
     <revision>0.4.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <awaitility.version>4.4.0</awaitility.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
@@ -114,7 +116,7 @@
     <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
-      <version>4.4.0</version>
+      <version>${awaitility.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -45,6 +45,12 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -55,7 +61,7 @@
           <execution>
             <id>default-testCompile</id>
             <configuration>
-              <!-- Shares the fake controller and log as source: a test-jar would break builds that skip tests. -->
+              <!-- Shares the indexer's FakeCluster as source: a test-jar would break builds that skip tests. -->
               <compileSourceRoots>
                 <compileSourceRoot>${project.basedir}/src/test/java</compileSourceRoot>
                 <compileSourceRoot>${project.basedir}/../indexer/src/test/java/io/tidemark/indexer/fake</compileSourceRoot>

@@ -3,10 +3,15 @@ package io.tidemark.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.Command.KindCase;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.FakeController;
+import io.tidemark.testsupport.FakeLog;
+import io.tidemark.testsupport.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -27,10 +32,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import tools.jackson.databind.JsonNode;
@@ -40,13 +44,15 @@ import tools.jackson.databind.json.JsonMapper;
 abstract class BrokerFixture {
     static final JsonMapper JSON = new JsonMapper();
     static final String TICKETS = "/v1/collections/tickets";
+    static final ConditionFactory AWAIT = Polling.createPoller(Duration.ofSeconds(30), Duration.ofMillis(5));
+    static final int PARTITION_COUNT = 8;
     static final List<Integer> ALL_PARTITIONS =
-            IntStream.range(0, FakeController.PARTITION_COUNT).boxed().toList();
+            IntStream.range(0, PARTITION_COUNT).boxed().toList();
     private static final HttpClient CLIENT =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    final FakeController controller = new FakeController();
-    final FakeLog log = new FakeLog(controller);
+    final FakeController controller = new FakeController(PARTITION_COUNT, 1_000_000_000_000L);
+    final FakeLog log = new FakeLog(controller, 1);
     List<FakeReader> keywordReaders;
     List<FakeReader> vectorReaders;
     Broker broker;
@@ -70,9 +76,9 @@ abstract class BrokerFixture {
                 Path.of("unused"),
                 List.of(),
                 "unused",
-                FakeController.PARTITION_COUNT,
+                PARTITION_COUNT,
                 Settings.parseOverrides(Map.of())));
-        controller.createCollection("tickets", FakeController.PARTITION_COUNT);
+        controller.createCollection("tickets", PARTITION_COUNT);
         replaceReaders(List.of(ALL_PARTITIONS, ALL_PARTITIONS));
     }
 
@@ -82,6 +88,13 @@ abstract class BrokerFixture {
         context.close();
         heartbeats.shutdownNow();
         allReaders.forEach(FakeReader::stopServer);
+        assertThat(controller.commands)
+                .extracting(Command::getKindCase)
+                .isSubsetOf(
+                        KindCase.CREATE_COLLECTION,
+                        KindCase.DROP_COLLECTION,
+                        KindCase.SET_INDEXING_PAUSED,
+                        KindCase.SET_PIN);
     }
 
     /** Starts a new broker, and in each lane one reader for each element of {@code placement}. */
@@ -95,7 +108,7 @@ abstract class BrokerFixture {
             broker.close();
         }
         broker = Broker.start(context, controller, log);
-        waitUntil(() -> sendRequest("GET", "/readyz", null).status() == 200);
+        AWAIT.until(() -> sendRequest("GET", "/readyz", null).status() == 200);
     }
 
     private List<FakeReader> startReaders(Lane lane, List<List<Integer>> placement) {
@@ -104,16 +117,6 @@ abstract class BrokerFixture {
                 .toList();
         allReaders.addAll(readers);
         return readers;
-    }
-
-    static void waitUntil(BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
-        while (!condition.getAsBoolean()) {
-            assertThat(deadlineNanos - System.nanoTime())
-                    .as("remaining time for the condition")
-                    .isPositive();
-            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
-        }
     }
 
     HttpRequest.Builder createRequest(String path) {

@@ -16,7 +16,7 @@ class CollectionLagTest extends BrokerFixture {
         sendRequest("PUT", NEIGHBOUR, Map.of()).requireSuccess();
         keywordReaders.forEach(reader -> reader.collectionLags = createLags(commitTs));
         Map<String, ?> write = Map.of("deletes", List.of("t-1"), "timeout_ms", 200);
-        waitUntil(() -> sendRequest("POST", TICKETS + "/write", write).status() == 429);
+        AWAIT.until(() -> sendRequest("POST", TICKETS + "/write", write).status() == 429);
 
         long laterTs = sendRequest("POST", NEIGHBOUR + "/write", Map.of("deletes", List.of("t-1")))
                 .requireSuccess()

@@ -29,6 +29,8 @@ import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.batch.QueryBatch;
 import io.tidemark.query.merge.RankDepth;
+import io.tidemark.testsupport.FakeController;
+import io.tidemark.testsupport.FakeLog;
 import io.tidemark.text.Analyzer;
 import java.io.IOException;
 import java.io.UncheckedIOException;

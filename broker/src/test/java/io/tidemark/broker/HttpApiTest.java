@@ -167,7 +167,7 @@ class HttpApiTest extends BrokerFixture {
         Map<String, ?> deletes = Map.of(
                 "deletes", IntStream.range(0, 100).mapToObj(Integer::toString).toList());
         vectorReaders.getFirst().overloadedPartitions = List.of(3);
-        waitUntil(() -> sendRequest("POST", TICKETS + "/write", deletes).status() != 200);
+        AWAIT.until(() -> sendRequest("POST", TICKETS + "/write", deletes).status() != 200);
 
         Response response = sendRequest("POST", TICKETS + "/write", deletes);
 
@@ -199,7 +199,7 @@ class HttpApiTest extends BrokerFixture {
     void reportsStatusWhileALaneIsDown() {
         sendRequest("POST", "/v1/admin/indexing", "{\"paused\": true}").requireSuccess();
         vectorReaders.forEach(FakeReader::stopServer);
-        waitUntil(() -> sendRequest("GET", "/metrics", null)
+        AWAIT.until(() -> sendRequest("GET", "/metrics", null)
                 .raw()
                 .body()
                 .contains("tidemark_partition_lag_seconds{lane=\"vector\",partition=\"7\"} +Inf"));
@@ -208,7 +208,7 @@ class HttpApiTest extends BrokerFixture {
 
         assertThat(status.get("indexing_paused").asBoolean()).isTrue();
         assertThat(status.get("lagging_partitions").findValuesAsString("lane"))
-                .hasSize(FakeController.PARTITION_COUNT)
+                .hasSize(PARTITION_COUNT)
                 .containsOnly("vector");
         sendRequest("GET", "/readyz", null).requireError(503, "unavailable");
         sendRequest("GET", "/healthz", null).requireSuccess();

@@ -56,7 +56,7 @@ class ReaderFaultTest extends BrokerFixture {
         victim.interceptor =
                 (request, response) -> request.getPhase().equals(phase) ? injectFault(victim, fault) : response;
 
-        waitUntil(() -> {
+        AWAIT.until(() -> {
             assertThat(searchHits()).isEqualTo(expectedHits);
             return victim.requests.stream()
                     .anyMatch(request -> request.getPhase().equals(phase));
@@ -64,7 +64,7 @@ class ReaderFaultTest extends BrokerFixture {
 
         assertThat(searchHits()).isEqualTo(expectedHits);
         if (fault.equals("ignore")) {
-            waitUntil(() -> !victim.cancelledCallIds.isEmpty());
+            AWAIT.until(() -> !victim.cancelledCallIds.isEmpty());
         }
     }
 
@@ -74,7 +74,7 @@ class ReaderFaultTest extends BrokerFixture {
         FakeReader victim = keywordReaders.getFirst();
         victim.interceptor = (request, response) -> injectFault(victim, "freeze");
 
-        waitUntil(() -> {
+        AWAIT.until(() -> {
             assertThat(searchHits()).isEqualTo(expectedHits);
             return victim.isFrozen;
         });
@@ -118,7 +118,7 @@ class ReaderFaultTest extends BrokerFixture {
         keywordReaders.forEach(
                 reader -> reader.interceptor = (request, response) -> createFailure(ErrorCode.OVERLOADED));
         vectorReaders.getLast().stopServer();
-        waitUntil(() -> sendSearch(Map.of("timeout_ms", 50)).raw().body().contains("partition 4 (vector lane)"));
+        AWAIT.until(() -> sendSearch(Map.of("timeout_ms", 50)).raw().body().contains("partition 4 (vector lane)"));
         CompletableFuture<String> message = CompletableFuture.supplyAsync(
                 () -> sendSearch(Map.of("timeout_ms", 30_000)).requireError(429, "overloaded"),
                 Thread::startVirtualThread);
@@ -143,7 +143,7 @@ class ReaderFaultTest extends BrokerFixture {
     void namesThePartitionThatMissesTheDeadline() {
         vectorReaders.forEach(reader -> reader.interceptor = (request, response) -> null);
 
-        waitUntil(() -> sendSearch(Map.of("timeout_ms", 200))
+        AWAIT.until(() -> sendSearch(Map.of("timeout_ms", 200))
                 .raw()
                 .body()
                 .matches("(?s).*deadline_exceeded.*partition 0 \\(vector lane\\).*"));
@@ -154,7 +154,7 @@ class ReaderFaultTest extends BrokerFixture {
         replaceReaders(List.of(ALL_PARTITIONS, LOW_PARTITIONS));
         vectorReaders.getFirst().interceptor = (request, response) -> null;
 
-        waitUntil(() -> {
+        AWAIT.until(() -> {
             String body = sendSearch(Map.of("timeout_ms", 600)).raw().body();
             assertThat(body).doesNotContainPattern("partition [0-3] \\(vector");
             return body.contains("partition 4 (vector lane)");
@@ -168,7 +168,7 @@ class ReaderFaultTest extends BrokerFixture {
         controller.createCollection("small", 2);
         long laterTs = loadDocuments(10, 2);
 
-        waitUntil(() -> sendSearch(Map.of("timeout_ms", 50))
+        AWAIT.until(() -> sendSearch(Map.of("timeout_ms", 50))
                 .raw()
                 .body()
                 .matches("(?s).*too_stale.*partition 4 \\(vector lane\\).*"));
@@ -207,7 +207,7 @@ class ReaderFaultTest extends BrokerFixture {
     @Test
     void refusesFreshReadsWithoutTheController() {
         controller.setReachable(false);
-        waitUntil(() -> sendRequest("GET", "/readyz", null).raw().body().contains("too_stale"));
+        AWAIT.until(() -> sendRequest("GET", "/readyz", null).raw().body().contains("too_stale"));
 
         sendSearch(Map.of("timeout_ms", 20)).requireError(503, "too_stale");
         assertThat(searchHits()).isEqualTo(expectedHits);

@@ -58,7 +58,7 @@ class SearchTest extends BrokerFixture {
         List<JsonNode> expected = searchAllModes(commitTs);
 
         replaceReaders(ALL_PARTITIONS.stream()
-                .map(partition -> List.of(partition, (partition + 1) % FakeController.PARTITION_COUNT))
+                .map(partition -> List.of(partition, (partition + 1) % PARTITION_COUNT))
                 .toList());
 
         assertThat(searchAllModes(commitTs)).isEqualTo(expected);

@@ -12,7 +12,7 @@ class WriteBackpressureTest extends BrokerFixture {
     @BeforeEach
     void floodVectorLane() {
         vectorReaders.forEach(reader -> reader.floodedPartitions = ALL_PARTITIONS);
-        waitUntil(() -> sendWrite("probe", 100).status() == 429);
+        AWAIT.until(() -> sendWrite("probe", 100).status() == 429);
     }
 
     @Test

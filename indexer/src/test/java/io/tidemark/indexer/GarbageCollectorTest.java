@@ -1,12 +1,12 @@
 package io.tidemark.indexer;
 
-import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.indexer.fake.FakeController;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.testsupport.FakeController;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +41,7 @@ class GarbageCollectorTest {
             cluster.store.undeletableKeys = Set.of(LOCKED_ORPHAN, lockedKey);
             cluster.writeRecords(100);
 
-            waitUntil(() ->
+            AWAIT.until(() ->
                     getFailures().keySet().equals(Set.of("released_objects", "orphan_objects", "unfinished_uploads")));
             assertThat(getFailures().get("released_objects")).contains(lockedKey);
             assertThat(orphan).doesNotExist();
@@ -51,7 +51,7 @@ class GarbageCollectorTest {
 
             cluster.store.undeletableKeys = Set.of();
             cluster.store.isAbortFailing = false;
-            waitUntil(() -> getFailures().isEmpty());
+            AWAIT.until(() -> getFailures().isEmpty());
             assertThat(cluster.store.listKeys("")).doesNotContain(LOCKED_ORPHAN, lockedKey);
             assertThat(upload).doesNotExist();
         }

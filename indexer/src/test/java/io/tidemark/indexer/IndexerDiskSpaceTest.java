@@ -1,6 +1,6 @@
 package io.tidemark.indexer;
 
-import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
@@ -92,7 +92,7 @@ class IndexerDiskSpaceTest {
                                 cluster.controller.listSegments().getFirst().getName());
                 cluster.controller.submitCommand(removal.build()).join();
             }
-            waitUntil(() -> FakeCluster.listFiles(cache).isEmpty());
+            AWAIT.until(() -> FakeCluster.listFiles(cache).isEmpty());
         }
     }
 

@@ -1,6 +1,6 @@
 package io.tidemark.indexer;
 
-import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
@@ -8,8 +8,8 @@ import io.tidemark.api.proto.Command;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.indexer.fake.FakeController;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,7 +79,7 @@ class IndexerTest {
         startIndexer("indexer", LARGE_BUFFER_BYTES);
         writeRounds(1);
         cluster.controller.isIndexingPaused = true;
-        waitUntil(() -> cluster.log.openSubscriptionCount.get() == 0);
+        AWAIT.until(() -> cluster.log.openSubscriptionCount.get() == 0);
         long flushedTs = cluster.controller.getManifest(0).getFlushedTs();
         cluster.writeRecords(500);
         assertThat(cluster.controller.getManifest(0).getFlushedTs()).isEqualTo(flushedTs);
@@ -93,7 +93,7 @@ class IndexerTest {
         cluster.store.isUploadFailing = true;
         cluster.writeRecords(1000);
         startIndexer("indexer", 100_000);
-        waitUntil(() -> cluster.store.failureCount.get() >= 6);
+        AWAIT.until(() -> cluster.store.failureCount.get() >= 6);
         assertThat(cluster.log.deliveredMutationCount).hasValueLessThan(600);
         assertThat(cluster.controller.listSegments()).isEmpty();
 
@@ -107,7 +107,7 @@ class IndexerTest {
                 Files.createDirectories(directory.resolve("indexer/indexer")).resolve("1"));
         long latestTs = cluster.writeRecords(100);
         startIndexer("indexer", LARGE_BUFFER_BYTES);
-        waitUntil(() -> cluster.controller.getManifest(2).getFlushedTs() == latestTs);
+        AWAIT.until(() -> cluster.controller.getManifest(2).getFlushedTs() == latestTs);
         assertThat(cluster.controller.getManifest(1).getSegmentsList()).isEmpty();
 
         Files.delete(blocker);
@@ -142,7 +142,7 @@ class IndexerTest {
         startIndexer("second", LARGE_BUFFER_BYTES);
         writeRounds(2);
         verifySteadyState("second");
-        waitUntil(() -> FakeCluster.listFiles(directory.resolve("first")).isEmpty());
+        AWAIT.until(() -> FakeCluster.listFiles(directory.resolve("first")).isEmpty());
     }
 
     @Test
@@ -179,13 +179,13 @@ class IndexerTest {
     private void verifySteadyState(String indexerName) throws Exception {
         FakeController controller = cluster.controller;
         cluster.waitUntilFlushed();
-        waitUntil(() -> cluster.listPartitions().stream()
+        AWAIT.until(() -> cluster.listPartitions().stream()
                 .allMatch(partition -> MergePolicy.selectMerge(
                                 controller.getManifest(partition).getSegmentsList(), Retention.KEEP_ALL)
                         .isEmpty()));
         List<String> expectedKeys = FakeController.listKeys(controller.listSegments());
-        waitUntil(() -> cluster.store.listKeys(ObjectKeys.PREFIX).equals(expectedKeys));
-        waitUntil(() -> expectedKeys.containsAll(FakeCluster.listFileNames(directory.resolve(indexerName))));
+        AWAIT.until(() -> cluster.store.listKeys(ObjectKeys.PREFIX).equals(expectedKeys));
+        AWAIT.until(() -> expectedKeys.containsAll(FakeCluster.listFileNames(directory.resolve(indexerName))));
         cluster.verifySnapshots();
     }
 }

@@ -14,8 +14,7 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.indexer.fake.FakeController;
-import io.tidemark.indexer.fake.FakeLog;
+import io.tidemark.testsupport.FakeController;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,8 +25,8 @@ final class StateMachineController extends FakeController {
 
     private final ControllerState state;
 
-    StateMachineController(FakeLog log, int partitionCount) {
-        super(log, partitionCount);
+    StateMachineController(int partitionCount) {
+        super(partitionCount, FakeCluster.START_TS);
         state = ControllerState.createCluster(
                 Genesis.newBuilder().setPartitionCount(partitionCount).build());
     }

@@ -1,6 +1,6 @@
 package io.tidemark.indexer;
 
-import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,7 +60,7 @@ class StoreRepairTest {
 
     @BeforeEach
     void loadDocuments() throws Exception {
-        cluster = new FakeCluster(directory, log -> new StateMachineController(log, 2));
+        cluster = new FakeCluster(directory, new StateMachineController(2));
         controller = (StateMachineController) cluster.controller;
         cluster.isWorkloadConditional = true;
         cluster.writeRecords(600);
@@ -154,13 +154,13 @@ class StoreRepairTest {
             for (int pass = 0; pass < 3; pass++) {
                 Path discarded = Files.createFile(directory.resolve("store/discarded-" + pass));
                 collector.discardObjects(List.of("discarded-" + pass));
-                waitUntil(() -> Files.notExists(discarded));
+                AWAIT.until(() -> Files.notExists(discarded));
             }
             assertThat(scan).isNotDone();
 
             startIndexer();
             verifyRepair();
-            waitUntil(scan::isDone);
+            AWAIT.until(scan::isDone);
         } finally {
             collector.close();
         }
@@ -206,7 +206,7 @@ class StoreRepairTest {
                                 .setKey(segments.getFirst().getName() + ".rows"))));
         cluster.store.isStreamingFailing = true;
         startIndexer();
-        waitUntil(() -> cluster.store.failureCount.get() >= 20);
+        AWAIT.until(() -> cluster.store.failureCount.get() >= 20);
         cluster.store.isStreamingFailing = false;
 
         verifyRepair();
@@ -223,7 +223,7 @@ class StoreRepairTest {
         loseObject(listSegments().getFirst(), "rows");
         waitUntilLost();
         long latestTs = cluster.writeRecords(4000);
-        waitUntil(() -> controller.getManifest(1).getFlushedTs() == latestTs);
+        AWAIT.until(() -> controller.getManifest(1).getFlushedTs() == latestTs);
 
         Files.write(object, content);
         waitUntilMerged();
@@ -238,12 +238,12 @@ class StoreRepairTest {
         RepairSchedule schedule =
                 new RepairSchedule(Settings.parseOverrides(Map.of("scrub_interval", "1h")), controller);
         schedule.recordAttempt(DamagedSegment.listSegments(manifest).getFirst(), 0);
-        controller.droppedCollectionIds.add(FakeCluster.COLLECTION_ID);
+        controller.markCollectionDropped(FakeCluster.COLLECTION_ID);
         assertThat(schedule.selectDueSegment(manifest, 0)).isEmpty();
         assertThat(schedule.selectDueSegment(manifest, TimeUnit.SECONDS.toNanos(2)))
                 .isPresent();
 
-        waitUntil(() -> listSegments().isEmpty());
+        AWAIT.until(() -> listSegments().isEmpty());
         assertThat(controller.getManifest(0).getLossTs()).isZero();
     }
 
@@ -262,7 +262,7 @@ class StoreRepairTest {
                 .setAcceptLoss(AcceptLoss.newBuilder()
                         .addSegmentNames(segment.getName())
                         .setKeepsOlderDocuments(keepsOlderDocuments)));
-        waitUntil(this::isStoreValid);
+        AWAIT.until(this::isStoreValid);
 
         List<StoredDocument> expected =
                 extension.equals("text") ? unchangedDocuments : keepsOlderDocuments ? olderDocuments : List.of();
@@ -287,7 +287,7 @@ class StoreRepairTest {
     }
 
     private void truncateLog() {
-        cluster.log.truncatedTs = cluster.log.getLatestTs();
+        cluster.controller.truncateLog(cluster.log.getLatestTs());
     }
 
     /** Leaves no copy of the object, and neither the log nor an input of its merges. */
@@ -352,14 +352,14 @@ class StoreRepairTest {
 
     private void waitUntilMerged() throws Exception {
         cluster.waitUntilFlushed();
-        waitUntil(() -> cluster.listPartitions().stream()
+        AWAIT.until(() -> cluster.listPartitions().stream()
                 .map(partition -> controller.getManifest(partition).getSegmentsList())
                 .allMatch(segments ->
                         MergePolicy.selectMerge(segments, Retention.KEEP_ALL).isEmpty()));
     }
 
     private void waitUntilLost() throws Exception {
-        waitUntil(() -> DamagedSegment.listSegments(controller).stream().anyMatch(DamagedSegment::isLost));
+        AWAIT.until(() -> DamagedSegment.listSegments(controller).stream().anyMatch(DamagedSegment::isLost));
     }
 
     private boolean isStoreValid() throws IOException {
@@ -374,7 +374,7 @@ class StoreRepairTest {
     }
 
     private void verifyRepair() throws Exception {
-        waitUntil(this::isStoreValid);
+        AWAIT.until(this::isStoreValid);
         cluster.verifySnapshots();
         assertThat(controller.getManifest(0).getLossTs()).isZero();
     }

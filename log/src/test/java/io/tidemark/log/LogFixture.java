@@ -4,6 +4,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -36,7 +37,7 @@ final class LogFixture implements AutoCloseable {
             nodes.add(openNode());
             addresses.add(nodes.getLast().getConfig().getAddress());
         }
-        controller = new FakeController(2, addresses);
+        controller = FakeController.createWithShards(2, addresses);
         raft.setLeader(addresses.getFirst(), null);
         nodes.forEach(node ->
                 servers.add(LogServer.start(node, raft.getHost(node.getConfig().getAddress()), controller)));

@@ -216,7 +216,7 @@ class LogWriterTest {
     @Test
     void refusesWritesSequencedAfterTheDrop() {
         WriterSimulation simulation = simulateLoad(100, 100);
-        simulation.controller.dropCollection(1);
+        simulation.controller.markCollectionDropped(1);
 
         simulation.runUntil(1_000);
 

@@ -12,6 +12,7 @@ import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.LogClient.ChangePage;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.testsupport.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +21,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RemoteLogClientTest {
+    private static final ConditionFactory AWAIT = Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(5));
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private LogFixture log;
@@ -70,12 +72,6 @@ class RemoteLogClientTest {
         log.close();
     }
 
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        while (!condition.getAsBoolean()) {
-            Thread.sleep(5);
-        }
-    }
-
     private Recorder subscribeRecorder(long partitionMask, long afterTs) {
         Recorder recorder = new Recorder();
         log.client.subscribe(BitSet.valueOf(new long[] {partitionMask}), afterTs, recorder);
@@ -84,7 +80,7 @@ class RemoteLogClientTest {
 
     private List<Mutation> awaitMutations(Recorder recorder) throws InterruptedException {
         long targetTs = log.controller.getLatestCut().getTs() + 1;
-        waitUntil(() -> recorder.throughTs >= targetTs || recorder.failure.isDone());
+        AWAIT.until(() -> recorder.throughTs >= targetTs || recorder.failure.isDone());
         assertThat(recorder.failure).isNotDone();
         return recorder.listMutations();
     }
@@ -184,7 +180,7 @@ class RemoteLogClientTest {
     @Test
     void hidesRecordsSequencedAfterTheDrop() throws Exception {
         Change first = appendRecord(buildRecord(1, "first", 0, 0)).join();
-        log.controller.dropCollection(1);
+        log.controller.markCollectionDropped(1);
 
         assertThatThrownBy(appendRecord(buildRecord(1, "late", 0, 0))::join).hasMessageContaining("dropped");
         assertThat(awaitMutations(subscribeRecorder(1, 0))).isEqualTo(selectMutations(List.of(first), 1, 0));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.log.proto.AppendRequest;
 import io.tidemark.log.proto.BatchId;
+import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ShardMemberTest {
-    private final FakeController controller = new FakeController(1, List.of("a", "b", "c"));
+    private final FakeController controller = FakeController.createWithShards(1, List.of("a", "b", "c"));
     private final FakeRaft raft = new FakeRaft();
     private ShardMember member;
     private int batchCount;

@@ -10,6 +10,7 @@ import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.BatchId;
 import io.tidemark.log.proto.EntryPage;
 import io.tidemark.log.proto.StreamRequest;
+import io.tidemark.testsupport.FakeController;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ final class SimulatedShards implements ConsumerEnvironment {
     private static final List<String> MEMBERS = List.of("a", "b", "c");
     private static final int STEP_MS = 100;
 
-    final FakeController controller = new FakeController(2, MEMBERS);
+    final FakeController controller = FakeController.createWithShards(2, MEMBERS);
     final CutHistory history = new CutHistory(controller);
     /** The records that are not void, by commit timestamp; derived without the code under test. */
     final NavigableMap<Long, WriteRecord> commits = new TreeMap<>();
@@ -98,7 +99,7 @@ final class SimulatedShards implements ConsumerEnvironment {
             }
             case 1 -> {
                 if (controller.getDroppedTs(collectionId) == 0) {
-                    controller.dropCollection(collectionId);
+                    controller.markCollectionDropped(collectionId);
                 }
             }
             default -> {}

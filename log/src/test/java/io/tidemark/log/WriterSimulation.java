@@ -8,6 +8,7 @@ import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.AppendRequest;
 import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.RecordList;
+import io.tidemark.testsupport.FakeController;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +40,7 @@ final class WriterSimulation {
 
     final Random random;
     final List<Shard> shards = List.of(new Shard(), new Shard());
-    final FakeController controller = new FakeController(2, MEMBERS);
+    final FakeController controller = FakeController.createWithShards(2, MEMBERS);
     final List<Write> writes = new ArrayList<>();
     String pausedMember = "";
     boolean isSequencerDown;

@@ -1,6 +1,6 @@
 package io.tidemark.raft;
 
-import static io.tidemark.raft.RaftGroupFixture.waitUntil;
+import static io.tidemark.raft.RaftGroupFixture.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -96,7 +96,7 @@ class MembershipChangeTest {
         checkReplication(1, 3);
         group.stopNode(1);
         group.deleteDisk(1);
-        waitUntil("the end of the leadership", () -> group.findLeader() < 0);
+        AWAIT.alias("the end of the leadership").until(() -> group.findLeader() < 0);
 
         membership = replaceMember(2, 4).markLost(group.addresses.get(2)).buildMembership();
         group.nodes[3].member().updateMembership(membership);
@@ -125,9 +125,8 @@ class MembershipChangeTest {
         publishChange(replaceMember(2, 3));
         checkReplication(0, 1);
         restartNode(1);
-        waitUntil(
-                "the wait for the leaving member",
-                () -> buildReport(1).getAwaitedAddressesList().equals(List.of(group.addresses.get(2))));
+        AWAIT.alias("the wait for the leaving member")
+                .until(() -> buildReport(1).getAwaitedAddressesList().equals(List.of(group.addresses.get(2))));
         assertThat(buildReport(1).getIsLive()).isFalse();
 
         membership = new MembershipChanges(membership)
@@ -143,7 +142,7 @@ class MembershipChangeTest {
         checkReplication(0, 1, 2);
         group.startNode(4);
         publishChange(replaceMember(3, 4).markLost(group.addresses.get(3)));
-        waitUntil("the new member, under writes", () -> {
+        AWAIT.alias("the new member, under writes").until(() -> {
             var _ = group.nodes[Math.max(0, group.findLeader())]
                     .member()
                     .proposeEntry(ByteString.copyFromUtf8(values.getLast()));
@@ -196,15 +195,13 @@ class MembershipChangeTest {
         group.startNode(1);
         group.startNode(2);
         for (int index : List.of(1, 2)) {
-            waitUntil(
-                    "the wait for member 0",
-                    () -> buildReport(index).getAwaitedAddressesList().equals(List.of(group.addresses.get(0))));
+            AWAIT.alias("the wait for member 0")
+                    .until(() -> buildReport(index).getAwaitedAddressesList().equals(List.of(group.addresses.get(0))));
         }
         group.startNode(0);
         waitForRemoval(2);
-        waitUntil(
-                "the wait for the new member",
-                () -> buildReport(1).getAwaitedAddressesList().equals(List.of(group.addresses.get(3))));
+        AWAIT.alias("the wait for the new member")
+                .until(() -> buildReport(1).getAwaitedAddressesList().equals(List.of(group.addresses.get(3))));
         assertThat(group.findLeader()).isEqualTo(-1);
         group.startNode(3);
         checkReplication(0, 1, 3);
@@ -214,9 +211,8 @@ class MembershipChangeTest {
     void editedCommandLineDoesNotMakeANodeAMember() throws Exception {
         group.stopNode(2);
         group.startNode(3, List.of(group.addresses.get(0), group.addresses.get(1), group.addresses.get(3)));
-        waitUntil(
-                "the real membership",
-                () -> group.nodes[3].member().getMembership().equals(membership));
+        AWAIT.alias("the real membership")
+                .until(() -> group.nodes[3].member().getMembership().equals(membership));
         checkReplication(0, 1);
         assertThat(buildReport(3).getIsLive()).isFalse();
         assertThat(group.nodes[3].state().values).isEmpty();
@@ -238,7 +234,7 @@ class MembershipChangeTest {
 
     private void completeReplacement() throws InterruptedException {
         for (String address : Memberships.listAddresses(membership, Memberships.ACTIVE)) {
-            waitUntil("the new configuration at " + address, () -> {
+            AWAIT.alias("the new configuration at " + address).until(() -> {
                 MemberReport report = buildReport(group.addresses.indexOf(address));
                 return report.getMembership().equals(membership) && report.getIsConfigured() && report.getIsLive();
             });
@@ -247,9 +243,11 @@ class MembershipChangeTest {
     }
 
     private void waitForRemoval(int index) throws InterruptedException {
-        waitUntil(
-                "the deletion of the log of node " + index,
-                () -> List.of(group.getDirectory(index).resolve("raft").toFile().list())
+        AWAIT.alias("the deletion of the log of node " + index)
+                .until(() -> List.of(group.getDirectory(index)
+                                .resolve("raft")
+                                .toFile()
+                                .list())
                         .equals(List.of("test.members")));
     }
 

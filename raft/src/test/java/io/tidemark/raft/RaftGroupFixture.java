@@ -8,22 +8,26 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
 
 /** Three members on loopback sockets that replicate a list of strings, and addresses for three more. */
 final class RaftGroupFixture implements AutoCloseable {
+    static final ConditionFactory AWAIT = Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(20));
+
     final List<String> addresses = new ArrayList<>();
     final Node[] nodes = new Node[6];
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -73,15 +77,6 @@ final class RaftGroupFixture implements AutoCloseable {
             return socket.isBound();
         } catch (IOException exception) {
             return false;
-        }
-    }
-
-    static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
-        for (int attempt = 0; !condition.getAsBoolean(); attempt++) {
-            if (attempt == 3000) {
-                throw new AssertionError("Timed out waiting for " + description);
-            }
-            Thread.sleep(20);
         }
     }
 
@@ -148,15 +143,13 @@ final class RaftGroupFixture implements AutoCloseable {
         return -1;
     }
 
-    int waitForLeader() throws InterruptedException {
-        int[] leader = {-1};
-        waitUntil("a leader", () -> (leader[0] = findLeader()) >= 0);
-        return leader[0];
+    int waitForLeader() {
+        return AWAIT.alias("a leader").until(this::findLeader, leader -> leader >= 0);
     }
 
     /** Retries through elections, so a value can be appended more than once. */
-    void appendValue(String value) throws InterruptedException {
-        waitUntil("the commit of " + value, () -> {
+    void appendValue(String value) {
+        AWAIT.alias("the commit of " + value).until(() -> {
             int leader = findLeader();
             return leader >= 0
                     && nodes[leader]
@@ -167,10 +160,10 @@ final class RaftGroupFixture implements AutoCloseable {
         });
     }
 
-    void waitForValues(int index, String... expected) throws InterruptedException {
-        waitUntil(
-                "node " + index + " to apply " + List.of(expected),
-                () -> nodes[index].state().values.stream().distinct().toList().equals(List.of(expected)));
+    void waitForValues(int index, String... expected) {
+        AWAIT.alias("node " + index + " to apply " + List.of(expected))
+                .until(() ->
+                        nodes[index].state().values.stream().distinct().toList().equals(List.of(expected)));
     }
 
     @Override

@@ -172,7 +172,7 @@ class RecoveryTest {
         group.appendValue("before " + snapshot);
         for (RaftGroupFixture.Node node : Arrays.copyOf(group.nodes, 3)) {
             var state = node.state();
-            RaftGroupFixture.waitUntil("the last value", () -> state.values.contains("before " + snapshot));
+            RaftGroupFixture.AWAIT.alias("the last value").until(() -> state.values.contains("before " + snapshot));
             node.member().compactLog(state.term, state.index, ByteString.copyFromUtf8(snapshot));
         }
     }
@@ -258,7 +258,7 @@ class RecoveryTest {
         group.deleteDisk(wiped);
         group.appendValue("second");
         group.startNode(wiped);
-        RaftGroupFixture.waitUntil("another leader", () -> {
+        RaftGroupFixture.AWAIT.alias("another leader").until(() -> {
             group.nodes[leader].host().transferLeaderships();
             return group.findLeader() >= 0 && group.findLeader() != leader;
         });

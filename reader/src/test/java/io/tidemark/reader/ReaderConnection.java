@@ -59,7 +59,7 @@ final class ReaderConnection implements ClientResponseObserver<ExchangeRequest, 
     }
 
     void waitUntilApplied(List<Integer> expectedPartitions, long appliedTs) throws Exception {
-        FakeCluster.waitUntil(() -> progress.getPartitionsList().stream()
+        FakeCluster.AWAIT.until(() -> progress.getPartitionsList().stream()
                 .filter(group -> group.getAppliedTs() >= appliedTs)
                 .flatMap(group -> group.getPartitionsList().stream())
                 .sorted()

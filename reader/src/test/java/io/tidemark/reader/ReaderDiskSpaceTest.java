@@ -1,6 +1,6 @@
 package io.tidemark.reader;
 
-import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.SegmentFile;
@@ -40,7 +40,7 @@ class ReaderDiskSpaceTest extends ReaderFixture {
                 .max()
                 .orElseThrow();
         freeBytes = RESERVED_BYTES + largestFileBytes - 1;
-        waitUntil(() -> cluster.controller.buildReport().getProgressCount() == 0);
+        AWAIT.until(() -> cluster.controller.buildReport().getProgressCount() == 0);
         // Closing the replica has freed its old segments.
         freeBytes = 1 << 30;
         reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(1));
@@ -49,7 +49,7 @@ class ReaderDiskSpaceTest extends ReaderFixture {
 
     private void waitUntilMerged() throws Exception {
         cluster.waitUntilFlushed();
-        waitUntil(() -> MergePolicy.selectMerge(cluster.controller.listSegments(), Retention.KEEP_ALL)
+        AWAIT.until(() -> MergePolicy.selectMerge(cluster.controller.listSegments(), Retention.KEEP_ALL)
                 .isEmpty());
     }
 }

@@ -1,6 +1,6 @@
 package io.tidemark.reader;
 
-import static io.tidemark.indexer.fake.FakeCluster.waitUntil;
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
@@ -8,7 +8,7 @@ import io.tidemark.api.proto.PartitionBacklog;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.indexer.fake.FakeController;
+import io.tidemark.testsupport.FakeController;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -26,7 +26,7 @@ class ReaderRecoveryTest extends ReaderFixture {
         long snapshotTs = cluster.writeRecords(300);
         startIndexer();
         cluster.waitUntilFlushed();
-        waitUntil(() -> cluster.listPartitions().stream()
+        AWAIT.until(() -> cluster.listPartitions().stream()
                 .allMatch(partition -> MergePolicy.selectMerge(
                                 cluster.controller.getManifest(partition).getSegmentsList(), Retention.KEEP_ALL)
                         .isEmpty()));
@@ -45,7 +45,7 @@ class ReaderRecoveryTest extends ReaderFixture {
 
         verifyKeywordLane(startReader(Role.KEYWORD_READER), snapshotTs);
         assertThat(cluster.store.downloadCount).hasValue(3);
-        waitUntil(() -> FakeCluster.listFileNames(segments).equals(expectedNames));
+        AWAIT.until(() -> FakeCluster.listFileNames(segments).equals(expectedNames));
     }
 
     @ParameterizedTest
@@ -54,7 +54,7 @@ class ReaderRecoveryTest extends ReaderFixture {
         long snapshotTs = cluster.writeRecords(14_000);
         startReader(Role.KEYWORD_READER);
         Path runs = directory.resolve("keyword-reader/keyword-reader/runs");
-        waitUntil(() -> FakeCluster.listFileNames(runs).stream()
+        AWAIT.until(() -> FakeCluster.listFileNames(runs).stream()
                         .filter(name -> name.endsWith("checkpoint"))
                         .count()
                 == 3);
@@ -67,7 +67,7 @@ class ReaderRecoveryTest extends ReaderFixture {
 
         verifyKeywordLane(startReader(Role.KEYWORD_READER), snapshotTs);
         assertThat(countDeltaRows()).isEqualTo(28_000);
-        waitUntil(() -> Files.notExists(runs.resolveSibling("previous-runs")));
+        AWAIT.until(() -> Files.notExists(runs.resolveSibling("previous-runs")));
     }
 
     @Test
@@ -86,7 +86,7 @@ class ReaderRecoveryTest extends ReaderFixture {
             channel.write(ByteBuffer.wrap("damage".getBytes(StandardCharsets.UTF_8)), 70);
         }
 
-        waitUntil(() -> cluster.store.downloadCount.get() > downloadCount);
+        AWAIT.until(() -> cluster.store.downloadCount.get() > downloadCount);
         reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(1));
         verifyKeywordLane(reader, snapshotTs);
     }
@@ -97,15 +97,15 @@ class ReaderRecoveryTest extends ReaderFixture {
         cluster.store.isDownloadFailing = true;
         long snapshotTs = cluster.writeRecords(2000);
         startIndexer();
-        waitUntil(() -> cluster.store.failureCount.get() >= 3);
+        AWAIT.until(() -> cluster.store.failureCount.get() >= 3);
         verifyKeywordLane(reader, snapshotTs);
         assertThat(countDeltaRows()).isEqualTo(4000);
-        waitUntil(() -> reader.getProgress().getOverloadedPartitionsCount() == 3);
+        AWAIT.until(() -> reader.getProgress().getOverloadedPartitionsCount() == 3);
 
         cluster.store.isDownloadFailing = false;
-        waitUntil(() -> countDeltaRows() == 0 && reader.getProgress().getOverloadedPartitionsCount() == 0);
+        AWAIT.until(() -> countDeltaRows() == 0 && reader.getProgress().getOverloadedPartitionsCount() == 0);
         verifyKeywordLane(reader, snapshotTs);
-        waitUntil(() -> FakeController.listKeys(cluster.controller.listSegments())
+        AWAIT.until(() -> FakeController.listKeys(cluster.controller.listSegments())
                 .containsAll(FakeCluster.listFileNames(directory.resolve("keyword-reader/keyword-reader/segments"))));
     }
 
@@ -114,7 +114,7 @@ class ReaderRecoveryTest extends ReaderFixture {
         startIndexer();
         cluster.writeRecords(300);
         cluster.waitUntilFlushed();
-        cluster.log.truncatedTs = cluster.log.getLatestTs();
+        cluster.controller.truncateLog(cluster.log.getLatestTs());
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
         verifyKeywordLane(reader, cluster.writeRecords(50));
     }
@@ -122,10 +122,10 @@ class ReaderRecoveryTest extends ReaderFixture {
     @Test
     void resubscribesAfterTheSubscriptionExpires() throws Exception {
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
-        cluster.log.truncatedTs = Long.MAX_VALUE;
+        cluster.controller.truncateLog(Long.MAX_VALUE);
         long snapshotTs = cluster.writeRecords(50);
-        waitUntil(() -> cluster.log.openSubscriptionCount.get() == 0);
-        cluster.log.truncatedTs = 0;
+        AWAIT.until(() -> cluster.log.openSubscriptionCount.get() == 0);
+        cluster.controller.truncateLog(0);
         verifyKeywordLane(reader, snapshotTs);
     }
 
@@ -136,7 +136,7 @@ class ReaderRecoveryTest extends ReaderFixture {
         assignPartitions(Role.KEYWORD_READER, List.of(1));
         long snapshotTs = cluster.writeRecords(200);
         reader.waitUntilApplied(List.of(1), snapshotTs);
-        waitUntil(() -> reader.sendRequest(createCountRequest(snapshotTs))
+        AWAIT.until(() -> reader.sendRequest(createCountRequest(snapshotTs))
                 .join()
                 .getFailure()
                 .getMessage()
@@ -144,7 +144,7 @@ class ReaderRecoveryTest extends ReaderFixture {
 
         assignPartitions(Role.KEYWORD_READER, cluster.listPartitions());
         reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(200));
-        waitUntil(() -> cluster.log.openSubscriptionCount.get() == 2);
+        AWAIT.until(() -> cluster.log.openSubscriptionCount.get() == 2);
         verifyKeywordLane(reader, snapshotTs);
         verifyKeywordLane(reader, cluster.writeRecords(200));
     }

@@ -83,7 +83,7 @@ class ReaderServingTest extends ReaderFixture {
     void refusesADroppedCollectionEvenAtASnapshotBeforeTheDrop() throws Exception {
         long snapshotTs = cluster.writeRecords(100);
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
-        cluster.controller.droppedCollectionIds.add(FakeCluster.COLLECTION_ID);
+        cluster.controller.markCollectionDropped(FakeCluster.COLLECTION_ID);
         assertThat(reader.sendRequest(createCountRequest(snapshotTs))
                         .join()
                         .getFailure()
@@ -147,7 +147,7 @@ class ReaderServingTest extends ReaderFixture {
     @Test
     void namesOnlyTheFloodedPartitionWhileItLags() throws Exception {
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
-        FakeCluster.waitUntil(() -> cluster.log.openSubscriptionCount.get() == 1);
+        FakeCluster.AWAIT.until(() -> cluster.log.openSubscriptionCount.get() == 1);
         reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(1));
         WriteRecord.Builder flood = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
         flood.addOperationsBuilder().setId(FakeCluster.getId(0));
@@ -159,16 +159,16 @@ class ReaderServingTest extends ReaderFixture {
 
         cluster.log.isDeliveryPaused = true;
         cluster.writeRecords(500);
-        FakeCluster.waitUntil(
+        FakeCluster.AWAIT.until(
                 () -> reader.getProgress().getFloodedPartitionsList().equals(List.of(1)));
         cluster.log.isDeliveryPaused = false;
-        FakeCluster.waitUntil(() -> reader.getProgress().getFloodedPartitionsCount() == 0);
+        FakeCluster.AWAIT.until(() -> reader.getProgress().getFloodedPartitionsCount() == 0);
     }
 
     @Test
     void floodedPartitionGetsItsOwnSubscriptionAndLosesNoWrite() throws Exception {
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
-        FakeCluster.waitUntil(() -> cluster.log.openSubscriptionCount.get() == 1);
+        FakeCluster.AWAIT.until(() -> cluster.log.openSubscriptionCount.get() == 1);
         WriteRecord.Builder flood = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
         for (int i = 0; i < 600; i++) {
             flood.addOperationsBuilder()
@@ -177,7 +177,7 @@ class ReaderServingTest extends ReaderFixture {
                     .setIsDelete(true);
         }
 
-        FakeCluster.waitUntil(() -> {
+        FakeCluster.AWAIT.until(() -> {
             cluster.log.commitRecord(flood.build());
             reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(5));
             return cluster.log.openSubscriptionCount.get() == 2;

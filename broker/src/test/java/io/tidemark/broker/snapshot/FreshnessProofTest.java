@@ -3,14 +3,14 @@ package io.tidemark.broker.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import io.tidemark.broker.FakeController;
+import io.tidemark.testsupport.FakeController;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class FreshnessProofTest {
     private long nowNanos;
     private long nanosPerRead;
-    private final FakeController controller = new FakeController();
+    private final FakeController controller = new FakeController(8, 1_000_000_000_000L);
     private final FreshnessProof proof = new FreshnessProof(controller, new Ticker() {
         @Override
         public long read() {

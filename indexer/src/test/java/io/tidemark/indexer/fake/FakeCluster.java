@@ -15,6 +15,9 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.FakeController;
+import io.tidemark.testsupport.FakeLog;
+import io.tidemark.testsupport.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -32,19 +35,20 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
 
 /** A fake controller and log, a real object store, and a seeded workload with its expected results. */
 public final class FakeCluster {
     public static final long COLLECTION_ID = 7;
     public static final int DOCUMENT_COUNT = 300;
+    public static final long START_TS = 1000;
+    public static final ConditionFactory AWAIT = Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(10));
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final long MICROS_PER_RECORD = 1000;
 
-    public final FakeLog log = new FakeLog();
+    public final FakeLog log;
     public final FakeController controller;
     public final FaultyStore store;
 
@@ -55,12 +59,13 @@ public final class FakeCluster {
     private final Random random = new Random(1);
 
     public FakeCluster(Path directory, int partitionCount) throws IOException {
-        this(directory, log -> new FakeController(log, partitionCount));
+        this(directory, new FakeController(partitionCount, START_TS));
     }
 
-    public FakeCluster(Path directory, Function<FakeLog, FakeController> controllerFactory) throws IOException {
+    public FakeCluster(Path directory, FakeController controller) throws IOException {
         this.directory = directory;
-        this.controller = controllerFactory.apply(log);
+        this.controller = controller;
+        this.log = new FakeLog(controller, MICROS_PER_RECORD);
         this.store = new FaultyStore(directory.resolve("store"));
     }
 
@@ -183,7 +188,7 @@ public final class FakeCluster {
 
     public void waitUntilFlushed() throws Exception {
         long latestTs = log.getLatestTs();
-        waitUntil(() -> listPartitions().stream()
+        AWAIT.until(() -> listPartitions().stream()
                 .allMatch(partition -> controller.getManifest(partition).getFlushedTs() >= latestTs));
     }
 
@@ -211,15 +216,5 @@ public final class FakeCluster {
         content[content.length / 2] ^= 1;
         Files.delete(file);
         Files.write(file, content);
-    }
-
-    public static void waitUntil(Callable<Boolean> condition) throws Exception {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.call()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new AssertionError("The condition was still false after " + TIMEOUT);
-            }
-            Thread.sleep(10);
-        }
     }
 }

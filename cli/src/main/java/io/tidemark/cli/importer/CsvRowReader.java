@@ -46,6 +46,9 @@ final class CsvRowReader {
             throws IOException {
         Header header = readHeader(fileName, reader, requiredColumns, quoting);
         long lineNumber = header.lineNumber() + 1;
+        boolean checksEscapes = quoting == Quoting.CHECKED
+                && header.format().getDelimiterString().equals("\t");
+        EscapeCheck escapeCheck = new EscapeCheck(fileName);
         try (CSVParser parser = header.format().parse(reader)) {
             for (CSVRecord record : parser) {
                 List<String> cells = record.stream().map(Strings::nullToEmpty).toList();
@@ -54,6 +57,9 @@ final class CsvRowReader {
                             fileName + ":" + lineNumber,
                             "a cell starts with a quote and spans lines that look like rows; pass --quoting none if quotes"
                                     + " are ordinary text in this file, or --quoting rfc4180 if the lines are one cell");
+                }
+                if (checksEscapes) {
+                    escapeCheck.checkRow(lineNumber, cells);
                 }
                 if (isDataRow(cells, header)) {
                     sink.accept(buildRow(fileName, lineNumber, header, cells));

@@ -4,7 +4,7 @@ import org.apache.commons.csv.CSVFormat;
 
 /** The meaning of a double quote at the start of a cell. */
 public enum Quoting {
-    /** As {@link #RFC4180}, but refuses a quoted cell whose lines could be the rows of an unquoted file. */
+    /** As {@link #RFC4180}, but refuses a file that could also be unquoted rows, or have backslash escapes. */
     CHECKED,
     RFC4180,
     /** It is text, as in the output of sqlite3 and psql. */

@@ -49,8 +49,21 @@ and close the Vietnamese gap, but they need weighted query terms, which the cons
 - **Hangul as pairs** handles particles and unspaced compounds without a dictionary. Under `"match": "all"`, a query's final particle
   is optional. A stem of one syllable keeps it, or else `회의` (meeting) would match `회사` (company).
 - **One-letter Arabic and Hebrew prefixes are removed only in documents.** On both sides, `שלום` (hello) and `כלום` (nothing) would share `לום`.
-- **`đ` has no `dj` spelling.** It suits Serbian, but `DJI` would match the common Vietnamese word `đi`.
+- **`đ` has a `dj` spelling only outside Vietnamese syllables.** In every word, `DJI` would match the common Vietnamese word `đi`. Vietnamese has
+  `đ` only at the start of a syllable, so `Đoković` and `između` are distinguishable. The few Serbian words of that form, such as `đon`, get no `dj`.
 - **Marks are folded by script**, because a Thai or Hindi word without its marks is another word.
+
+## Separators that depend on their context
+
+- **A zero-width space becomes a hyphen.** It separates words, but also marks a line break inside a long one, and a connector gives both readings.
+  Inside Thai or Chinese it is still dropped, because a query typed without it needs the pair that spans it.
+- **Em dashes and `ー` are hyphens only between digits.** Elsewhere `yes—no` would give `yesno`, and `ー` is a letter.
+- **Codes in groups are found from a word that starts with a digit**, by scanning backward and forward, so the early return for other words is
+  unchanged. The cost: `A1B2 C3D4` is not joined, nor are groups of only letters, which cannot be told from words. Joining every word
+  to a following number (`iphone 15`) would add a token to most numbers in prose. An IBAN gives a variant for each possible end, because
+  `from 2020` looks like two more groups. Its checksum would select one end, but would lose a mistyped IBAN, which a ticket may be about.
+- **Voicing marks are completed in the query.** An unvoiced variant in documents would make `カキ` (oyster) match `カギ` (key) in every search.
+  Full-width kana has its mark in the same character, so it is not completed.
 
 ## Speed
 

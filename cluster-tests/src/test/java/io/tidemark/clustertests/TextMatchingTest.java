@@ -86,6 +86,14 @@ class TextMatchingTest {
             배송을 SIM에서      | [SIM]이 [배송]이
             brewo             | [Brewo]Ⓡ
             C#                | [C♯]
+            policy            | refund\u200B[policy]
+            refundpolicy      | [refund\u200Bpolicy]
+            0312345678        | 電話は[03ー1234ー5678]です
+            NL91ABNA0417164300 | Pay to [NL91 ABNA 0417 1643 00] now
+            NL91 ABNA 0417 1643 00 | Pay to [NL91ABNA0417164300] now
+            kettlo            | My [Kettlo]ᵀᴹ leaks
+            Djokovic          | Novak [Đoković]
+            Đoković           | Novak [Djokovic]
             """)
     void matchesAndHighlightsAnotherSpelling(String query, String markedText) {
         writeCollection(CollectionSettings.DEFAULT, markedText.replaceAll("[\\[\\]]", ""), "Unrelated");
@@ -126,6 +134,8 @@ class TextMatchingTest {
             15                    | 15 kg               | 1.5 kg
             10.11.12.134          | 10.11.12.134        | 10.111.21.34
             काम                   | काम                 | कम
+            DJI                   | DJI                 | đi
+            ｶｷ                    | カキ                 | カギ
             """)
     void excludesTextThatOnlyResemblesTheQuery(String query, String matching, String other) {
         writeCollection(CollectionSettings.DEFAULT, matching, other);
@@ -155,6 +165,21 @@ class TextMatchingTest {
         assertThat(searchHits(createRequest("runn").withPrefix(true)))
                 .map(Hit::id)
                 .containsExactly("0");
+    }
+
+    @Test
+    void matchesHalfWidthKanaBeforeItsVoicingMark() {
+        String text = "ﾊﾟｽﾜｰﾄﾞｶﾞｲﾄﾞ";
+        writeCollection(CollectionSettings.DEFAULT, "パスワードガイド", "ログイン");
+
+        for (int length = 1; length <= text.length(); length++) {
+            assertThat(searchHits(createRequest(text.substring(0, length))
+                            .withPrefix(true)
+                            .withMatch(MatchMode.ALL)))
+                    .as("%d characters", length)
+                    .map(Hit::id)
+                    .containsExactly("0");
+        }
     }
 
     @ParameterizedTest

@@ -13,6 +13,7 @@ final class CompoundScanner {
     private final BytesRefBuilder variant = new BytesRefBuilder();
     private final NumberScanner unspacedNumbers;
     private final NumberScanner spacedNumbers;
+    private final CodeScanner codes;
 
     private int contractionStart = -1;
     private int compoundStart;
@@ -27,11 +28,12 @@ final class CompoundScanner {
         this.consumer = consumer;
         unspacedNumbers = new NumberScanner(text, /* isSpaced= */ false, consumer);
         spacedNumbers = new NumberScanner(text, /* isSpaced= */ true, consumer);
+        codes = new CodeScanner(text, textLength, consumer);
     }
 
     /** Accepts the next run of spaced token characters. Returns false if it is only a part of a word with "n't". */
     boolean addRun(int start, int end) {
-        // Most runs are words between spaces, which take part in no variant.
+        // Most runs are words between spaces, which start no scan for variants.
         if (start > 0 && end < textLength && text[end] == ' ' && text[start - 1] == ' ' && text[start] >= 'a') {
             consumer.acceptToken(TokenRole.WORD, text, start, end - start, start, end);
             return true;
@@ -64,9 +66,12 @@ final class CompoundScanner {
         if (start > 0 && text[start - 1] != ' ') {
             emitPunctuationVariants(start, end);
         }
-        if (NumberScanner.isDigit(text[start]) && isNumeric(start, end)) {
-            unspacedNumbers.addGroup(start, end);
-            spacedNumbers.addGroup(start, end);
+        if (NumberScanner.isDigit(text[start])) {
+            codes.addWord(start);
+            if (isNumeric(start, end)) {
+                unspacedNumbers.addGroup(start, end);
+                spacedNumbers.addGroup(start, end);
+            }
         }
         previousStart = start;
         previousEnd = end;
@@ -76,6 +81,7 @@ final class CompoundScanner {
         finishCompound();
         unspacedNumbers.finishNumber();
         spacedNumbers.finishNumber();
+        codes.emitCodesBefore(textLength);
     }
 
     /** Returns the end of a name such as C++ or F#, whose letter ends at {@code end}. */

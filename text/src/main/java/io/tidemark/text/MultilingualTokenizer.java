@@ -1,15 +1,11 @@
 package io.tidemark.text;
 
-import com.ibm.icu.lang.UCharacter;
-import com.ibm.icu.lang.UProperty;
 import io.tidemark.text.FoldedCharacter.Kind;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** The multilingual analyzer for text that is not ASCII. An instance splits one text. */
 final class MultilingualTokenizer {
-    private static final int ZERO_WIDTH_NON_JOINER = 0x200C;
-
     private final String normalized;
     private final byte[] folded;
     private final RangeTokenConsumer consumer;
@@ -26,56 +22,22 @@ final class MultilingualTokenizer {
     }
 
     static void tokenizeText(String text, RangeTokenConsumer consumer) {
-        new MultilingualTokenizer(normalizeText(text), consumer).splitRuns();
+        new MultilingualTokenizer(normalizeRange(text, 0, text.length()), consumer).splitRuns();
     }
 
     static void locateTokens(String text, RangeTokenConsumer consumer) {
         UnicodeTokenLocator locator = new UnicodeTokenLocator(
                 text,
-                MultilingualTokenizer::normalizeText,
+                MultilingualTokenizer::normalizeRange,
                 segment -> foldText(segment).length());
         new MultilingualTokenizer(locator.getNormalizedText(), locator.wrapConsumer(consumer)).splitRuns();
     }
 
-    private static String normalizeText(String text) {
-        StringBuilder separated = new StringBuilder();
-        int copiedEnd = 0;
-        for (int index = 0, previous = 0; index < text.length(); index += Character.charCount(previous)) {
-            int codePoint = text.codePointAt(index);
-            String replacement = codePoint < 'ª' ? null : separateSign(previous, codePoint);
-            if (replacement != null) {
-                separated.append(text, copiedEnd, index).append(replacement);
-                copiedEnd = index + Character.charCount(codePoint);
-            }
-            previous = codePoint;
-        }
-        return LinearNormalizer.NFKC_CASEFOLD.normalizeText(
-                copiedEnd == 0 ? text : separated.append(text, copiedEnd, text.length()));
+    private static String normalizeRange(String text, int start, int end) {
+        return LinearNormalizer.NFKC_CASEFOLD.normalizeText(SignSeparator.separateSigns(text, start, end));
     }
 
-    /** Returns a replacement for a character that normalization would merge into the adjacent word, or else null. */
-    private static @Nullable String separateSign(int previous, int codePoint) {
-        return switch (codePoint) {
-            // The last three are French and Spanish trademark signs.
-            case '™', '℠', 'ℹ', 'Ⓒ', 'ⓒ', 'Ⓡ', 'ⓡ', 0x1F16A, 0x1F16B, 0x1F16C -> " ";
-            case '´' -> "'";
-            // In Persian it is typed as a space, or not at all.
-            case ZERO_WIDTH_NON_JOINER -> previous >= 0x0600 && previous <= 0x06FF ? "-" : null;
-            default -> isCompatibilitySign(codePoint) ? "-" + Character.toString(codePoint) + "-" : null;
-        };
-    }
-
-    private static boolean isCompatibilitySign(int codePoint) {
-        return switch (UCharacter.getType(codePoint)) {
-            case UCharacter.OTHER_NUMBER, UCharacter.OTHER_SYMBOL, UCharacter.CURRENCY_SYMBOL ->
-                UCharacter.hasBinaryProperty(codePoint, UProperty.CHANGES_WHEN_NFKC_CASEFOLDED)
-                        && !UCharacter.hasBinaryProperty(codePoint, UProperty.ALPHABETIC)
-                        && !UCharacter.hasBinaryProperty(codePoint, UProperty.RADICAL);
-            default -> codePoint == 'ª' || codePoint == 'º';
-        };
-    }
-
-    private static BytesRefBuilder foldText(String normalized) {
+    static BytesRefBuilder foldText(String normalized) {
         BytesRefBuilder folded = new BytesRefBuilder();
         folded.grow(normalized.length());
         FoldedCharacter character = FoldedCharacter.TEXT_START;

@@ -27,6 +27,9 @@ final class SpellingVariants {
     /** A Devanagari nasal with a virama, before a consonant of the five stop series. */
     private static final Pattern HALF_NASAL = Pattern.compile("[ङञणनम]\u094D(?=[क-भ])");
 
+    /** A folded syllable or abbreviation. With "dj" for its đ, the name DJI would match the common word "đi". */
+    private static final Pattern VIETNAMESE_WORD = Pattern.compile("d[aeiouy]+(?:ch|ng|nh|[cmnpt])?|[^aeiouy]+");
+
     private final byte[] folded;
     private final RangeTokenConsumer consumer;
 
@@ -39,6 +42,9 @@ final class SpellingVariants {
     void emitVariants(int start, int end, @Nullable String unfolded) {
         if (unfolded != null) {
             emitSpelling(expandDigraphs(unfolded), start, end);
+            if (unfolded.indexOf('đ') >= 0) {
+                emitDjSpelling(unfolded, start, end);
+            }
         }
         if (folded[start] >= HEBREW_LEAD_BYTE && folded[start] <= LAST_ARABIC_LEAD_BYTE) {
             emitWithoutPrefixes(ARTICLES, TokenRole.VARIANT, start, end);
@@ -59,6 +65,19 @@ final class SpellingVariants {
                 .replace("æ", "ae")
                 .replace("ø", "oe")
                 .replace("å", "aa");
+    }
+
+    private void emitDjSpelling(String unfolded, int start, int end) {
+        if (!VIETNAMESE_WORD
+                .matcher(new String(folded, start, end - start, UTF_8))
+                .matches()) {
+            emitSpelling(
+                    MultilingualTokenizer.foldText(unfolded.replace("đ", "dj"))
+                            .get()
+                            .utf8ToString(),
+                    start,
+                    end);
+        }
     }
 
     private void emitSpelling(String text, int start, int end) {

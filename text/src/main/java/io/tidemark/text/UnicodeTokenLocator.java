@@ -2,7 +2,6 @@ package io.tidemark.text;
 
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
-import java.util.function.UnaryOperator;
 
 /**
  * Maps the tokens of non-ASCII text back to the original. The text is normalized in its smallest independent segments,
@@ -11,7 +10,11 @@ import java.util.function.UnaryOperator;
 final class UnicodeTokenLocator {
     private static final int FIRST_NON_ASCII = 0x80;
 
-    private final UnaryOperator<String> normalizer;
+    interface RangeNormalizer {
+        String normalizeRange(String text, int start, int end);
+    }
+
+    private final RangeNormalizer normalizer;
     private final ToIntFunction<String> byteCounter;
     private final StringBuilder normalized;
     /** For each segment, its first byte in the tokenizer's buffer; then the total. */
@@ -22,7 +25,7 @@ final class UnicodeTokenLocator {
     private int segmentCount;
 
     /** {@code byteCounter} returns the bytes that a normalized segment takes in the tokenizer's buffer. */
-    UnicodeTokenLocator(String text, UnaryOperator<String> normalizer, ToIntFunction<String> byteCounter) {
+    UnicodeTokenLocator(String text, RangeNormalizer normalizer, ToIntFunction<String> byteCounter) {
         this.normalizer = normalizer;
         this.byteCounter = byteCounter;
         normalized = new StringBuilder(text.length());
@@ -60,7 +63,7 @@ final class UnicodeTokenLocator {
         if (end - start == 1 && text.charAt(start) < FIRST_NON_ASCII) {
             normalized.append(Character.toLowerCase(text.charAt(start)));
         } else {
-            String segment = normalizer.apply(text.substring(start, end));
+            String segment = normalizer.normalizeRange(text, start, end);
             normalized.append(segment);
             byteCount = byteCounter.applyAsInt(segment);
         }

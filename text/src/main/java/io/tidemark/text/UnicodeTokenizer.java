@@ -29,8 +29,8 @@ final class UnicodeTokenizer {
     }
 
     static void locateTokens(String text, RangeTokenConsumer consumer) {
-        UnicodeTokenLocator locator =
-                new UnicodeTokenLocator(text, UnicodeTokenizer::normalizeText, Utf8::encodedLength);
+        UnicodeTokenLocator locator = new UnicodeTokenLocator(
+                text, (_, start, end) -> normalizeText(text.substring(start, end)), Utf8::encodedLength);
         splitNormalizedText(locator.getNormalizedText(), Analyzer.adaptToWords(locator.wrapConsumer(consumer)));
     }
 

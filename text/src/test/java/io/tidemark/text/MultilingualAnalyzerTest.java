@@ -38,6 +38,15 @@ class MultilingualAnalyzerTest {
             192.0.2.7              | 192 0 2 7            | 192.0 0.2 2.7 192.0.2.7
             $1,299.00              | 1 299 00             | 299.00 1299
             (202) 555-0143         | 202 555 0143         | 555-0143 5550143 202555 2025550143
+            re\u200B\u200Bfund a\u200B.b \u200Bc | re fund a b c | refund ab
+            ขอ\u200Bลด 手\u200B机    | ขอ อล ลด 手 手机 机 |
+            555—0143 yes—no        | 555 0143 yes no      | 555-0143 5550143
+            Kettloᵀᴹ 1ˢᵗ nº        | kettlo 1 st n o      | 1st no
+            Đoković đak            | dokovic dak          | đoković djokovic đak djak
+            đi đường 5đ VNĐ        | di duong 5d vnd      | đi đường 5đ vnđ
+            BE68 5390 0754 7034 from me | be68 5390 0754 7034 from me | be68539007547034 be6853900754 53900754 539007547034 07547034
+            w123 w456 w789 w12     | w123 w456 w789 w12   |
+            in 2019 over 300 had b12 5 times | in 2019 over 300 had b12 5 times |
             """)
     void emitsPositionalTokensAndVariants(String text, String expectedPositional, @Nullable String expectedVariants) {
         List<String> positional = new ArrayList<>();
@@ -51,6 +60,34 @@ class MultilingualAnalyzerTest {
         assertThat(positional).containsExactly(expectedPositional.split(" ", -1));
         assertThat(variants)
                 .containsExactlyInAnyOrder(expectedVariants == null ? new String[0] : expectedVariants.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ０３ー１２３４ー５６７８               | 0312345678
+            03ｰ1234―5678                       | 0312345678
+            (202)—555−0143                     | 2025550143
+            202 — 555 — 0143                   | 2025550143
+            DE89 3704 0044 0532 0130 00        | de89370400440532013000
+            GB29 NWBK 6016 1331 9268 19        | gb29nwbk60161331926819
+            NO93\u00A08601\u00A01117\u00A0947  | no9386011117947
+            ES91 2100 0418 4502 0005 1332      | es9121000418450200051332
+            MT84 MALT 0110 0001 2345 MTLC AST0 01S | mt84malt011000012345mtlcast001s
+            1Z 999 AA1 01 2345 6784            | 1z999aa10123456784
+            DE 123 456 789                     | de123456789
+            RR 123 456 789 US                  | rr123456789us
+            SW1A 1AA                           | sw1a1aa
+            Đorđe                              | djordje
+            između                             | izmedju
+            Größenänderung                     | groessenaenderung
+            """)
+    void indexesTheTypedSpellingInAnyContext(String text, String expectedToken) {
+        for (String context : List.of("?", "sent to ? from 2020 on", "(?).", "see ? 3 times", "番号?。")) {
+            assertThat(Analyzer.listTokens(
+                            AnalyzerKind.MULTILINGUAL, ByteString.copyFromUtf8(context.replace("?", text))))
+                    .map(ByteString::toStringUtf8)
+                    .containsOnlyOnce(expectedToken);
+        }
     }
 
     @Test
@@ -77,7 +114,7 @@ class MultilingualAnalyzerTest {
 
     /** Stored tokens must match later queries, so no upgrade of the JDK, ICU or Lucene may change these checksums. */
     @ParameterizedTest
-    @CsvSource({"STANDARD, d94c5901", "MULTILINGUAL, b8ac76de"})
+    @CsvSource({"STANDARD, d94c5901", "MULTILINGUAL, 49d6f048"})
     void tokenizesEveryCodePointAsReleased(AnalyzerKind analyzer, String expectedChecksum) {
         Hasher checksum = Hashing.crc32c().newHasher();
         for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {

@@ -16,6 +16,8 @@ final class TextGenerator {
             Café cafe Straße ＡＢＣ can’t cant it's 😀 手机壳 SIM卡 卡 パスワード e\u0301tude ﬁnal 𐐀𐐁 Wi-Fi wifi Müller Mueller \
             Łódź Bağlantı ёлка Ελλάς إلغاء الطلب طلب ١٢٣ 환불을 환불 น้ำ हिन्दी Kettlo™ m² C++ C# .NET 2.10.1 2.1.10 (202) \
             555-0143 2025550143 1,000 1000 192.0.2.7 fe80::1 환불에서 SIM을 وطلب החשבון בחשבון חשבון हिंदी \
+            Đoković djokovic đi Kettloᵀᴹ 1ˢᵗ refund\u200Bfail 555—0143 555ー0143 ｶｷﾞ ｶｷ ﾊﾟｽ ﾊ \
+            NL91\u00A0ABNA\u00A00417\u00A01643\u00A000 NL91ABNA0417164300 SW1A\u00A01AA \
             billing.teams@example.com""".split(" "));
     private static final List<String> SEPARATORS = List.of(", ", ". ", "_", "\n", " - ", " \"");
 

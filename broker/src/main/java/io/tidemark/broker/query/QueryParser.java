@@ -9,6 +9,7 @@ import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Phrase;
 import io.tidemark.text.Analyzer;
+import io.tidemark.text.KanaVoicing;
 import io.tidemark.text.TokenRole;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -68,13 +69,19 @@ public final class QueryParser {
     private ParsedQuery parseConditions(ByteString utf8) {
         String text = utf8.toStringUtf8();
         splitText(text);
+        boolean hasPrefix = syntax.hasPrefix()
+                && !lastOrdinaryWord.isEmpty()
+                && !WHITESPACE.matches(text.charAt(text.length() - 1));
+        if (hasPrefix && Analyzer.isMultilingual(analyzer)) {
+            KanaVoicing.listVoicedForms(text, lastOrdinaryWord).forEach(terms::addLastWordVariant);
+        }
         List<ByteString> scoringTerms = terms.finishTerms();
         TextConditions.Builder conditions = TextConditions.newBuilder()
                 .setMatch(syntax.match())
                 .addAllRequiredPhrases(requiredPhrases)
                 .addAllExcludedPhrases(excludedPhrases);
         int wordCount = terms.countWords();
-        if (syntax.hasPrefix() && !lastOrdinaryWord.isEmpty() && !WHITESPACE.matches(text.charAt(text.length() - 1))) {
+        if (hasPrefix) {
             wordCount--;
             conditions.setPrefix(lastOrdinaryWord).setPrefixClause(terms.createClause(wordCount));
         }

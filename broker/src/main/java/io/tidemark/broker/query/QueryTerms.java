@@ -83,6 +83,12 @@ final class QueryTerms {
         }
     }
 
+    /** Adds a variant that covers only the last word, although that word may overlap the one before it. */
+    void addLastWordVariant(ByteString token) {
+        variants.add(token);
+        words.getLast().spellings().add(token);
+    }
+
     /** Returns the distinct words in query order, then a bounded number of other variants in byte order. */
     List<ByteString> finishTerms() {
         if (termIndexes.size() <= MAX_SHORT_QUERY_WORD_COUNT) {

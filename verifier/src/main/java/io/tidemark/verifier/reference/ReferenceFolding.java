@@ -16,8 +16,15 @@ final class ReferenceFolding {
 
     private static final UnicodeSet TRADEMARK_SIGNS = new UnicodeSet("[™℠ℹⒸⓒⓇⓡ\\U0001F16A-\\U0001F16C]").freeze();
     private static final UnicodeSet OTHER_SIGNS =
-            new UnicodeSet("[[[[:No:][:So:][:Sc:]]&[:CWKCF:]-[:Alphabetic:]-[:Radical:]]ªº]").freeze();
+            new UnicodeSet("[[[:No:][:So:][:Sc:]]&[:CWKCF:]-[:Alphabetic:]-[:Radical:]]").freeze();
     private static final Pattern ARABIC_NON_JOINER = Pattern.compile("([\\u0600-\\u06FF])\\u200C");
+    private static final Pattern ZERO_WIDTH_GAP = Pattern.compile("(?<!\\u200B)\\u200B++(?=.)");
+    private static final UnicodeSet TOKEN_CHARACTERS = new UnicodeSet("[[:L:][:N:][:M:]]").freeze();
+    private static final Pattern DASH_BETWEEN_DIGITS = Pattern.compile("(%1$s[ )]?)%2$s(?=[ (]?%1$s)"
+            .formatted(
+                    formatClass("[:Nd:]"), formatClass("[[:Dash:]\\u30FC\\uFF70\\u3161\\u2500\\u2501\\u2043\\u02D7]")));
+    private static final Pattern SUPERSCRIPT_RUN = Pattern.compile(formatClass("[[:L:]&[:dt=Super:]]") + "+");
+    private static final Pattern SUPERSCRIPT_TRADEMARK = Pattern.compile("[ᵀˢ]ᴹ|[ᵗˢ]ᵐ|ᴹ[ᶜᴰᴿ]");
     private static final UnicodeSet LATIN = new UnicodeSet("[:sc=Latn:]").freeze();
     private static final UnicodeSet OPTIONALLY_MARKED =
             new UnicodeSet("[[:sc=Latn:][:sc=Grek:][:sc=Cyrl:][:sc=Hebr:][:sc=Arab:][:sc=Syrc:]]").freeze();
@@ -58,7 +65,7 @@ final class ReferenceFolding {
     static String normalizeText(String text) {
         StringBuilder separated = new StringBuilder();
         ARABIC_NON_JOINER
-                .matcher(text.replace('´', '\''))
+                .matcher(replaceInContext(text).replace('´', '\''))
                 .replaceAll("$1-")
                 .codePoints()
                 .forEach(codePoint -> {
@@ -71,6 +78,28 @@ final class ReferenceFolding {
                     }
                 });
         return Normalizer2.getNFKCCasefoldInstance().normalize(separated);
+    }
+
+    private static String replaceInContext(String text) {
+        String separated = ZERO_WIDTH_GAP
+                .matcher(text)
+                .replaceAll(gap -> gap.start() > 0
+                                && TOKEN_CHARACTERS.contains(text.codePointBefore(gap.start()))
+                                && ReferenceMultilingualTokenizer.isSpaced(text.codePointAt(gap.end()))
+                        ? "\u200B-"
+                        : "$0");
+        return SUPERSCRIPT_RUN
+                .matcher(DASH_BETWEEN_DIGITS.matcher(separated).replaceAll("$1-"))
+                .replaceAll(run -> SUPERSCRIPT_TRADEMARK.matcher(run.group()).matches() ? "  " : "-$0-");
+    }
+
+    /** Converts an ICU set to a regular expression's class, whose own properties would depend on the JDK. */
+    private static String formatClass(String setPattern) {
+        StringBuilder ranges = new StringBuilder();
+        for (UnicodeSet.EntryRange range : new UnicodeSet(setPattern).ranges()) {
+            ranges.append("\\x{%x}-\\x{%x}".formatted(range.codepoint, range.codepointEnd));
+        }
+        return "[" + ranges + "]";
     }
 
     /** Folds normalized text that does not start between a letter and its mark. */

@@ -82,8 +82,13 @@ final class ReferenceMultilingualTokenizer {
         tokenizer.addWords();
         tokenizer.groupWords(tokenizer.spacedWords, CONNECTOR).forEach(tokenizer::addCompoundVariants);
         tokenizer.addNumberVariants();
+        tokenizer.variants.addAll(ReferenceCodes.findCodes(tokenizer.folded, tokenizer.spacedWords));
         return Stream.concat(tokenizer.positionalTokens.stream(), tokenizer.variants.stream())
                 .toList();
+    }
+
+    static boolean isSpaced(int codePoint) {
+        return SPACED.bases().contains(codePoint);
     }
 
     private static RunClass classifyCharacter(int codePoint) {
@@ -109,7 +114,7 @@ final class ReferenceMultilingualTokenizer {
             if (end == run.end()) {
                 addSpellingVariants(run);
             }
-            if (matchesAt(NAME_WITH_SUFFIX, run.start())) {
+            if (matchesAt(NAME_WITH_SUFFIX, folded, run.start())) {
                 end += folded.charAt(end) == '#' ? 1 : 2;
             }
             spacedWords.add(new ReferenceToken(
@@ -140,6 +145,10 @@ final class ReferenceMultilingualTokenizer {
         if (!exact.equals(word)) {
             variants.add(new ReferenceToken(Kind.MINOR_VARIANT, exact, run.start(), run.end()));
         }
+        if (exact.contains("đ") && word.matches(".*[aeiouy].*") && !word.matches("d[aeiouy]+(ch?|n[gh]?|[mpt])?")) {
+            String withDj = ReferenceFolding.foldText(run.unfolded().replace("đ", "dj"));
+            variants.add(new ReferenceToken(Kind.MINOR_VARIANT, withDj, run.start(), run.end()));
+        }
         String withAnusvara = HALF_NASAL.matcher(word).replaceAll("\u0902");
         if (!withAnusvara.equals(word) && word.charAt(0) >= 0x0900 && word.charAt(0) <= 0x093F) {
             variants.add(new ReferenceToken(Kind.MINOR_VARIANT, withAnusvara, run.start(), run.end()));
@@ -157,7 +166,7 @@ final class ReferenceMultilingualTokenizer {
 
     private void addCompoundVariants(List<ReferenceToken> words) {
         int start = words.getFirst().start();
-        if (start > 0 && matchesAt(LEADING_DOT, start - 1)) {
+        if (start > 0 && matchesAt(LEADING_DOT, folded, start - 1)) {
             variants.add(createSlice(Kind.VARIANT, start - 1, words.getFirst().end()));
         }
         for (int index = 1; index < words.size(); index++) {
@@ -231,7 +240,7 @@ final class ReferenceMultilingualTokenizer {
         return sequences;
     }
 
-    private boolean matchesAt(Pattern pattern, int start) {
+    static boolean matchesAt(Pattern pattern, String folded, int start) {
         return pattern.matcher(folded)
                 .useTransparentBounds(true)
                 .region(start, folded.length())

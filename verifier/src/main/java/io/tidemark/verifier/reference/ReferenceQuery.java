@@ -2,6 +2,7 @@ package io.tidemark.verifier.reference;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ibm.icu.text.Normalizer2;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.verifier.reference.ReferenceToken.Kind;
@@ -89,14 +90,27 @@ record ReferenceQuery(
         List<Piece> pieces = splitPieces(request, analyzer);
         List<Piece> scoringPieces =
                 pieces.stream().filter(piece -> piece.role() != Role.EXCLUDED).toList();
-        List<String> terms = listTerms(
-                scoringPieces.stream().flatMap(piece -> piece.tokens().stream()).toList());
-        Set<String> termSet = Set.copyOf(terms);
         pieces.removeIf(piece -> piece.tokens().isEmpty());
         boolean hasPrefix = request.prefix()
                 && !pieces.isEmpty()
                 && pieces.getLast().role() == Role.ORDINARY
                 && !TRAILING_WHITESPACE.matcher(request.query()).find();
+        String prefix =
+                hasPrefix ? listWords(pieces.getLast().tokens()).getLast().unstemmed() : null;
+        List<String> voicedForms = prefix != null && ReferenceTokenizer.isMultilingual(analyzer)
+                ? listVoicedForms(request.query(), prefix)
+                : List.of();
+        List<String> terms = listTerms(Stream.concat(
+                        scoringPieces.stream().flatMap(piece -> piece.tokens().stream()),
+                        voicedForms.stream().map(form -> new ReferenceToken(Kind.VARIANT, form, 0, 0)))
+                .toList());
+        Set<String> termSet = Set.copyOf(terms);
+        List<List<String>> clauses = new ArrayList<>();
+        scoringPieces.forEach(piece -> piece.streamClauses(termSet).forEach(clauses::add));
+        if (hasPrefix) {
+            clauses.add(Stream.concat(clauses.removeLast().stream(), voicedForms.stream())
+                    .toList());
+        }
         return new ReferenceQuery(
                 analyzer,
                 terms.isEmpty()
@@ -105,12 +119,17 @@ record ReferenceQuery(
                                 .flatMap(piece -> ReferenceTokenizer.tokenizeText(piece.text()).stream())
                                 .toList(),
                 terms,
-                scoringPieces.stream()
-                        .flatMap(piece -> piece.streamClauses(termSet))
-                        .toList(),
+                clauses,
                 listPhrases(pieces, Role.REQUIRED),
                 listPhrases(pieces, Role.EXCLUDED),
-                hasPrefix ? listWords(pieces.getLast().tokens()).getLast().unstemmed() : null);
+                prefix);
+    }
+
+    private static List<String> listVoicedForms(String query, String lastWord) {
+        return Stream.of(lastWord + "\u3099", lastWord + "\u309A")
+                .map(Normalizer2.getNFCInstance()::normalize)
+                .filter(form -> form.length() == lastWord.length() && query.matches("(?s).*[\\uFF66-\\uFF9D]"))
+                .toList();
     }
 
     private static List<ReferenceToken> listWords(List<ReferenceToken> tokens) {

@@ -65,6 +65,9 @@ and close the Vietnamese gap, but they need weighted query terms, which the cons
 - **Voicing marks are completed in the query.** An unvoiced variant in documents would make `カキ` (oyster) match `カギ` (key) in every search.
   Full-width kana has its mark in the same character, so it is not completed.
 
+Together these rules changed nDCG@10 only for Russian, by +0.0005. Tokenization went from 1.89 to 1.95 ns of thread CPU time a byte for ASCII words,
+which is within the noise, from 7.4 to 8.0 for hadoop-bugs and from 23.1 to 23.6 for xquad: medians of 11 processes on a busy machine.
+
 ## Speed
 
 Tokenization in ns of thread CPU time a byte, on a busy machine: the median of three processes, each the best of 25 passes.

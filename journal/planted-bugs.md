@@ -32,6 +32,10 @@ One run of each, on a shared 32-core machine.
 All six were caught again on `2f0afde`, by the same promises, and the unpatched build passed. Only `stale-statistics` needed a new
 patch, because its code had moved.
 
+`unproved-answer` came later: the root returns its candidates even if their proof fails. It runs on 32 partitions with
+`readers_per_merger=2`, because a reader with the whole collection needs no proof. P2 caught it with 7 violations in 5,345 answers,
+and the unpatched build had none in 10,704 on that cluster. Three patches had gone stale by then, so CI now checks that all apply.
+
 ## What this showed
 
 - **Premature deletion needed two patches.** Deleting live objects gives no wrong answer: readers keep their copies, and

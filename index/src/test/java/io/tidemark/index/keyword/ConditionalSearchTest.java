@@ -21,6 +21,7 @@ import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.partition.PartitionSnapshot;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.text.Analyzer;
 import java.io.IOException;
@@ -254,7 +255,7 @@ class ConditionalSearchTest {
                 .setHitCount(1 + random.nextInt(1 << random.nextInt(8)))
                 .setReturnsMatchCount(random.nextInt(4) == 0);
         if (random.nextInt(3) == 0) {
-            request.setFilter(Version.createFilter(1, random.nextInt(1 << random.nextInt(8))));
+            request.setFilter(RowVersion.createRangeFilter(1, random.nextInt(1 << random.nextInt(8))));
         }
         if (random.nextInt(3) == 0) {
             request.getSortBuilder()

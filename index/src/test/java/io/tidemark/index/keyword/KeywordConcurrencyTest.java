@@ -13,6 +13,7 @@ import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.partition.PartitionSnapshot;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.spi.RowVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,7 +70,7 @@ class KeywordConcurrencyTest {
                 1 + random.nextInt(30),
                 KeywordSearchTest.generateTokens(random, 1 + random.nextInt(8), VOCABULARY_SIZE));
         if (random.nextBoolean()) {
-            request.setFilter(Version.createFilter(0, random.nextInt(50)));
+            request.setFilter(RowVersion.createRangeFilter(0, random.nextInt(50)));
         }
         long snapshotTs = Math.max(0, index.getAppliedTs() - random.nextInt(1 << random.nextInt(12)));
         try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
@@ -89,7 +90,7 @@ class KeywordConcurrencyTest {
             ByteString id = ByteString.copyFromUtf8("t-" + key);
             Version old = liveVersions.remove(key);
             if (old != null) {
-                versions.add(new Version(collectionId, id, old.text(), old.bucket(), old.commitTs(), commitTs));
+                versions.add(new Version(collectionId, id, old.text(), old.attribute(), old.commitTs(), commitTs));
             }
             Operation.Builder operation = Operation.newBuilder().setId(id).setIsDelete(random.nextInt(10) == 0);
             if (!operation.getIsDelete()) {
@@ -101,7 +102,7 @@ class KeywordConcurrencyTest {
                         .setText(ByteString.copyFromUtf8(text))
                         .setAttributes(Attributes.newBuilder()
                                 .addEntries(Attribute.newBuilder()
-                                        .setName("bucket")
+                                        .setName(RowVersion.ATTRIBUTE_NAME)
                                         .setValue(Value.newBuilder().setIntegerValue(bucket)))
                                 .build()
                                 .toByteString());

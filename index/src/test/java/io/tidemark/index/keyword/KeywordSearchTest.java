@@ -8,6 +8,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.spi.RowVersion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,12 +40,12 @@ class KeywordSearchTest {
         for (int step = 0; step < 6; step++) {
             List<Version> batch = generateVersions(random, versions.size(), vocabularySize);
             versions.addAll(batch);
-            sources.add(FakeRows.createHead(batch));
+            sources.add(KeywordSources.createHead(batch));
             if (random.nextInt(4) > 0) {
                 List<Source<KeywordIndex>> inputs = sources.subList(
                         sources.size() - Math.min(sources.size(), 1 + random.nextInt(2)), sources.size());
                 Source<KeywordIndex> segment =
-                        FakeRows.writeSegment(inputs, version -> version.endTs() > GC_HORIZON_TS);
+                        KeywordSources.writeSegment(inputs, version -> version.endTs() > GC_HORIZON_TS);
                 inputs.clear();
                 sources.add(segment);
             }
@@ -62,7 +63,7 @@ class KeywordSearchTest {
             KeywordRequest.Builder request = createRequest(
                     1 + random.nextInt(1 << random.nextInt(9)), generateTokens(random, termCount, 2 * vocabularySize));
             if (random.nextInt(3) == 0) {
-                request.setFilter(Version.createFilter(1, random.nextInt(1 << random.nextInt(8))));
+                request.setFilter(RowVersion.createRangeFilter(1, random.nextInt(1 << random.nextInt(8))));
             }
             scorer.assertSearchIsExact(
                     partitions, random.nextInt(5) > 0 ? 2 : 1 + random.nextInt(4), snapshotTs, request);
@@ -103,7 +104,7 @@ class KeywordSearchTest {
                         random.nextInt(4) == 0 ? 2 : Long.MAX_VALUE));
             }
             List<Version> batch = List.copyOf(versions.subList(versions.size() - 1500, versions.size()));
-            sources.add(FakeRows.writeSegment(List.of(FakeRows.createHead(batch)), _ -> true));
+            sources.add(KeywordSources.writeSegment(List.of(KeywordSources.createHead(batch)), _ -> true));
         }
         NaiveScorer scorer = new NaiveScorer(versions);
         List<PartitionSources<KeywordIndex>> partitions = List.of(new PartitionSources<>(sources));
@@ -111,7 +112,10 @@ class KeywordSearchTest {
             for (int hitCount : new int[] {1, 6, 100}) {
                 scorer.assertSearchIsExact(partitions, 1, 2, createRequest(hitCount, terms));
                 scorer.assertSearchIsExact(
-                        partitions, 1, 1, createRequest(hitCount, terms).setFilter(Version.createFilter(0, 50)));
+                        partitions,
+                        1,
+                        1,
+                        createRequest(hitCount, terms).setFilter(RowVersion.createRangeFilter(0, 50)));
             }
         }
     }
@@ -153,7 +157,7 @@ class KeywordSearchTest {
     @Test
     void cachedLookupsEqualDirectOnes() throws IOException {
         List<Version> versions = generateVersions(new Random(3), 0, 500);
-        KeywordIndex index = FakeRows.writeSegment(List.of(FakeRows.createHead(versions)), _ -> true)
+        KeywordIndex index = KeywordSources.writeSegment(List.of(KeywordSources.createHead(versions)), _ -> true)
                 .index();
         Random random = new Random(4);
         for (int query = 0; query < 50; query++) {
@@ -213,13 +217,13 @@ class KeywordSearchTest {
                         row % 5 == 3 ? rowCount + 1 : Long.MAX_VALUE))
                 .toList();
         NaiveScorer scorer = new NaiveScorer(versions);
-        Source<KeywordIndex> head = FakeRows.createHead(versions);
-        for (Source<KeywordIndex> source : List.of(head, FakeRows.writeSegment(List.of(head), version -> true))) {
+        Source<KeywordIndex> head = KeywordSources.createHead(versions);
+        for (Source<KeywordIndex> source : List.of(head, KeywordSources.writeSegment(List.of(head), version -> true))) {
             List<PartitionSources<KeywordIndex>> partitions = List.of(new PartitionSources<>(List.of(source)));
             for (List<String> terms : queries) {
                 scorer.assertSearchIsExact(partitions, 1, rowCount + 1, createRequest(100, terms));
                 scorer.assertSearchIsExact(
-                        partitions, 1, rowCount, createRequest(3, terms).setFilter(Version.createFilter(7, 8)));
+                        partitions, 1, rowCount, createRequest(3, terms).setFilter(RowVersion.createRangeFilter(7, 8)));
             }
         }
     }

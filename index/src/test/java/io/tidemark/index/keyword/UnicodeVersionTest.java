@@ -3,6 +3,7 @@ package io.tidemark.index.keyword;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.index.spi.FakeRows;
 import io.tidemark.text.UnicodeVersion;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

@@ -26,6 +26,7 @@ import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.spi.IndexComponent.Head;
 import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.vector.Searches.Hit;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -232,7 +233,7 @@ class FloatVectorTest {
                 .setHitCount(hitCount)
                 .setCollectionPartitionCount(LARGE_PARTITION_COUNT);
         if (random.nextInt(3) == 0) {
-            request.setFilter(FakeRows.createRangeFilter(0, new int[] {0, 9, 49}[random.nextInt(3)]));
+            request.setFilter(RowVersion.createRangeFilter(0, new int[] {0, 9, 49}[random.nextInt(3)]));
         }
         return new VectorQuery(smallHeadLayout, dimensionCount, LAST_TS, request.build());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent.Head;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
@@ -102,6 +103,6 @@ class VectorComponentTest {
     }
 
     private static VectorIndex writeSegment(int rowCount, List<Input<VectorIndex>> inputs) {
-        return FakeRows.writeSegment(createRows(rowCount), inputs);
+        return VectorSources.writeSegment(createRows(rowCount), inputs);
     }
 }

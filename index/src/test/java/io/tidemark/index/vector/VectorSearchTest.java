@@ -18,6 +18,7 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.vector.Searches.Hit;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -143,7 +144,7 @@ class VectorSearchTest {
                         2,
                         1,
                         createRequest(createVector(random, 3), 50)
-                                .setFilter(FakeRows.createRangeFilter(range[0], range[1]))
+                                .setFilter(RowVersion.createRangeFilter(range[0], range[1]))
                                 .build()));
             }
         }
@@ -186,7 +187,7 @@ class VectorSearchTest {
                 LARGE_COLLECTION,
                 LAST_TS,
                 createRequest(createVector(new Random(6), 3), DOCUMENT_COUNT)
-                        .setFilter(FakeRows.createRangeFilter(0, 199))
+                        .setFilter(RowVersion.createRangeFilter(0, 199))
                         .setCollectionPartitionCount(partitionCount)
                         .build());
         List<Hit> expected = streamHits(searchNaively(query)).toList();
@@ -245,7 +246,7 @@ class VectorSearchTest {
         }
         VectorRequest request = createRequest(queryVector, 1000)
                 .setCollectionPartitionCount(partitionCount)
-                .setFilter(FakeRows.createRangeFilter(0, 0))
+                .setFilter(RowVersion.createRangeFilter(0, 0))
                 .build();
         assertThat(search(new VectorQuery(buildLayout(rows, 1), 1, 1, request)).getIdsCount())
                 .isEqualTo(1000);
@@ -372,7 +373,7 @@ class VectorSearchTest {
             int start = 0;
             for (double fraction : endFractions) {
                 int end = (int) (fraction * partitionRows.size());
-                sources.add(FakeRows.createSource(partitionRows.subList(start, end), start > 0 && fraction == 1));
+                sources.add(VectorSources.createSource(partitionRows.subList(start, end), start > 0 && fraction == 1));
                 start = end;
             }
             partitions.add(new PartitionSources<>(sources));
@@ -394,7 +395,7 @@ class VectorSearchTest {
         }
         VectorRequest.Builder request = createRequest(vector, hitCount);
         if (random.nextBoolean()) {
-            request.setFilter(FakeRows.createRangeFilter(0, new int[] {0, 3, 32, 99, 499}[random.nextInt(5)]));
+            request.setFilter(RowVersion.createRangeFilter(0, new int[] {0, 3, 32, 99, 499}[random.nextInt(5)]));
         }
         return new VectorQuery(tieredLayout, collectionId, 1 + 33 * random.nextInt(4), request.build());
     }
@@ -420,8 +421,7 @@ class VectorSearchTest {
                         .filter(document -> document.collectionId() == query.collectionId()
                                 && document.isVisible(query.snapshotTs()))
                         .filter(document -> !query.request().hasFilter()
-                                || FakeRows.matchesFilter(
-                                        document, query.request().getFilter()))
+                                || document.matchesFilter(query.request().getFilter()))
                         .filter(document -> !Arrays.equals(vector, zero) && !Arrays.equals(document.vector(), zero))
                         .map(document -> new Hit(
                                 TestDocument.formatId(document.number()),

@@ -1,5 +1,7 @@
 package io.tidemark.broker.json;
 
+import static io.tidemark.broker.json.JsonArrays.writeStrings;
+
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.ClusterStatus;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes damaged objects, and what the loss of their segments covers. */
@@ -51,25 +52,23 @@ public final class DamageWriter {
                     segment.listUnresolvedSegments(view.getManifest(segment.partition())).stream()
                             .mapToLong(SegmentInfo::getRowCount)
                             .sum());
-            writeNames(json, "collections", segment.streamCollections(view).map(Collection::getName));
-            writeNames(
+            writeStrings(
+                    json,
+                    "collections",
+                    segment.streamCollections(view).map(Collection::getName).toList());
+            writeStrings(
                     json,
                     "stopped_nodes",
                     view.getAssignments().stream()
                             .filter(assignment -> assignment.getPartitionsList().contains(segment.partition()))
                             .map(assignment -> assignment.getNode().getName())
                             .filter(name -> !liveNodes.contains(name))
-                            .distinct());
+                            .distinct()
+                            .toList());
         });
     }
 
     private static void writeState(JsonGenerator json, DamagedSegment segment) {
         json.writeStringProperty("state", segment.damage().getState().name().toLowerCase(Locale.ROOT));
-    }
-
-    private static void writeNames(JsonGenerator json, String fieldName, Stream<String> names) {
-        json.writeArrayPropertyStart(fieldName);
-        names.forEachOrdered(json::writeString);
-        json.writeEndArray();
     }
 }

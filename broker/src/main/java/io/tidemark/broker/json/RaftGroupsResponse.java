@@ -1,5 +1,7 @@
 package io.tidemark.broker.json;
 
+import static io.tidemark.broker.json.JsonArrays.writeStrings;
+
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
@@ -97,11 +99,5 @@ public record RaftGroupsResponse(ClusterStatus status) implements JsonBody {
 
     private static List<String> listActive(GroupStatus group) {
         return Memberships.listAddresses(group.getMembership(), Memberships.ACTIVE);
-    }
-
-    private static void writeStrings(JsonGenerator json, String fieldName, List<String> values) {
-        json.writeArrayPropertyStart(fieldName);
-        values.forEach(json::writeString);
-        json.writeEndArray();
     }
 }

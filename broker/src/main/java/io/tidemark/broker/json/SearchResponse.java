@@ -1,5 +1,7 @@
 package io.tidemark.broker.json;
 
+import static io.tidemark.broker.json.JsonArrays.writeStrings;
+
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.broker.query.KeywordExplainer;
 import io.tidemark.broker.query.Snippet;
@@ -26,9 +28,7 @@ record SearchResponse(SearchPage page) implements JsonBody {
             json.writeBooleanProperty("window_exhausted", true);
         }
         if (!page.unknownFields().isEmpty()) {
-            json.writeArrayPropertyStart("unknown_fields");
-            page.unknownFields().forEach(json::writeString);
-            json.writeEndArray();
+            writeStrings(json, "unknown_fields", page.unknownFields());
         }
         writeCounts(json, page.counts());
         if (page.explanation() != null) {

@@ -1,5 +1,7 @@
 package io.tidemark.broker.json;
 
+import static io.tidemark.broker.json.JsonArrays.writeStrings;
+
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Assignment;
@@ -143,9 +145,7 @@ public final class StatusResponse implements JsonBody {
     }
 
     private void writeReaderNames(JsonGenerator json, String fieldName, Lane lane, int partition) {
-        json.writeArrayPropertyStart(fieldName);
-        readers.getReplicas(lane, partition).listReaderNames().forEach(json::writeString);
-        json.writeEndArray();
+        writeStrings(json, fieldName, readers.getReplicas(lane, partition).listReaderNames());
     }
 
     private void writeLag(JsonGenerator json, PartitionStatus partition) {
@@ -165,9 +165,7 @@ public final class StatusResponse implements JsonBody {
         json.writeStringProperty("name", info.getName());
         json.writeStringProperty("address", info.getAddress());
         json.writeStringProperty("zone", info.getZone());
-        json.writeArrayPropertyStart("roles");
-        info.getRolesList().forEach(json::writeString);
-        json.writeEndArray();
+        writeStrings(json, "roles", info.getRolesList());
         json.writeBooleanProperty("alive", node.getIsAlive());
         List<PartitionProgress> progress = node.getReport().getProgressList();
         json.writeNumberProperty(

@@ -39,9 +39,6 @@ final class LogFeed implements LogClient.LogConsumer {
     /** An isolated feed can be joined again once it has had no large batch for this long. */
     private static final long ISOLATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Above the size of a full batch of small upserts, which is applied fastest in heads. */
-    private static final long MAX_COLLECTION_WORK_BYTES = 3 << 20;
-
     private final ClusterView view;
     private final ForkJoinPool bulkPool;
     private final RestartPacer pacer;
@@ -101,7 +98,7 @@ final class LogFeed implements LogClient.LogConsumer {
                     .computeIfAbsent(mutation.operation().getPartition(), _ -> new ArrayList<>())
                     .add(mutation);
         }
-        Set<Long> deferredIds = findExpensiveCollections(mutationsByPartition);
+        Set<Long> deferredIds = findExpensiveCollections(mutationsByPartition, throughTs);
         Consumer<Replica> applyToReplica = replica -> {
             List<Mutation> slice = mutationsByPartition.getOrDefault(replica.getPartition(), List.of());
             if (slice.isEmpty()) {
@@ -132,7 +129,7 @@ final class LogFeed implements LogClient.LogConsumer {
     }
 
     /** Returns the collections whose work in one batch, over all requests and partitions, belongs in a backlog. */
-    private Set<Long> findExpensiveCollections(Map<Integer, List<Mutation>> mutationsByPartition) {
+    private Set<Long> findExpensiveCollections(Map<Integer, List<Mutation>> mutationsByPartition, long throughTs) {
         Map<Long, Long> workBytes = new HashMap<>();
         for (Replica replica : replicas) {
             List<Mutation> slice = mutationsByPartition.get(replica.getPartition());
@@ -140,8 +137,9 @@ final class LogFeed implements LogClient.LogConsumer {
                 replica.getIndex().addWorkBytes(slice, workBytes);
             }
         }
-        workBytes.values().removeIf(bytes -> bytes <= MAX_COLLECTION_WORK_BYTES);
-        return workBytes.keySet();
+        // The lag of a feed that is still catching up after its start does not come from the work.
+        long lagMicros = wasCurrent || startedIsolated ? view.getLatestCut().getTs() - throughTs : 0;
+        return DeferralPolicy.selectCollections(workBytes, lagMicros);
     }
 
     private void applySlice(Replica replica, List<Mutation> slice, long throughTs, Set<Long> deferredIds) {

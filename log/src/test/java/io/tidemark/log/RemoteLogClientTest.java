@@ -4,6 +4,7 @@ import static io.tidemark.log.TestRecords.buildRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -184,6 +185,20 @@ class RemoteLogClientTest {
 
         assertThatThrownBy(appendRecord(buildRecord(1, "late", 0, 0))::join).hasMessageContaining("dropped");
         assertThat(awaitMutations(subscribeRecorder(1, 0))).isEqualTo(selectMutations(List.of(first), 1, 0));
+    }
+
+    @Test
+    void vectorsCountTowardsTheSizeOfABatch() throws Exception {
+        WriteRecord.Builder record = buildRecord(1, "id", 0, 0).toBuilder();
+        record.getOperationsBuilder(0).setVector(ByteString.copyFrom(new byte[500_000]));
+        for (int count = 0; count < 16; count++) {
+            appendRecord(record.build()).join();
+        }
+
+        Recorder recorder = subscribeRecorder(1, 0);
+
+        assertThat(awaitMutations(recorder).size()).isEqualTo(16);
+        assertThat(recorder.maxBatchSize).isLessThanOrEqualTo(5);
     }
 
     @Test

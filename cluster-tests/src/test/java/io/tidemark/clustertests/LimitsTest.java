@@ -295,6 +295,38 @@ class LimitsTest {
     }
 
     @Test
+    @EnabledIfSystemProperty(named = "tidemark.fullLimits", matches = "true")
+    void largestAnnotations() {
+        createCollection(Map.of());
+        String query = String.join(
+                "",
+                createList(Limits.MAX_QUERY_TOKEN_COUNT, token -> Integer.toString(token, Character.MAX_RADIX) + " "));
+        writeDocuments(1000, 200, id -> Map.of("id", "d" + id, "text", query.repeat(2)));
+        Map<String, Object> highlight = Map.of("snippet_count", 20, "snippet_length", 2000);
+        Map<String, Object> search =
+                Map.of("query", query, "mode", "keyword", "limit", 1000, "explain", true, "highlight", highlight);
+
+        assertThat(api.sendRequest("POST", path + "/search", addSnapshot(search))
+                        .at("/error/message")
+                        .asString())
+                .contains("of this broker's heap");
+    }
+
+    @Test
+    void batchOfWritesThatAreLargeOnlyTogether() {
+        createCollection(Map.of("partitions", 1));
+        Map<String, Object> write = Map.of(
+                "upserts",
+                List.of(Map.of("id", "d", "text", createHanText(330_000))),
+                "timeout_ms",
+                Limits.MAX_TIMEOUT_MS);
+
+        assertThat(api.sendBatch(path + "/write", write, 16)).containsOnly(200);
+        commitWrite("deletes", List.of("missing"));
+        assertThat(countMatches(Map.of("and", List.of()))).isEqualTo(1);
+    }
+
+    @Test
     void mostArrayElementsInOneWrite() {
         createCollection(Map.of());
         // An element takes 3 bytes in the request, and 67 as a term with the longest name that is not a digest.

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -77,6 +78,15 @@ class StalledClientTest {
             assertThat(readStatus(socket)).isEqualTo("HTTP/1.1 200");
         }
         requireLargeRequestsToSucceed();
+    }
+
+    @Test
+    void responsesThatExceedTheMemoryTogetherAllComplete() {
+        try (JsonApi api = new JsonApi(cluster.getBrokers().getFirst())) {
+            Map<String, ?> search = Map.of("query", "manual", "mode", "keyword", "limit", 1000, "timeout_ms", 30_000);
+            assertThat(api.sendBatch("/v1/collections/manuals/search", search, 4))
+                    .containsExactly(200, 200, 200, 200);
+        }
     }
 
     @Test

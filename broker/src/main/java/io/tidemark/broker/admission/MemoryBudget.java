@@ -2,27 +2,35 @@ package io.tidemark.broker.admission;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the heap that large requests and responses hold together. A reservation leaves its own size free, up to a
  * quarter of the capacity, so a smaller request never waits behind larger ones.
+ *
+ * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One request at a
+ * time therefore gets the <i>overflow</i>, which is a second capacity. See journal/stalled-clients.md.
  */
 public final class MemoryBudget {
     /** The bytes that a request may hold without a reservation; the connection limit bounds their sum. */
     private static final long UNCOUNTED_BYTES = 128 << 10;
 
     private final long capacityBytes;
+    private final long maxHeldBytes;
     private final Duration maxWait;
 
     // Guarded by this.
     private long freeBytes;
     private int waiterCount;
+    private long waiterHeldBytes;
+    private boolean isOverflowTaken;
     private boolean hadContention;
 
     public MemoryBudget(long capacityBytes, Duration maxWait) {
         this.capacityBytes = capacityBytes;
+        this.maxHeldBytes = capacityBytes / 8 * 5;
         this.maxWait = maxWait;
         this.freeBytes = capacityBytes;
     }
@@ -43,30 +51,57 @@ public final class MemoryBudget {
         return isContended;
     }
 
-    private synchronized void acquireBytes(long sizeBytes, long headroomBytes) {
-        long deadlineNanos = System.nanoTime() + maxWait.toNanos();
-        while (freeBytes < sizeBytes + headroomBytes) {
-            hadContention = true;
-            long waitNanos = deadlineNanos - System.nanoTime();
-            if (waitNanos <= 0 || Thread.currentThread().isInterrupted()) {
-                throw new TidemarkException(
-                        ErrorCode.OVERLOADED,
-                        "Other large requests hold this broker's request memory; retry, or send fewer at a time");
-            }
-            waiterCount++;
-            try {
-                TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            } finally {
-                waiterCount--;
+    private synchronized void acquireBytes(Reservation reservation, long timeoutNanos) {
+        long deadlineNanos = System.nanoTime() + timeoutNanos;
+        while (!tryAcquireBytes(reservation)) {
+            boolean mayDeadlock = reservation.heldBytes > 0 && waiterHeldBytes > 0;
+            if (!isOverflowTaken && (mayDeadlock || reservation.countBytes() > maxHeldBytes)) {
+                isOverflowTaken = true;
+                reservation.hasOverflow = true;
+            } else {
+                awaitRelease(reservation, deadlineNanos - System.nanoTime());
             }
         }
-        freeBytes -= sizeBytes;
     }
 
-    private synchronized void releaseBytes(long sizeBytes) {
-        freeBytes += sizeBytes;
+    private boolean tryAcquireBytes(Reservation reservation) {
+        long countedBytes = reservation.countBytes();
+        long missingBytes = countedBytes - reservation.heldBytes;
+        if (missingBytes > 0) {
+            if (countedBytes > maxHeldBytes || freeBytes < missingBytes + Math.min(countedBytes, capacityBytes / 4)) {
+                return false;
+            }
+            freeBytes -= missingBytes;
+            reservation.heldBytes = countedBytes;
+        }
+        return true;
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
+    private void awaitRelease(Reservation reservation, long waitNanos) {
+        hadContention = true;
+        if (waitNanos <= 0 || Thread.currentThread().isInterrupted()) {
+            throw new TidemarkException(
+                    ErrorCode.OVERLOADED,
+                    "Other large requests hold this broker's request memory; retry, or send fewer at a time");
+        }
+        waiterCount++;
+        waiterHeldBytes += reservation.heldBytes;
+        try {
+            TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            waiterCount--;
+            waiterHeldBytes -= reservation.heldBytes;
+        }
+    }
+
+    private synchronized void releaseBytes(Reservation reservation) {
+        freeBytes += reservation.heldBytes;
+        isOverflowTaken &= !reservation.hasOverflow;
+        reservation.heldBytes = 0;
+        reservation.hasOverflow = false;
         notifyAll();
     }
 
@@ -74,27 +109,42 @@ public final class MemoryBudget {
     public final class Reservation implements AutoCloseable {
         private long totalBytes;
         private long heldBytes;
+        private boolean hasOverflow;
 
         private Reservation() {}
 
-        /**
-         * Waits for memory, or throws {@code overloaded}. A request counts for at most five eighths of the capacity, so
-         * one that exceeds the budget runs once the others hold an eighth or less.
-         */
+        /** Waits for memory, or throws {@code overloaded}. A request that can never fit gets {@code invalid_request}. */
         public void reserveBytes(long sizeBytes) {
+            addBytes(sizeBytes, maxWait.toNanos());
+        }
+
+        /** As {@link #reserveBytes(long)}, and waits no longer than {@code deadline}. */
+        public void reserveBytes(long sizeBytes, Deadline deadline) {
+            addBytes(sizeBytes, Math.min(maxWait.toNanos(), deadline.getRemainingNanos()));
+        }
+
+        private void addBytes(long sizeBytes, long timeoutNanos) {
             totalBytes += sizeBytes;
-            long countedBytes = Math.clamp(totalBytes - UNCOUNTED_BYTES, 0, capacityBytes / 8 * 5);
-            if (countedBytes > heldBytes) {
-                acquireBytes(countedBytes - heldBytes, Math.min(countedBytes, capacityBytes / 4));
-                heldBytes = countedBytes;
+            long maxBytes = maxHeldBytes + capacityBytes;
+            if (totalBytes > maxBytes) {
+                throw new TidemarkException(
+                        ErrorCode.INVALID_REQUEST,
+                        "The request needs over " + maxBytes + " bytes of this broker's heap;"
+                                + " lower 'limit', request fewer snippets, or give the broker a larger heap");
             }
+            if (countBytes() > heldBytes) {
+                acquireBytes(this, timeoutNanos);
+            }
+        }
+
+        private long countBytes() {
+            return totalBytes - UNCOUNTED_BYTES - (hasOverflow ? capacityBytes : 0);
         }
 
         @Override
         public void close() {
-            if (heldBytes > 0) {
-                releaseBytes(heldBytes);
-                heldBytes = 0;
+            if (heldBytes > 0 || hasOverflow) {
+                releaseBytes(this);
             }
         }
     }

@@ -1,10 +1,11 @@
 package io.tidemark.broker.query;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.text.Bm25Formula;
 import io.tidemark.text.TermMatcher;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 
@@ -31,19 +32,27 @@ public final class KeywordExplainer {
         matcher.visitTokens(text, counter);
         double lengthNorm =
                 Bm25Formula.computeLengthNorm(counter.tokenCount, Bm25Formula.computeAverageLength(statistics));
-        List<TermScore> terms = new ArrayList<>();
+        // A page can have millions of terms, so each is kept as its index and frequency until it is serialized.
+        ImmutableLongArray.Builder occurrences = ImmutableLongArray.builder();
         for (int term = 0; term < counter.frequencies.length; term++) {
             int frequency = counter.frequencies[term];
             if (frequency > 0) {
-                long documentFrequency = statistics.getDocumentFrequencies(term);
-                double idf = Bm25Formula.computeIdf(statistics.getDocumentCount(), documentFrequency);
-                double score = Bm25Formula.computeTermScore(idf, frequency, lengthNorm);
-                terms.add(new TermScore(query.terms().get(term), frequency, documentFrequency, idf, score));
+                occurrences.add(((long) term << Integer.SIZE) | frequency);
             }
         }
+        List<TermScore> terms = Lists.transform(
+                occurrences.build().trimmed().asList(),
+                packed -> computeTermScore((int) (packed >>> Integer.SIZE), packed.intValue(), lengthNorm));
         double prefixScore = counter.satisfiesPrefix ? Bm25Formula.PREFIX_SCORE : 0;
         return new Explanation(
                 counter.tokenCount, terms, query.hasPrefix() ? OptionalDouble.of(prefixScore) : OptionalDouble.empty());
+    }
+
+    private TermScore computeTermScore(int term, int frequency, double lengthNorm) {
+        long documentFrequency = statistics.getDocumentFrequencies(term);
+        double idf = Bm25Formula.computeIdf(statistics.getDocumentCount(), documentFrequency);
+        double score = Bm25Formula.computeTermScore(idf, frequency, lengthNorm);
+        return new TermScore(query.terms().get(term), frequency, documentFrequency, idf, score);
     }
 
     private final class TermCounter implements TermMatcher.Visitor {

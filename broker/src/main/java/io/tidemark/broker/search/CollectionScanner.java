@@ -30,7 +30,7 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
             Comparator.comparing(StoredDocument::getId, ByteString.unsignedLexicographicalComparator());
 
     ScanPage scanCollection(String name, ScanRequest request, Deadline deadline, Reservation memory) {
-        memory.reserveBytes(2L * MAX_PAGE_BYTES);
+        memory.reserveBytes(2L * MAX_PAGE_BYTES, deadline);
         long digest = CursorCodec.computeScanDigest(name);
         if (request.cursor() != null) {
             Cursor cursor = codec.decodeCursor(request.cursor());

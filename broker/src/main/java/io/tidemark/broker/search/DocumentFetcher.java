@@ -48,7 +48,9 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
                         + document.getAttributes().size()
                         + document.getVector().size();
             }
-            memory.reserveBytes(estimateHeapBytes(retainedBytes + batchBytes) - estimateHeapBytes(retainedBytes));
+            memory.reserveBytes(
+                    estimateHeapBytes(retainedBytes + batchBytes) - estimateHeapBytes(retainedBytes),
+                    read.getDeadline());
             return batchBytes;
         });
         return documents;

@@ -24,7 +24,6 @@ final class HitAnnotator {
     private static final int WORKING_BYTES_PER_TEXT_BYTE = 24;
 
     private static final int LARGE_TEXT_BYTES = 16 << 10;
-    private static final int BYTES_PER_TERM_SCORE = 56;
 
     private final @Nullable Highlighter highlighter;
     private final @Nullable KeywordExplainer keywordExplainer;
@@ -57,7 +56,7 @@ final class HitAnnotator {
                 .mapToLong(document -> document.getText().size())
                 .max()
                 .orElse(0);
-        memory.reserveBytes(WORKING_BYTES_PER_TEXT_BYTE * maxTextBytes);
+        memory.reserveBytes(WORKING_BYTES_PER_TEXT_BYTE * maxTextBytes, deadline);
         List<HitAnnotation> annotations = new ArrayList<>(hits.size());
         for (int index = 0; index < hits.size(); index++) {
             if (deadline.getRemainingNanos() <= 0) {
@@ -67,7 +66,7 @@ final class HitAnnotator {
                                 + "; raise it, or lower 'limit'");
             }
             annotations.add(annotator.annotateHit(hits.get(index), documents.get(index)));
-            memory.reserveBytes(estimateBytes(annotations.getLast()));
+            memory.reserveBytes(estimateBytes(annotations.getLast()), deadline);
             if (documents.get(index).getText().size() > LARGE_TEXT_BYTES) {
                 // Virtual threads are not preempted, so other requests would wait for this whole page.
                 Thread.yield();
@@ -116,7 +115,7 @@ final class HitAnnotator {
     private static long estimateBytes(HitAnnotation annotation) {
         long sizeBytes = annotation.keyword() == null
                 ? 0
-                : (long) BYTES_PER_TERM_SCORE * annotation.keyword().terms().size();
+                : (long) Long.BYTES * annotation.keyword().terms().size();
         if (annotation.snippets() != null) {
             for (Snippet snippet : annotation.snippets()) {
                 sizeBytes += (long) Character.BYTES * snippet.text().length()

@@ -138,7 +138,7 @@ public record PatchGuard(
             documents.visitAttributes(name, List.copyOf(patchesById.keySet()), snapshot, deadline, document -> {
                 int missingBytes = Math.max(0, document.getAttributes().size() - reservedBytes);
                 reservedBytes += missingBytes;
-                memory.reserveBytes(missingBytes);
+                memory.reserveBytes(missingBytes, deadline);
                 if (predicate.test(document)) {
                     ids.add(document.getId());
                 }

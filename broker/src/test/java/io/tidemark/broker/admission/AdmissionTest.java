@@ -176,7 +176,7 @@ class AdmissionTest {
         MemoryBudget budget = new MemoryBudget(1 << 20, Duration.ZERO);
         try (Reservation waiting = budget.openReservation()) {
             try (Reservation oversized = budget.openReservation()) {
-                oversized.reserveBytes(8 << 20);
+                oversized.reserveBytes(1600 << 10);
                 waiting.reserveBytes(1 << 10);
                 assertThatThrownBy(() -> waiting.reserveBytes(512 << 10)).hasMessageContaining("request memory");
             }

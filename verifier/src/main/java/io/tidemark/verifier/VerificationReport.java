@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
  * The result of a verification. The outcome maps count requests by error code, with {@code ok} for success; every
  * successful read was checked.
  *
+ * @param servedSeconds counts the seconds in which most requests to the long-lived collection succeeded
  * @param writeGaps the intervals of 500 ms or more without an acknowledgment in the long-lived collection
  * @param readGaps the same for answers
  */
@@ -23,16 +26,22 @@ public record VerificationReport(
         Map<String, Long> writeOutcomes,
         Map<String, Long> readOutcomes,
         Map<String, Availability> availability,
+        Map<String, Availability> servedSeconds,
         int collectionCount,
         List<Gap> writeGaps,
         List<Gap> readGaps) {
     public static final int DEFAULT_MIN_SUCCESS_PERCENT = 80;
 
+    private static final int MIN_SERVED_PERCENT = 50;
     private static final long MIN_GAP_NANOS = 500_000_000;
 
-    public record Availability(long successCount, long requestCount) {
+    public record Availability(long successCount, long totalCount) {
+        boolean isBelow(int percent) {
+            return 100 * successCount < percent * Math.max(1, totalCount);
+        }
+
         Availability add(Availability other) {
-            return new Availability(successCount + other.successCount, requestCount + other.requestCount);
+            return new Availability(successCount + other.successCount, totalCount + other.totalCount);
         }
     }
 
@@ -53,6 +62,11 @@ public record VerificationReport(
                                 countSuccesses(histories.stream()
                                         .flatMap(history -> history.searches().stream())
                                         .flatMap(List::stream)))),
+                new TreeMap<>(Map.of(
+                        "writes", countServedSeconds(histories.getFirst().writes().stream(), stopNanos),
+                        "searches",
+                                countServedSeconds(
+                                        histories.getFirst().searches().stream().flatMap(List::stream), stopNanos))),
                 histories.size(),
                 findGaps(histories.getFirst().writes().stream(), stopNanos),
                 findGaps(histories.getFirst().streamReads(), stopNanos));
@@ -60,20 +74,47 @@ public record VerificationReport(
 
     /**
      * Describes each kind of request of which less than {@code minSuccessPercent} succeeded in {@code reports} together.
-     * A cluster that refuses everything violates no promise, so a run without answers proves nothing.
+     * A cluster that refuses everything violates no promise, so a run without answers proves nothing. A refusal can take
+     * its whole timeout, so an outage has few requests; a kind therefore also fails if it was not served for most of the time.
      */
     public static List<String> checkAvailability(List<VerificationReport> reports, int minSuccessPercent) {
-        Map<String, Availability> totals = new TreeMap<>();
-        reports.forEach(report ->
-                report.availability().forEach((kind, counts) -> totals.merge(kind, counts, Availability::add)));
         List<String> failures = new ArrayList<>();
-        totals.forEach((kind, counts) -> {
-            if (100 * counts.successCount() < minSuccessPercent * Math.max(1, counts.requestCount())) {
+        sumCounts(reports, VerificationReport::availability).forEach((kind, counts) -> {
+            if (counts.isBelow(minSuccessPercent)) {
                 failures.add("Only %d of %d %s succeeded; at least %d%% must"
-                        .formatted(counts.successCount(), counts.requestCount(), kind, minSuccessPercent));
+                        .formatted(counts.successCount(), counts.totalCount(), kind, minSuccessPercent));
+            }
+        });
+        int minServedPercent = Math.min(minSuccessPercent, MIN_SERVED_PERCENT);
+        sumCounts(reports, VerificationReport::servedSeconds).forEach((kind, counts) -> {
+            if (counts.isBelow(minServedPercent)) {
+                failures.add("Most %s succeeded in only %d of %d seconds; they must in at least %d%%"
+                        .formatted(kind, counts.successCount(), counts.totalCount(), minServedPercent));
             }
         });
         return failures;
+    }
+
+    private static Map<String, Availability> sumCounts(
+            List<VerificationReport> reports, Function<VerificationReport, Map<String, Availability>> selector) {
+        Map<String, Availability> totals = new TreeMap<>();
+        reports.forEach(report ->
+                selector.apply(report).forEach((kind, counts) -> totals.merge(kind, counts, Availability::add)));
+        return totals;
+    }
+
+    /** A second without a request is not served, because every client was waiting. */
+    static Availability countServedSeconds(Stream<? extends Exchange<?, ?>> exchanges, long stopNanos) {
+        TreeMap<Long, Integer> marginBySecond = new TreeMap<>();
+        exchanges
+                .filter(exchange -> stopNanos - exchange.sentNanos() >= 0)
+                .forEach(exchange -> marginBySecond.merge(
+                        TimeUnit.NANOSECONDS.toSeconds(stopNanos - exchange.sentNanos()),
+                        exchange.isAnswered() ? 1 : -1,
+                        Integer::sum));
+        return new Availability(
+                marginBySecond.values().stream().filter(margin -> margin > 0).count(),
+                marginBySecond.isEmpty() ? 0 : marginBySecond.lastKey() + 1);
     }
 
     private static Availability countSuccesses(Stream<? extends Exchange<?, ?>> exchanges) {

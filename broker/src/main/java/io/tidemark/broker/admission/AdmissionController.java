@@ -31,8 +31,8 @@ public final class AdmissionController {
 
     private static final long MAX_RESUMED_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** The other collections may always run this many reads, however many the busiest one runs. */
-    private static final int RESERVED_READ_COUNT = 8;
+    /** The permits above the limit for collections that run far fewer reads than the others. */
+    private static final int RESERVED_READ_COUNT = 16;
 
     private final Semaphore resumedReads = new Semaphore(MAX_RESUMED_READ_COUNT);
     private final ReentrantLock lock = new ReentrantLock();
@@ -42,7 +42,7 @@ public final class AdmissionController {
     private final OverloadDetector detector = new OverloadDetector(System.nanoTime());
     private final WriteBudget writeBudget = new WriteBudget(System.nanoTime());
     private final Multiset<Long> runningCollectionIds = HashMultiset.create();
-    private long busiestCollectionId;
+    private int freeReservedCount = RESERVED_READ_COUNT;
     private int runningCount;
     /** Written under the lock. */
     private volatile boolean isOverloaded;
@@ -74,7 +74,8 @@ public final class AdmissionController {
         try {
             detector.recordArrival();
             updateOverload(nowNanos);
-            if (runningCount < limit.getLimit() || hasReservedPermit(collectionId)) {
+            permit.isReserved = runningCount >= limit.getLimit() && hasReservedPermit(collectionId);
+            if (runningCount < limit.getLimit() || permit.isReserved) {
                 permit.markGranted(nowNanos);
                 return permit;
             }
@@ -141,9 +142,11 @@ public final class AdmissionController {
         }
     }
 
+    /** A collection may reach half of the others' mean, and leaves half of the free reserve for further collections. */
     private boolean hasReservedPermit(long collectionId) {
-        return collectionId != busiestCollectionId
-                && runningCount - runningCollectionIds.count(busiestCollectionId) < RESERVED_READ_COUNT;
+        int ownCount = runningCollectionIds.count(collectionId);
+        int otherCollectionCount = runningCollectionIds.elementSet().size() - Integer.signum(ownCount);
+        return ownCount < freeReservedCount && 2 * (ownCount + 1) * otherCollectionCount <= runningCount - ownCount;
     }
 
     private void updateOverload(long nowNanos) {
@@ -204,6 +207,7 @@ public final class AdmissionController {
         private final long timeoutNanos;
         private final long overloadWaitNanos;
         private boolean isResumed;
+        private boolean isReserved;
         private int limitAtGrant;
         private long grantNanos;
         private volatile boolean isQueued;
@@ -233,9 +237,7 @@ public final class AdmissionController {
         private void markGranted(long nowNanos) {
             runningCount++;
             runningCollectionIds.add(collectionId);
-            if (runningCollectionIds.count(collectionId) > runningCollectionIds.count(busiestCollectionId)) {
-                busiestCollectionId = collectionId;
-            }
+            freeReservedCount -= isReserved ? 1 : 0;
             grantNanos = nowNanos;
             limitAtGrant = limit.getLimit();
             isHeld = true;
@@ -260,6 +262,7 @@ public final class AdmissionController {
                 }
                 runningCount--;
                 runningCollectionIds.remove(collectionId);
+                freeReservedCount += isReserved ? 1 : 0;
                 updateOverload(nowNanos);
                 while (runningCount < limit.getLimit() && !queue.isEmpty()) {
                     Permit next = removeNextRead(nowNanos);

@@ -144,13 +144,30 @@ class AdmissionTest {
             admission.acquirePermit(1, Deadline.startNow(1));
         }
 
-        for (long collectionId = 2; collectionId < 10; collectionId++) {
+        for (long collectionId = 2; collectionId < 18; collectionId++) {
             admission.acquirePermit(collectionId, Deadline.startNow(1));
         }
 
-        assertThat(admission.getRunningCount()).isEqualTo(admission.getLimit() + 8);
-        assertThatThrownBy(() -> admission.acquirePermit(10, Deadline.startNow(1)))
+        assertThat(admission.getRunningCount()).isEqualTo(admission.getLimit() + 16);
+        assertThatThrownBy(() -> admission.acquirePermit(18, Deadline.startNow(1)))
                 .hasMessageContaining("at capacity");
+    }
+
+    @Test
+    void severalCollectionsDoNotTakeEveryPermit() {
+        AdmissionController admission = new AdmissionController();
+        for (int count = admission.getLimit(); count > 0; count--) {
+            admission.acquirePermit(count % 2, Deadline.startNow(1));
+        }
+        for (int count = 0; count < 8; count++) {
+            admission.acquirePermit(2, Deadline.startNow(1));
+        }
+
+        assertThatThrownBy(() -> admission.acquirePermit(2, Deadline.startNow(1)))
+                .hasMessageContaining("at capacity");
+        for (int count = 0; count < 10; count++) {
+            admission.acquirePermit(3, Deadline.startNow(1)).releaseEarly();
+        }
     }
 
     @Test

@@ -1,14 +1,14 @@
 package io.tidemark.reader.schedule;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * when a multiple of the mean batch duration has passed since the previous start. A query at light load therefore starts
  * at once, and batches grow with load long before the CPU is saturated.
  *
- * <p>While slow searches of one collection have all search threads, one more batch may run for the other collections.
+ * <p>While slow or many searches of some collections have all search threads, one more batch bypasses the queue. It serves the
+ * collections that have no search thread and are within their {@link QueueShares share} of the queue.
  */
 final class CallQueue {
     static final long NO_WORK = Long.MAX_VALUE;
@@ -37,7 +38,7 @@ final class CallQueue {
     private static final int BATCH_INTERVAL_FACTOR = 4;
     private static final int MAX_LOOKUP_ID_COUNT = 128;
     private static final int MAX_LOOKUP_BATCH_SIZE = 32;
-    private static final int MAX_BYPASS_CALL_COUNT = 16;
+    private static final int MAX_BYPASS_CALL_COUNT = 4 * QueueShares.SHARE_CALL_COUNT;
     /** A queue that has not been empty for this long is overloaded; a shorter one is absorbing a burst. */
     private static final long STANDING_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(3);
     /** Under overload a search may spend this fraction of its timeout in the queue: 62 ms by default. */
@@ -49,10 +50,12 @@ final class CallQueue {
     private final IntSupplier searchConcurrency;
     private final Deque<Call> lookups = new ArrayDeque<>();
     private final Deque<Call> searches = new ArrayDeque<>();
-    private final Multiset<Long> queuedCollectionIds = HashMultiset.create();
+    private final QueueShares shares = new QueueShares();
 
-    /** Those that have calls, oldest first. */
+    /** Those that have calls, oldest first, without {@link #bypassBatch}. */
     private final List<Batch> runningSearchBatches = new ArrayList<>();
+
+    private @Nullable Batch bypassBatch;
     /** The searches at the head that an earlier batch left for other threads. They do not wait for the interval. */
     private int dueCallCount;
 
@@ -77,45 +80,62 @@ final class CallQueue {
         if (searches.isEmpty()) {
             lastEmptyNanos = nowNanos;
         }
-        double expectedWaitNanos = searches.size() * meanBatchNanos / meanBatchSize / searchConcurrency.getAsInt();
+        double expectedWaitNanos = estimateWaitNanos(searches.size());
         boolean isStanding = nowNanos - lastEmptyNanos > STANDING_QUEUE_NANOS;
         long maxWaitNanos = call.getDeadline().getTimeoutNanos() / (isStanding ? OVERLOAD_TIMEOUT_DIVISOR : 1);
-        return searches.size() < MAX_CALL_COUNT
-                && (expectedWaitNanos <= maxWaitNanos || canBypassQueue(call))
-                && searches.add(call)
-                && queuedCollectionIds.add(call.getScope().collectionId());
-    }
-
-    /** Returns a running call if its collection has every search thread, and otherwise null. */
-    private @Nullable Call findSaturatingCall() {
-        if (runningSearchBatches.size() < searchConcurrency.getAsInt()) {
-            return null;
+        if (searches.size() >= MAX_CALL_COUNT || (expectedWaitNanos > maxWaitNanos && !canBypassQueue(call))) {
+            return false;
         }
-        Call oldest = runningSearchBatches.getFirst().calls().getFirst();
-        return runningSearchBatches.stream()
-                        .allMatch(batch -> isSameCollection(batch.calls().getFirst(), oldest))
-                ? oldest
-                : null;
+        shares.addCall(call.getScope().collectionId());
+        return searches.add(call);
     }
 
-    private int countOtherSearches(Call saturating) {
-        return searches.size() - queuedCollectionIds.count(saturating.getScope().collectionId());
+    private double estimateWaitNanos(int callCount) {
+        return callCount * meanBatchNanos / meanBatchSize / searchConcurrency.getAsInt();
     }
 
     private boolean canBypassQueue(Call call) {
-        Call saturating = findSaturatingCall();
-        return saturating != null
-                && !isSameCollection(call, saturating)
-                && countOtherSearches(saturating) < MAX_BYPASS_CALL_COUNT;
+        int queuedCount = shares.countCalls(call.getScope().collectionId());
+        return queuedCount < QueueShares.SHARE_CALL_COUNT
+                && 2 * queuedCount < searches.size()
+                && searches.size() - shares.countOverShareCalls() < MAX_BYPASS_CALL_COUNT;
     }
 
-    /** Takes the oldest searches of the other collections. */
-    private List<Call> removeBypassingSearches(Call saturating) {
+    private Set<Long> listRunningCollectionIds() {
+        Set<Long> collectionIds = new HashSet<>();
+        for (Batch batch : runningSearchBatches) {
+            collectionIds.add(batch.calls().getLast().getScope().collectionId());
+        }
+        return collectionIds;
+    }
+
+    /** Requires that every search thread has a batch. */
+    private long getBypassDelayNanos(long nowNanos) {
+        int callCount = searches.size() - shares.countOverShareCalls();
+        if (callCount == 0 || bypassBatch != null) {
+            return NO_WORK;
+        }
+        for (long collectionId : listRunningCollectionIds()) {
+            callCount -= shares.isOverShare(collectionId) ? 0 : shares.countCalls(collectionId);
+        }
+        if (callCount == 0) {
+            return NO_WORK;
+        }
+        return estimateWaitNanos(shares.countOverShareCalls()) > MAX_BATCH_INTERVAL_NANOS
+                ? 0
+                : Math.max(0, runningSearchBatches.getFirst().startNanos() + MAX_BATCH_INTERVAL_NANOS - nowNanos);
+    }
+
+    /** Takes searches of the collections that have the fewest queued. */
+    private List<Call> removeBypassingSearches() {
+        Set<Long> runningIds = listRunningCollectionIds();
         List<Call> calls = new ArrayList<>();
-        int count = Math.min(Math.min(maxBatchSize, MAX_BYPASS_CALL_COUNT), countOtherSearches(saturating));
-        for (Iterator<Call> queued = searches.iterator(); calls.size() < count; ) {
+        int maxCount = Math.min(getUnsharedBatchSize(), QueueShares.SHARE_CALL_COUNT);
+        int fewestCount = shares.countFewestCalls(runningIds);
+        for (Iterator<Call> queued = searches.iterator(); queued.hasNext() && calls.size() < maxCount; ) {
             Call call = queued.next();
-            if (!isSameCollection(call, saturating)) {
+            long collectionId = call.getScope().collectionId();
+            if (!runningIds.contains(collectionId) && shares.countCalls(collectionId) == fewestCount) {
                 queued.remove();
                 calls.add(call);
             }
@@ -139,10 +159,7 @@ final class CallQueue {
             return NO_WORK;
         }
         if (runningSearchBatches.size() >= searchConcurrency.getAsInt()) {
-            Call saturating = findSaturatingCall();
-            return saturating == null || countOtherSearches(saturating) == 0
-                    ? NO_WORK
-                    : Math.max(0, runningSearchBatches.getFirst().startNanos() + MAX_BATCH_INTERVAL_NANOS - nowNanos);
+            return getBypassDelayNanos(nowNanos);
         }
         return dueCallCount > 0 || isBatchFull() ? 0 : Math.max(0, nextBatchNanos - nowNanos);
     }
@@ -211,10 +228,13 @@ final class CallQueue {
         if (!lookups.isEmpty()) {
             return new Batch(removeCalls(lookups, MAX_LOOKUP_BATCH_SIZE), false, nowNanos);
         }
-        Call saturating = findSaturatingCall();
+        if (runningSearchBatches.size() >= searchConcurrency.getAsInt()) {
+            bypassBatch = new Batch(removeBypassingSearches(), true, nowNanos);
+            bypassBatch.calls().forEach(this::recordRemoval);
+            return bypassBatch;
+        }
         nextBatchNanos = nowNanos + Math.min(MAX_BATCH_INTERVAL_NANOS, (long) (BATCH_INTERVAL_FACTOR * meanBatchNanos));
-        Batch batch =
-                new Batch(saturating == null ? removeSearches() : removeBypassingSearches(saturating), true, nowNanos);
+        Batch batch = new Batch(removeSearches(), true, nowNanos);
         batch.calls().forEach(this::recordRemoval);
         if (!batch.calls().isEmpty()) {
             runningSearchBatches.add(batch);
@@ -224,7 +244,7 @@ final class CallQueue {
 
     private void recordRemoval(Call call) {
         if (!isLookup(call.getRequest())) {
-            queuedCollectionIds.remove(call.getScope().collectionId());
+            shares.removeCall(call.getScope().collectionId());
         }
     }
 
@@ -232,7 +252,9 @@ final class CallQueue {
         if (!batch.isSearch()) {
             return;
         }
-        if (runningSearchBatches.remove(batch)) {
+        if (batch.equals(bypassBatch)) {
+            bypassBatch = null;
+        } else if (runningSearchBatches.remove(batch)) {
             // One pause of the process must not distort the estimate for many later batches.
             double durationNanos =
                     Math.min((double) (nowNanos - batch.startNanos()), 4 * meanBatchNanos + MAX_BATCH_INTERVAL_NANOS);

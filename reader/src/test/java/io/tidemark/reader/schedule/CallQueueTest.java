@@ -18,6 +18,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the policy with one simulated worker on a virtual clock. */
 class CallQueueTest {
@@ -153,6 +155,31 @@ class CallQueueTest {
         assertThat(queue.getDelayNanos(0)).isEqualTo(slowNanos);
         assertThat(queue.startBatch(slowNanos).calls()).containsExactly(other);
         assertThat(queue.getDelayNanos(slowNanos)).isEqualTo(CallQueue.NO_WORK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void collectionWithinItsShareIsAdmittedAndServedBehindALongQueue(int slowCollectionCount) {
+        CallQueue queue = new CallQueue(1, () -> 2, 0);
+        for (int index = 0; index < 256; index++) {
+            queue.offerCall(createCall(SEARCH, index % slowCollectionCount, 0, 0), 0);
+        }
+        long now = 0;
+        for (; now < 4000 * MILLISECOND; now += 100 * MILLISECOND) {
+            queue.finishBatch(queue.startBatch(now), now + 100 * MILLISECOND);
+        }
+        assertThat(queue.startBatch(now)).isNotNull();
+        assertThat(queue.startBatch(now)).isNotNull();
+        Call first = createCall(SEARCH, 9, 0, now);
+        Call second = createCall(SEARCH, 9, 0, now);
+
+        assertThat(queue.offerCall(createCall(SEARCH, 0, 0, now), now)).isFalse();
+        assertThat(queue.offerCall(first, now)).isTrue();
+        CallQueue.Batch bypass = queue.startBatch(now);
+        assertThat(bypass.calls()).containsExactly(first);
+        assertThat(queue.offerCall(second, now)).isTrue();
+        queue.finishBatch(bypass, now);
+        assertThat(queue.startBatch(now).calls()).containsExactly(second);
     }
 
     /** A batch costs 1 ms, and 0.1 ms for each of its calls. */

@@ -9,15 +9,23 @@ import io.tidemark.index.segment.SegmentWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes each {@link CollectionBacklog} of a partition as runs, one file in each task, while the partition goes on applying
  * the other collections. See journal/collection-backlogs.md.
  */
 final class BacklogApplier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BacklogApplier.class);
+    private static final Executor RETRY_TIMER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
+
     private final PartitionOptions options;
     private final PartitionState state;
     private final DeltaCompactor compactor;
@@ -31,7 +39,7 @@ final class BacklogApplier {
         this.writer = new SegmentWriter(runDirectory, options.components(), options.headOperationLimit());
     }
 
-    /** Ensures that each backlog has a task. It throws a task's failure once, and the next call repeats that task. */
+    /** Ensures that each backlog has a task. It throws a task's unchecked failure once, and the next call repeats that task. */
     void scheduleTasks() throws IOException {
         throwFailure();
         state.getBacklogs().forEach(this::scheduleTask);
@@ -65,7 +73,16 @@ final class BacklogApplier {
             if (state.advanceBacklog(backlog)) {
                 submitTask(backlog);
             }
-        } catch (IOException | RuntimeException | Error cause) {
+        } catch (IOException cause) {
+            // A run that does not fit on the disk must not stop the other collections.
+            if (!state.isClosed()) {
+                LOGGER.warn(
+                        "Cannot apply the backlog of collection {}; retrying: {}",
+                        backlog.getCollectionId(),
+                        cause.toString());
+            }
+            RETRY_TIMER.execute(backlog::clearScheduled);
+        } catch (RuntimeException | Error cause) {
             failure.set(cause);
             backlog.clearScheduled();
         }

@@ -18,6 +18,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -106,6 +107,31 @@ class CollectionBacklogTest {
         assertThatIllegalStateException()
                 .isThrownBy(() -> index.applyMutations(List.of(), 3))
                 .withMessageContaining("is missing or damaged");
+    }
+
+    @Test
+    @Timeout(60)
+    void runThatCannotBeWrittenIsRetriedWithoutStoppingThePartition() throws IOException {
+        applyRequest(2, Operation.newBuilder().setIsPatch(true));
+        fixture.retentionHook = () -> throwUnchecked(new IOException("No space left on device"));
+        runTasks();
+        fixture.retentionHook = () -> {};
+
+        fixture.log.add(RandomData.createUpsert(random, 3, NEIGHBOUR, "d0"));
+        index.applyMutations(fixture.log, 3);
+        verifySnapshot(NEIGHBOUR, 3);
+        assertThat(index.getAppliedTs(LARGE)).isEqualTo(1);
+
+        while (tasks.isEmpty() && !Thread.currentThread().isInterrupted()) {
+            index.applyMutations(List.of(), 3);
+        }
+        runTasks();
+        verifySnapshot(LARGE, 3);
+    }
+
+    @SuppressWarnings("unchecked") // The hook cannot declare the exception.
+    private static <E extends Exception> void throwUnchecked(Exception exception) throws E {
+        throw (E) exception;
     }
 
     private void applyRequest(long commitTs, Operation.Builder operation) throws IOException {

@@ -146,7 +146,9 @@ public final class AdmissionController {
     private boolean hasReservedPermit(long collectionId) {
         int ownCount = runningCollectionIds.count(collectionId);
         int otherCollectionCount = runningCollectionIds.elementSet().size() - Integer.signum(ownCount);
-        return ownCount < freeReservedCount && 2 * (ownCount + 1) * otherCollectionCount <= runningCount - ownCount;
+        return otherCollectionCount > 0
+                && ownCount < freeReservedCount
+                && 2 * (ownCount + 1) * otherCollectionCount <= runningCount - ownCount;
     }
 
     private void updateOverload(long nowNanos) {

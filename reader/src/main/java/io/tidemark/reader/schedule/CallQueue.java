@@ -94,11 +94,14 @@ final class CallQueue {
         return callCount * meanBatchNanos / meanBatchSize / searchConcurrency.getAsInt();
     }
 
+    /** Returns true if the call is within its share, and the expected wait comes from other collections too. */
     private boolean canBypassQueue(Call call) {
-        int queuedCount = shares.countCalls(call.getScope().collectionId());
+        long collectionId = call.getScope().collectionId();
+        int queuedCount = shares.countCalls(collectionId);
         return queuedCount < QueueShares.SHARE_CALL_COUNT
-                && 2 * queuedCount < searches.size()
-                && searches.size() - shares.countOverShareCalls() < MAX_BYPASS_CALL_COUNT;
+                && searches.size() - shares.countOverShareCalls() < MAX_BYPASS_CALL_COUNT
+                && (queuedCount < searches.size()
+                        || listRunningCollectionIds().stream().anyMatch(id -> id != collectionId));
     }
 
     private Set<Long> listRunningCollectionIds() {

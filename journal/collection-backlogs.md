@@ -65,12 +65,33 @@ one. The test then found the last two.
 | Heads had 24 MiB for each partition, however many there were | Together they have a third of the heap. |
 | A facet parsed a row again for each of its long strings | Once for each row. |
 | A response can have 20 MiB of attributes or 70 MB of facets, and arrived before any reservation | The reader refuses it until the read holds one of the broker's few permits. Facets stay serialized, and are parsed one at a time. |
-| 256 slow searches in one batch could take every admission permit and search thread | Other collections keep eight permits and one thread. |
+| 256 slow searches in one batch could take every admission permit and search thread | Other collections keep some permits and one thread. |
 | Large responses filled a reader's stream buffer, and the neighbour got `overloaded` | Only collections with over 1 MiB in the buffer are refused. |
 | 256 highlighted pages of 1 MiB documents ended the broker | Reservations include the next round and G1's rounding of large arrays, and a first large document needs a permit. |
 
+## Batch requests
+
+A second pass put the same work into one `/v1/batch`, with 448 MiB heaps, four processors a process and one reader a lane. Each of the
+neighbour's clients searched every 50 ms.
+
+| One batch of | Neighbour's refused searches | Cause | After the change |
+|---|---|---|---|
+| 16 upserts of 990 KB of Han text | 2 of 69 | A log batch ends at 2 MiB, so requests under 1 MiB never reached 3 MiB. | 0 of 114 |
+| A patch of a 900 KB document in each of 100 collections | 11 of 88 | The 3 MiB applied to each collection. | 0 of 176 |
+| 256 slow phrase searches, beside four clients | 50 of 902 | No collection had every thread while the neighbour's own batch ran, so its next search was refused. | 0 of 767 |
+| The same on two collections | 145 of 213, with one client | Both reserves knew one busiest collection. | 0 of 726 |
+
+`DeferralPolicy` now bounds the sum, and lowers the bound while the reader lags. A bound that is always below 2 MiB would send
+ordinary bulk loads through backlogs; I did not build that. Replacing the reader's busiest collection with a share of the queue for each
+only moved the refusals to the broker (169 of 507), so its reserve now goes to any collection with under half of the others' mean.
+
+A patch that needed more than the free disk space failed its partition's subscription once a second, and the neighbour lost 8 of 57
+reads with `min_ts`. The backlog's task now retries by itself, and it lost none of 230.
+
 ## What remains
 
-- The reserves protect against one expensive collection, not two at once. That needs queues that are fair by cost.
+- With slow searches on eight collections, the neighbour still lost 8 of 304 searches. A count of calls cannot tell eight slow
+  collections from cheap ones; that needs queues that are fair by cost.
+- A batch of 50 queries with 22,500 excluded phrases each delayed a neighbour's search in the broker by 2 s.
 - A keyword block with ended rows keeps 2 bytes of heap for each distinct term, which is unbounded for gigabytes of random text.
 - An indexer flushes a partition in timestamp order, so a large patch delays the flush, though not the reads, of its neighbours.

@@ -27,3 +27,17 @@ largest requests can wait their full 5 s while smaller ones keep over an eighth 
 The port is supervised by trying to bind it once a second, which succeeds only if the listener is gone. Exiting would be simpler,
 but `cluster up` restarts nothing, and a shortage of file descriptors passes. Parsing Helidon's log would depend on its wording.
 `StalledClientTest` lowers a running broker's descriptor limit to cause the failure.
+
+## Responses that grow
+
+A response reserves memory as its documents arrive. Twenty searches with 30 MB responses, on a 448 MiB heap, each took a part of the
+budget and waited for more: all 20 got `overloaded`, after 20 s. None was transferring, so the monitor had nobody to disconnect. And one
+reservation had no upper bound: 1,000 hits with `explain` for 8,192 tokens and 20 snippets ended the broker.
+
+| Option | Result |
+|---|---|
+| Reserve the 64 MiB maximum at once | One response of over 128 KiB at a time. Not built. |
+| Refuse one waiter when all holders wait | Refuses requests that could run in turn. Not built. |
+| **One request at a time may use a second budget** | Chosen. All 20 succeed, in 3.3 s on a busy machine. A request beyond that budget and five eighths of the first is refused. |
+
+A read's wait for memory now ends at its `timeout_ms`; with 1,000 it had taken 5.2 s. A score term is kept in 8 bytes until it is serialized.

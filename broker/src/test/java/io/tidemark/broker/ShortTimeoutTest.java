@@ -14,7 +14,7 @@ class ShortTimeoutTest extends BrokerFixture {
         vectorReaders.forEach(reader -> reader.interceptor = (_, _) -> null);
 
         // A pause of this process is a real outage, so one attempt without any is enough.
-        waitUntil(() -> {
+        AWAIT.until(() -> {
             CompletableFuture<Response> unanswered = CompletableFuture.supplyAsync(
                     () -> sendSearch(Map.of("snapshot_ts", appliedTs, "timeout_ms", 500)), Thread::startVirtualThread);
             while (!unanswered.isDone()) {

@@ -94,4 +94,5 @@ reads with `min_ts`. The backlog's task now retries by itself, and it lost none 
   collections from cheap ones; that needs queues that are fair by cost.
 - A batch of 50 queries with 22,500 excluded phrases each delayed a neighbour's search in the broker by 2 s.
 - A keyword block with ended rows keeps 2 bytes of heap for each distinct term, which is unbounded for gigabytes of random text.
+  Deleting 2% of 54 MB of random five-digit tokens left 14 MB of such counters.
 - An indexer flushes a partition in timestamp order, so a large patch delays the flush, though not the reads, of its neighbours.

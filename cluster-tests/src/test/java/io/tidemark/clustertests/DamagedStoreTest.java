@@ -117,7 +117,8 @@ class DamagedStoreTest {
 
     @Test
     void anAcceptedLossRevivesNoDocumentAndSparesOtherCollections() throws IOException {
-        WriteRequest upserts = WriteRequest.ofUpserts(IntStream.range(0, 400)
+        // Enough rows that MergePolicy keeps their segment apart from that of the delete below.
+        WriteRequest upserts = WriteRequest.ofUpserts(IntStream.range(0, 1100)
                 .mapToObj(index -> new Document("t" + index, "ticket").withVersion(1L))
                 .toList());
         client.createCollection("tickets");
@@ -134,12 +135,12 @@ class DamagedStoreTest {
         waitUntilAsserted(() -> assertThat(getDamagedObjects().toString()).contains(key, "\"lost\"", "it is missing"));
         assertThat(TestClients.fetchMetrics(cluster.getBrokers().getFirst()))
                 .contains("tidemark_damaged_objects 1", "tidemark_lost_segments 1");
-        assertThat(runAcceptLoss().requireSuccess()).contains("Collections: tickets\n", "replaced: up to 400\n");
+        assertThat(runAcceptLoss().requireSuccess()).contains("Collections: tickets\n", "replaced: up to 1100\n");
         assertThat(runAcceptLoss("--all").errors()).contains("--older-documents");
         assertThat(runAcceptLoss("a9-p0-9").errors()).contains("'a9-p0-9' is not lost");
         assertThatThrownBy(() -> client.acceptLoss(List.of(key.replace(".rows", "")), null))
                 .hasMessageContaining("'older_documents' is required");
-        assertThat(client.getCollection("tickets").documentCount()).isEqualTo(399);
+        assertThat(client.getCollection("tickets").documentCount()).isEqualTo(1099);
 
         runAcceptLoss("--all", "--older-documents=delete").requireSuccess();
         waitUntilRepaired();
@@ -153,7 +154,7 @@ class DamagedStoreTest {
                         e -> assertThat(e.getCode()).isEqualTo("snapshot_expired"));
         client.write("tickets", upserts);
         waitUntilAsserted(() ->
-                assertThat(client.getCollection("tickets").documentCount()).isEqualTo(400));
+                assertThat(client.getCollection("tickets").documentCount()).isEqualTo(1100));
     }
 
     private static long writeAndTruncate(String collection, WriteRequest request) {

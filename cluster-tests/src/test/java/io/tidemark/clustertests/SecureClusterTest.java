@@ -227,14 +227,16 @@ class SecureClusterTest {
 
     @Test
     void excludingAMemberNeedsANodeCertificate() {
-        String address = "--node="
-                + TestLauncher.getRpcAddress(
-                        cluster.getDescriptor().nodes().getFirst().command());
-        ExcludeMemberCommand anonymous =
-                CommandLine.populateCommand(new ExcludeMemberCommand(), address, "--lost-member=none");
+        String address = TestLauncher.getRpcAddress(
+                cluster.getDescriptor().nodes().getFirst().command());
+        ExcludeMemberCommand anonymous = CommandLine.populateCommand(
+                new ExcludeMemberCommand(), "--node=" + address, "--lost-member=" + address);
         assertThatThrownBy(anonymous::call).hasMessageContaining("UNAVAILABLE");
         ExcludeMemberCommand authenticated = CommandLine.populateCommand(
-                new ExcludeMemberCommand(), address, "--lost-member=none", "--credentials=" + nodeDirectory);
+                new ExcludeMemberCommand(),
+                "--node=" + address,
+                "--lost-member=" + address,
+                "--credentials=" + nodeDirectory);
         assertThatThrownBy(authenticated::call).hasMessageContaining("is not waiting");
     }
 

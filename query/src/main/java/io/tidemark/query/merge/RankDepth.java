@@ -4,9 +4,9 @@ package io.tidemark.query.merge;
 public final class RankDepth {
     private RankDepth() {}
 
-    /** Returns how many hits {@code partitionShare} of the partitions return first: 6 for the top 100 and 1 of 200. */
+    /** Returns how many hits {@code partitionShare} of the partitions return first: 6 for the top 100 and 1 of 200, 8 for 2 of 200. */
     public static int computeDepth(int hitCount, double partitionShare) {
-        return computeQuantile(hitCount, partitionShare, 4, 2);
+        return computeQuantile(hitCount, partitionShare, 4, 2.5);
     }
 
     /**

@@ -17,7 +17,7 @@ public final class KeywordProbe {
     private static final int MAX_TERM_COUNT = 512;
 
     /** Lets the proof separate a tie at the floor from the rows below it. */
-    private static final float MARGIN = 0.005f;
+    private static final float MARGIN = 0.01f;
 
     private static final double STANDARD_DEVIATIONS = 1.5;
 

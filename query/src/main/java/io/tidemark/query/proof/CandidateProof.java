@@ -39,8 +39,8 @@ public final class CandidateProof {
         Statistics exact = result.getStatistics();
         double[] idfs = computeIdfs(exact);
         int hitCount = request.getHitCount();
-        Ranking<LaneHit> ranking =
-                Ranking.mergeRankings(scoreGroups(candidates, idfs, exact), hitCount, Scored::compareRanks);
+        List<Ranking<LaneHit>> groups = listLeadingGroups(candidates, scoreGroups(candidates, idfs, exact), hitCount);
+        Ranking<LaneHit> ranking = Ranking.mergeRankings(groups, hitCount, Scored::compareRanks);
         if (!ranking.hasTopElements(hitCount)) {
             return null;
         }
@@ -56,22 +56,37 @@ public final class CandidateProof {
         return isProved ? hits : null;
     }
 
-    /** Returns one ranking for each group of rows with one signature. */
-    private static List<Ranking<LaneHit>> scoreGroups(Candidates candidates, double[] idfs, Statistics exact) {
+    /** Returns the exact score of each group of rows with one signature. */
+    private static float[] scoreGroups(Candidates candidates, double[] idfs, Statistics exact) {
         double averageLength = Bm25Formula.computeAverageLength(exact);
-        List<Ranking<LaneHit>> groups = new ArrayList<>(candidates.getIdCountsCount());
+        float[] scores = new float[candidates.getIdCountsCount()];
         int position = 0;
-        int idEnd = 0;
-        for (int group = 0; group < candidates.getIdCountsCount(); group++) {
+        for (int group = 0; group < scores.length; group++) {
             double lengthNorm = Bm25Formula.computeLengthNorm(candidates.getSignatures(position++), averageLength);
             double sum = 0;
             for (int termCount = candidates.getSignatures(position++); termCount > 0; termCount--, position += 2) {
                 sum += Bm25Formula.computeTermScore(
                         idfs[candidates.getSignatures(position)], candidates.getSignatures(position + 1), lengthNorm);
             }
-            float score = (float) sum;
+            scores[group] = (float) sum;
+        }
+        return scores;
+    }
+
+    /** Returns one ranking for each group that fewer than {@code hitCount} groups outscore. Each group has a row. */
+    private static List<Ranking<LaneHit>> listLeadingGroups(Candidates candidates, float[] scores, int hitCount) {
+        float[] ascendingScores = scores.clone();
+        Arrays.sort(ascendingScores);
+        float minimumScore = scores.length > hitCount ? ascendingScores[scores.length - hitCount] : 0;
+        List<Ranking<LaneHit>> groups = new ArrayList<>();
+        int idEnd = 0;
+        for (int group = 0; group < scores.length; group++) {
+            float score = scores[group];
             int idStart = idEnd;
             idEnd += candidates.getIdCounts(group);
+            if (score < minimumScore) {
+                continue;
+            }
             groups.add(new Ranking<>(
                     new ComputedList<>(
                             idEnd - idStart,

@@ -48,7 +48,7 @@ public final class FanOutCommand implements Callable<Integer> {
     private static final int WORKLOAD_DOCUMENT_COUNT = 1_000_000_000;
 
     /** The warm-up's rate rises in steps, because code that is not yet compiled cannot carry the full rate. */
-    private static final double[] WARM_UP_RATE_FRACTIONS = {0.05, 0.2, 0.5, 1, 1, 1, 1, 1, 1, 1};
+    private static final double[] WARM_UP_RATE_FRACTIONS = {0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1, 1};
 
     @Spec
     private CommandSpec spec;
@@ -67,7 +67,7 @@ public final class FanOutCommand implements Callable<Integer> {
             names = "--rate",
             paramLabel = "N",
             split = ",",
-            defaultValue = "500,5000",
+            defaultValue = "500,4000",
             description = "Queries a second, one trial for each.")
     private List<Integer> rates;
 

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /** One reader for each partition and lane. Reader {@code i} holds partitions {@code i} and {@code i + 1}, which forms a chain. */
@@ -58,6 +59,7 @@ final class SimulatedReaders implements AutoCloseable {
         Server server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
                 .directExecutor()
                 .flowControlWindow(8 << 20)
+                .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .addService(service)
                 .build()
                 .start();

@@ -194,7 +194,7 @@ class FloatVectorTest {
 
     private static Operation createUpsert(Document document) {
         Attribute.Builder attribute = Attribute.newBuilder()
-                .setName("attribute")
+                .setName(RowVersion.ATTRIBUTE_NAME)
                 .setValue(Value.newBuilder().setIntegerValue(document.attribute()));
         boolean isAbsent = Arrays.equals(document.vector(), new float[document.dimensionCount()]);
         return Operation.newBuilder()

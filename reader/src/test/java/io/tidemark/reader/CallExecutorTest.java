@@ -1,0 +1,87 @@
+package io.tidemark.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.index.partition.PartitionOptions;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.batch.BatchScope;
+import io.tidemark.reader.rpc.Call;
+import io.tidemark.text.Embedding;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CallExecutorTest {
+    private static final ReaderLane LANE = ReaderLane.fromRoles(Set.of(Role.VECTOR_READER));
+    private static final int ROW_COUNT = 300;
+    private static final BatchScope SCOPE = new BatchScope(Lane.VECTOR, 1, ROW_COUNT, BitSet.valueOf(new long[] {1}));
+
+    @Test
+    void returnsAPartitionsShareOfVectorHitsAndReportsItsRowCount(@TempDir Path directory) throws IOException {
+        List<Long> rowCounts = new ArrayList<>();
+        List<ReaderResponse> responses = new ArrayList<>();
+        try (PartitionIndex index = new PartitionIndex(
+                directory,
+                directory.resolve("runs"),
+                new PartitionOptions(
+                        LANE.components(), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, 1000))) {
+            index.installManifest(PartitionManifest.getDefaultInstance());
+            index.applyMutations(
+                    IntStream.rangeClosed(1, ROW_COUNT)
+                            .mapToObj(CallExecutorTest::createUpsert)
+                            .toList(),
+                    ROW_COUNT);
+            new CallExecutor(LANE, _ -> index, _ -> false, (_, rowCount) -> rowCounts.add(rowCount))
+                    .executeCalls(List.of(createCall(200, responses), createCall(0, responses)));
+        }
+
+        Hits shallow = responses.getFirst().getHits();
+        Hits full = responses.getLast().getHits();
+        assertThat(full.getIdsCount()).isEqualTo(100);
+        assertThat(shallow.getIdsList()).isEqualTo(full.getIdsList().subList(0, 6));
+        assertThat(shallow.getIsTruncated()).isTrue();
+        assertThat(shallow.getLimit()).isEqualTo(100);
+        assertThat(rowCounts).containsExactly((long) ROW_COUNT);
+    }
+
+    private static Mutation createUpsert(int commitTs) {
+        return new Mutation(
+                commitTs,
+                SCOPE.collectionId(),
+                Operation.newBuilder()
+                        .setId(ByteString.copyFromUtf8("t-" + commitTs))
+                        .setText(ByteString.copyFromUtf8("refund w" + commitTs))
+                        .build());
+    }
+
+    /** @param partitionCount of the collection, or 0 for the full depth */
+    private static Call createCall(int partitionCount, List<ReaderResponse> responses) {
+        ReaderRequest request = ReaderRequest.newBuilder()
+                .setPartitionCount(partitionCount)
+                .setVector(VectorRequest.newBuilder()
+                        .setVector(ByteString.copyFrom(Embedding.embedText(ByteString.copyFromUtf8("refund"))))
+                        .setHitCount(100)
+                        .setCollectionPartitionCount(200)
+                        .setExact(true))
+                .build();
+        return new Call(SCOPE, request, Deadline.startNow(Integer.MAX_VALUE), responses::add);
+    }
+}

@@ -11,6 +11,8 @@ is one run unless a range is given. They show directions; they are not benchmark
 
 ## Calls
 
+The [merge tree](merge-tree.md) has replaced the calls of this section.
+
 The request's virtual thread drives its own calls. It parks until the last response or the next hedge time, so a hybrid read is
 woken twice, with no timer thread and no chain of futures.
 

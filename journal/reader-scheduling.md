@@ -43,6 +43,8 @@ was then never joined with the others. It is now judged by its position.
 
 ## Splitting a large vector call
 
+Since the [merge tree](merge-tree.md), the reader splits the call (`CallSplitter`), and not the broker.
+
 A batch runs on one thread, and all its searches finish together. At 10M documents a search costs several milliseconds, so a batch of 32
 would use most of the 150 ms while the reader's other threads are idle. This was calculated, not observed.
 

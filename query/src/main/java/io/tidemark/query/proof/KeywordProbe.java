@@ -17,7 +17,10 @@ public final class KeywordProbe {
     private static final int MAX_TERM_COUNT = 512;
 
     /** Lets the proof separate a tie at the floor from the rows below it. */
-    private static final float MARGIN = 0.01f;
+    private static final float FLOOR_MARGIN = 0.005f;
+
+    /** A floor that a reader raises follows the estimated scores, so this must also cover their excess over the exact ones. */
+    private static final float RAISED_FLOOR_MARGIN = 0.05f;
 
     private static final double STANDARD_DEVIATIONS = 1.5;
 
@@ -58,11 +61,11 @@ public final class KeywordProbe {
             estimate.addDocumentFrequencies((long) (lowerBound * partitionCount));
         }
         int rank = RankDepth.computeProbeRank(request.getHitCount(), partitionCount);
-        float floor = probe.getScoresCount() < rank ? 0 : (1 - MARGIN) * probe.getScores(rank - 1);
+        float floor = probe.getScoresCount() < rank ? 0 : (1 - FLOOR_MARGIN) * probe.getScores(rank - 1);
         return request.toBuilder()
                 .clearReturnsStatistics()
                 .setStatistics(estimate)
-                .setFloor(ScoreFloor.newBuilder().setScore(floor).setMargin(MARGIN))
+                .setFloor(ScoreFloor.newBuilder().setScore(floor).setMargin(RAISED_FLOOR_MARGIN))
                 .build();
     }
 

@@ -6,9 +6,11 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ReaderDiskSpaceTest extends ReaderFixture {
@@ -34,8 +36,10 @@ class ReaderDiskSpaceTest extends ReaderFixture {
         reader.waitUntilApplied(cluster.listPartitions(), snapshotTs);
         verifyKeywordLane(reader, snapshotTs);
 
-        long largestFileBytes = cluster.controller.listSegments().getFirst().getFilesList().stream()
-                .filter(file -> !file.getExtension().equals("vector"))
+        long largestFileBytes = SegmentFiles.listRequiredFiles(
+                        cluster.controller.listSegments().getFirst(),
+                        ReaderLane.fromRoles(Set.of(Role.KEYWORD_READER)).components())
+                .stream()
                 .mapToLong(SegmentFile::getSizeBytes)
                 .max()
                 .orElseThrow();

@@ -12,7 +12,10 @@ final class HitCollector {
     private static final int PENDING_HITS_PER_HIT = 4;
     private static final int MAX_PENDING_COUNT = 4096;
     private static final int MIN_PENDING_COUNT = 64;
+    /** The allowance for sampling error, in standard deviations and again in hits. */
+    private static final double SAFETY_FACTOR = 3;
 
+    private final int hitCount;
     private final TopHits topHits;
     private final boolean isLaterPage;
     private final ScoreHistogram histogram;
@@ -21,9 +24,10 @@ final class HitCollector {
     private final int[] pendingRows;
     private int pendingCount;
     private float minimumScore = Float.NEGATIVE_INFINITY;
+    private float predictedScore = Float.NEGATIVE_INFINITY;
 
     HitCollector(VectorRequest request) {
-        int hitCount = request.getHitCount();
+        hitCount = request.getHitCount();
         histogram = new ScoreHistogram(hitCount);
         isLaterPage = request.hasAfter();
         topHits = new TopHits(hitCount, request.hasAfter() ? request.getAfter() : null);
@@ -33,7 +37,23 @@ final class HitCollector {
         pendingRows = new int[capacity];
     }
 
-    /** Returns a lower bound of the last hit's score. */
+    /** Raises the minimum score, assuming that the hits so far come from a random {@code searchedFraction} of the rows. */
+    void predictMinimumScore(double searchedFraction) {
+        double expectedCount = hitCount * searchedFraction;
+        int rank = (int)
+                Math.ceil(expectedCount + SAFETY_FACTOR * (Math.sqrt(expectedCount * (1 - searchedFraction)) + 1));
+        if (rank < hitCount) {
+            predictedScore = Math.max(predictedScore, histogram.findScore(rank));
+            minimumScore = Math.max(minimumScore, predictedScore);
+        }
+    }
+
+    /** Returns false if a prediction was too high, so that hits may be missing. Call it after the last offer. */
+    boolean isComplete() {
+        return histogram.getLowestScore() >= predictedScore;
+    }
+
+    /** Returns a lower bound of the last hit's score, provided that {@link #isComplete} will hold. */
     float getMinimumScore() {
         return minimumScore;
     }

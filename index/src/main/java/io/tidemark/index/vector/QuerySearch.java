@@ -31,9 +31,12 @@ final class QuerySearch {
     private final RowBuffer buffer;
     private final int minListDocumentCount;
     private final List<ApproximateSearch> approximateSearches = new ArrayList<>();
+    private int startedPartitionCount;
+    private int nextPredictionCount;
 
     /** @param minListDocumentCount a partition with at least this many of the collection's documents uses lists */
-    QuerySearch(VectorQuery query, RowBuffer buffer, int minListDocumentCount) {
+    QuerySearch(VectorQuery query, RowBuffer buffer, int minListDocumentCount, boolean isPredicting) {
+        nextPredictionCount = isPredicting ? 1 : Integer.MAX_VALUE;
         this.query = query;
         this.buffer = buffer;
         filter = query.request().hasFilter()
@@ -47,6 +50,7 @@ final class QuerySearch {
 
     /** Returns the searches that finish the partition in one pass, or none if {@link #startPass} will return them. */
     List<SourceSearch> startPartition(PartitionSources<VectorIndex> partition) {
+        int earlierCount = startedPartitionCount++;
         List<SourceRows> sources = new ArrayList<>();
         long documentCount = 0;
         for (Source<VectorIndex> source : partition.sources()) {
@@ -64,6 +68,11 @@ final class QuerySearch {
                 && !usesLists
                 && scorer instanceof EmbeddingScorer embeddingScorer
                 && SinglePassSearch.isApplicable(documentCount, partitionCount)) {
+            if (earlierCount >= nextPredictionCount) {
+                nextPredictionCount = earlierCount + earlierCount / 4 + 1;
+                hits.predictMinimumScore(
+                        (double) earlierCount / query.partitions().size());
+            }
             return SinglePassSearch.canFillPage(sources, partitionCount, embeddingScorer, buffer)
                     ? Lists.transform(sources, source -> new SinglePassSearch(source, embeddingScorer, hits, buffer))
                     : listExactSearches(sources);
@@ -153,6 +162,11 @@ final class QuerySearch {
         List<SourceSearch> searches = new ArrayList<>();
         approximateSearches.removeIf(search -> !searches.addAll(search.startScan()));
         return searches;
+    }
+
+    /** Returns false if the query must be repeated without predictions. */
+    boolean isComplete() {
+        return hits.isComplete();
     }
 
     Hits toHits() {

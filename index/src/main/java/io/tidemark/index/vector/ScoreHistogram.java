@@ -52,6 +52,15 @@ final class ScoreHistogram {
         return convertToScore(rankBuckets[rankIndex]);
     }
 
+    /** As {@link #getScore}, for any rank up to the highest fixed one. */
+    float findScore(int rank) {
+        int bucket = BUCKETS_PER_UNIT;
+        for (int count = bucketCounts[bucket]; count < rank && bucket > 0; ) {
+            count += bucketCounts[--bucket];
+        }
+        return convertToScore(bucket);
+    }
+
     /** Returns the lowest {@link #getScore}. Adding a lower score has no effect. */
     float getLowestScore() {
         return convertToScore(lowestBucket);

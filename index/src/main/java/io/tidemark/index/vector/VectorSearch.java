@@ -34,14 +34,24 @@ public final class VectorSearch {
                     "queries has " + queries.size() + " elements; the limit is " + MAX_BATCH_SIZE);
         }
         try (RowBuffer buffer = new RowBuffer()) {
-            return searchWithBuffer(queries, minListDocumentCount, buffer);
+            List<QuerySearch> searches = runSearches(queries, minListDocumentCount, buffer, /* isPredicting= */ true);
+            List<Hits> hits = new ArrayList<>(queries.size());
+            for (int i = 0; i < queries.size(); i++) {
+                QuerySearch search = searches.get(i).isComplete()
+                        ? searches.get(i)
+                        : runSearches(List.of(queries.get(i)), minListDocumentCount, buffer, /* isPredicting= */ false)
+                                .getFirst();
+                hits.add(search.toHits());
+            }
+            return hits;
         }
     }
 
-    private static List<Hits> searchWithBuffer(List<VectorQuery> queries, int minListDocumentCount, RowBuffer buffer) {
+    private static List<QuerySearch> runSearches(
+            List<VectorQuery> queries, int minListDocumentCount, RowBuffer buffer, boolean isPredicting) {
         List<QuerySearch> searches = new ArrayList<>(queries.size());
         for (VectorQuery query : queries) {
-            searches.add(new QuerySearch(query, buffer, minListDocumentCount));
+            searches.add(new QuerySearch(query, buffer, minListDocumentCount, isPredicting));
         }
         Map<ScanRange, List<SourceSearch>> groups = new LinkedHashMap<>();
         int partitionCount = queries.stream()
@@ -66,7 +76,7 @@ public final class VectorSearch {
             searches.forEach(search -> addToGroups(search.startPass(), groups));
             groups.forEach(VectorSearch::searchGroup);
         } while (!groups.isEmpty());
-        return searches.stream().map(QuerySearch::toHits).toList();
+        return searches;
     }
 
     private static void addToGroups(List<SourceSearch> sources, Map<ScanRange, List<SourceSearch>> groups) {

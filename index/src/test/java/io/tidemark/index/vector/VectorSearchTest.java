@@ -273,6 +273,30 @@ class VectorSearchTest {
                         IntStream.range(0, 100).mapToObj(TestDocument::formatId).toList());
     }
 
+    @Test
+    void recoversHitsBelowAWrongPredictionWhenTheFirstPartitionHasTheBestRows() {
+        Random random = new Random(17);
+        byte[] queryVector = createVector(random, 3);
+        List<TestDocument> rows = IntStream.range(0, 6000)
+                .mapToObj(number -> new TestDocument(
+                        1,
+                        number,
+                        number < 160 && number % 2 == 0 ? queryVector : createVector(random, 20),
+                        0,
+                        1,
+                        Long.MAX_VALUE))
+                .toList();
+        VectorQuery query = withPartitionCount(
+                new VectorQuery(
+                        buildLayout(rows, 1),
+                        1,
+                        1,
+                        createRequest(queryVector, 100).build()),
+                SINGLE_PASS_PARTITION_COUNT);
+        assertThat(search(query))
+                .isEqualTo(search(withPartitions(query, query.partitions().reversed())));
+    }
+
     /** The duplicates exceed what one scan may hold, at one level. */
     @Test
     void pagesThroughVeryManyDuplicates() {

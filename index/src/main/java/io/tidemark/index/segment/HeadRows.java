@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeadRows implements RowTable {
     private static final int INITIAL_CAPACITY = 8;
-    /** A smaller head seldom has a candidate, so testing those costs less than a bitmap. */
-    private static final int MIN_INDEXED_ROW_COUNT = 192;
 
     /** The attribute index takes up to five times the size of the terms, and is not part of a head's estimated heap. */
     private static final int MAX_INDEXED_TERM_BYTES = 2 << 20;
@@ -211,7 +209,7 @@ final class HeadRows implements RowTable {
         Condition condition = filter.condition();
         int filteredRowCount = rowCount;
         // With several collections, a query tests only the few rows of its own.
-        FixedBitSet bits = filteredRowCount >= MIN_INDEXED_ROW_COUNT
+        FixedBitSet bits = filteredRowCount > 0
                         && termBytes <= MAX_INDEXED_TERM_BYTES
                         && !hasSeveralCollections
                         && getCollectionId(0) == collectionId

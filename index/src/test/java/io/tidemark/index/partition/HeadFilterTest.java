@@ -19,8 +19,6 @@ class HeadFilterTest {
 
     @Test
     void bitsEqualTheModelWhileTheHeadGrows() {
-        appendRows(1, 191);
-        verifyWithoutBits(RandomData.createFilter(random, 2));
         for (int round = 0; round < 200; round++) {
             appendRows(1, random.nextInt(1, 30));
             Filter filter = RandomData.createFilter(random, 2);
@@ -35,7 +33,7 @@ class HeadFilterTest {
 
     @Test
     void rowsAreTestedOneByOneWithManyFieldsOrSeveralCollections() {
-        appendRows(1, 200);
+        appendRows(1, 100);
         Filter simple = RandomData.createFilter(random, 0);
         Filter.Builder wide = Filter.newBuilder();
         for (int field = 0; field < 100; field++) {

@@ -50,3 +50,51 @@ has at most about `readers_per_merger` readers. Its effect on the tree was not m
 | A stronger preference for the weighted replica | 51/106, 54/108, 53/106 |
 
 So at this size and rate, neither the window nor the probe lowers latency. They have to pay for themselves in CPU, on wider clusters.
+
+## 8 and 64 readers
+
+Shared VMs with one core for each reader, 250,000 documents a partition, TLS, default settings and an untuned seed (4127);
+[docs/scaling.md](../docs/scaling.md#whole-corpus-queries) has the shapes. Each cell is query p50 / p99 in ms, and "refused" means more than 1%.
+
+| Queries/s | 8 readers, `8de3b42` | 64 readers, `8de3b42` | 8 readers, `acabba7` | 64 readers, `acabba7` |
+|---:|---|---|---|---|
+| 600 | 43/134 | 60/178 | 45/249, 44/89 | 53/116, 51/108 |
+| 700 | 45/153 | 62/145 | 47/256, 46/106 | 57/121, 54/119 |
+| 800 | 49/845 | 72/159 | 45/129, 47/116 | 58/121, 58/135 |
+| 900 | 51/535 | 75/171 | 49/134, 54/201 | 65/138, 59/122 |
+| 1,000 | refused | 75/170 | refused, 55/279 | 71/173, 61/142 |
+| 1,100 | refused | 80/198 | refused twice | 74/147, 63/136 |
+| 1,200 | refused | 83/207 | refused twice | 75/157, 69/146 |
+
+The second build differs mainly in the probe's margins, so most of the difference is probably the machines: a fixed Python loop took
+0.6 to 1.7 s on them. The first one or two trials of each client process had a send delay p99 of up to 38 ms, and often failed.
+
+The small cluster ends in refusals, while the large one refused nothing and ends at the latency gate. Second keyword rounds were 0.05% and
+0.07% of 387,000 queries at `acabba7`. A run before `d31fb4d` is void, because probed searches had no keyword hits.
+
+## Open: two partitions are slower than in 0.3.0
+
+Each 8-core VM ran both releases (`b515556` and `9c0bebc`) with 1M documents, and a second VM loaded them in turn. Each figure is the highest rate
+that passed the latency, acknowledgment and staleness gates in a ladder of 16 s trials, with steps of 300 to 500 queries/s.
+
+| Workload | VM | 0.3.0 | Merge tree |
+|---|---:|---|---|
+| `whole-corpus`, 2 partitions | 1 | 1,900; 1,900; 2,200 | 1,600; 1,600; 1,900 |
+| | 2 | 1,900; 1,600; 1,600 | 1,300; 1,900; 1,600 |
+| | 3 | 1,600; 1,600; 1,900 | 1,300; 1,600; 1,600 |
+| | 4 (slow) | 300; 300; 0 | 0; 0; 0 |
+| `tenants` | 5 | 3,300; 2,000; 2,000 | 3,800; 3,800; 3,300 |
+| | 6 | 2,800; 3,300; 2,400 | 2,400; 3,800; 2,800 |
+| | 7 | 2,000; 300; 2,000 | 0; 2,000; 2,400 |
+| | 8 | 2,000; 2,400; 3,300 | 1,000; 2,000; 2,800 |
+
+`whole-corpus` lost about a tenth. `tenants` is within its noise, and its shared 24 GB disk ran low, which makes only the new release refuse writes.
+With both clusters at 50 queries/s at the same time, the new p50 was higher in 19 of 24 trials, by a median of 0.3 ms of about 9.
+
+The cause is not known. What the measurements say so far:
+
+- With both clusters under the same load (`1b457ea`), the brokers used 5 to 11% more CPU, and the log nodes 4 to 14%. The readers' search
+  threads were within 8%. On `tenants` the indexer used 80% more, perhaps for verifying its uploads. So the query path is not the only suspect.
+- A broker's profile is flat. Dispatching queries is 6% of its samples, and the lookup of a collection by name 4% on `tenants`.
+- An idle broker wakes its timer thread before it sends a batch, once for each round. That is an untested guess for the light load.
+- [many-partitions.md](many-partitions.md) also saw earlier refusals on 2 partitions after its changes, at equal CPU.

@@ -66,7 +66,7 @@ Shared VMs with one core for each reader, 250,000 documents a partition, TLS, de
 | 1,100 | refused | 80/198 | refused twice | 74/147, 63/136 |
 | 1,200 | refused | 83/207 | refused twice | 75/157, 69/146 |
 
-The second build differs mainly in the probe's margins, so most of the difference is probably the machines: a fixed Python loop took
+The second build differs mainly in the probe's margins and in admission shares, so most of the difference is probably the machines: a fixed Python loop took
 0.6 to 1.7 s on them. The first one or two trials of each client process had a send delay p99 of up to 38 ms, and often failed.
 
 The small cluster ends in refusals, while the large one refused nothing and ends at the latency gate. Second keyword rounds were 0.05% and
@@ -94,7 +94,7 @@ With both clusters at 50 queries/s at the same time, the new p50 was higher in 1
 The cause is not known. What the measurements say so far:
 
 - With both clusters under the same load (`1b457ea`), the brokers used 5 to 11% more CPU, and the log nodes 4 to 14%. The readers' search
-  threads were within 8%. On `tenants` the indexer used 80% more, perhaps for verifying its uploads. So the query path is not the only suspect.
+  threads were within 8%. On `tenants` the indexer used 80% more in one sample of 28 s, perhaps for verifying its uploads. So the query path is not the only suspect.
 - A broker's profile is flat. Dispatching queries is 6% of its samples, and the lookup of a collection by name 4% on `tenants`.
 - An idle broker wakes its timer thread before it sends a batch, once for each round. That is an untested guess for the light load.
 - [many-partitions.md](many-partitions.md) also saw earlier refusals on 2 partitions after its changes, at equal CPU.

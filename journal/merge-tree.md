@@ -51,6 +51,59 @@ has at most about `readers_per_merger` readers. Its effect on the tree was not m
 
 So at this size and rate, neither the window nor the probe lowers latency. They have to pay for themselves in CPU, on wider clusters.
 
+## Measurements with simulated readers
+
+`benchmarks/fan-out` ([method](../docs/benchmarking.md#brokers-with-400-simulated-readers)) ran 10 brokers, 400 simulated readers and the client on one
+virtual machine with 32 AMD EPYC cores. Our limit was 5 broker core-ms a query, and our goal 2. **At 4,000 queries/s the limit holds and the goal does not.
+At 500 neither does,** because the brokers use about 7 cores there, mostly on a fixed budget of messages. Each further query adds about 1.4 core-ms (calculated).
+The machine cannot carry much over 5,000 queries/s, so the main job's 25,000 were not measured.
+
+| Run, 10 s a rate | 500/s: core-ms | p50 / p99 (ms) | 4,000/s: core-ms | p50 / p99 (ms) |
+|---|--:|---|--:|---|
+| 1; its virtual CPUs waited 72 s for the host | 17.65 | 16 / 199 refused | 3.33 | 54 / 560, 49 refused |
+| 2 | 14.51 | 14 / 21 | 2.98 | 38 / 58 |
+| 3 | 13.06 | 13 / 19 | 2.86 | 34 / 423 |
+
+### Each part by itself
+
+A throwaway build turned one part off at a time in running brokers. Pairs are core-ms in two runs, with trials of 4 s. Messages are those to readers, for each query.
+
+| Variant | 500/s | Messages | 4,000/s | Messages |
+|---|--:|--:|--:|--:|
+| Default | 13.9; 13.8 | 59 | 2.89; 2.70 | 18 |
+| No mergers (`readers_per_merger` of 400) | 17.4; 15.1 | 220 | **2.22; 2.14** | 22 |
+| No window at the root | 14.4; 13.4 | 58 | 3.83; 3.77 | 18 |
+| No window at the mergers | 26.3; 24.8 | 214 | 3.65; 3.64 | 26 |
+| No shared snapshots | 14.2; 13.3 | 60 | 2.94; 2.74 | 18 |
+| No progress relay | 20.5; 19.6 | 57 | 3.59; 3.50 | 18 |
+
+- **Both windows and the relay pay.** The root's window does so only at the higher rate.
+- **Shared snapshots gained nothing measurable.** Cuts are 40 ms apart, so reads that arrive together select the same snapshot anyway.
+- **Mergers cost the brokers more than they save at 4,000 queries/s, with this client.** It collects up to 8 ms of requests for one broker, so each root
+  gets about 15 bursts a second (calculated), and sends few messages even alone. With many independent clients, as at 500/s, every root would send to
+  every reader in each window. That case was not measured at a high rate, nor was the readers' cost of the messages.
+
+### What else was tried
+
+The profile is flat. On 3 brokers and 60 partitions, on a busy machine, system calls took 27% of the samples, the JIT compiler 10%,
+parsing responses 6%, merging 6% and the proof 5%. gRPC's write path, with its system calls, took 14%.
+
+| Change | 500/s | 4,000/s | Decision |
+|---|--:|--:|---|
+| Length-prefixed frames on plain Netty, without flow control or sender threads; one run | 11.9 | 2.52; 2.54 | About a tenth less, which does not pay for our own keepalive, flow control and TLS set-up. |
+| 2 event loops a broker, not 8; one run | 13.2 | 2.67, then a collapse | Not taken. |
+| Timer and network threads send without the stream's sender thread | 13.7; 13.1 | 2.94; 2.76 | No gain. |
+| The proof ranks only the 100 best groups | | | Taken: about 170 in place of 240 µs in a noisy microbenchmark. It is invisible in the total. |
+
+In single trials at 5,000 queries/s, against 2.80 core-ms, these gained nothing either: mergers that return 24 hits in place of 100 (2.76),
+a root window of 10 ms (2.93), and fetches through the mergers, although that halved the messages to readers (2.89).
+
+### Open: collapses near saturation
+
+2 of the 6 trials of the default query path over gRPC at 4,000 queries/s in the throwaway build, and 10 of the 18 trials at 5,000, which had a shorter warm-up and simulated readers that closed idle streams, refused
+a quarter of their queries or more. Most of them sent more messages for each answered query, up to twice as many. Plain Netty frames collapsed too. We have not found the cause.
+Our guess is feedback: a stall of 100 ms makes roots replace mergers and subscribe to readers directly, which adds load.
+
 ## 8 and 64 readers
 
 Shared VMs with one core for each reader, 250,000 documents a partition, TLS, default settings and an untuned seed (4127);

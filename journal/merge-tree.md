@@ -125,6 +125,11 @@ The second build differs mainly in the probe's margins and in admission shares, 
 The small cluster ends in refusals, while the large one refused nothing and ends at the latency gate. Second keyword rounds were 0.05% and
 0.07% of 387,000 queries at `acabba7`. A run before `d31fb4d` is void, because probed searches had no keyword hits.
 
+At 600 queries/s on the 64 readers, with clients on three of the four brokers, the fourth was paused for 8 s and then destroyed, and then one
+reader was destroyed. No request was refused in the three trials with a fault (p99 149, 129 and 140 ms). Before them, the warm-up had 211
+refusals, and one trial a p99 of 170 ms. `verify` ran throughout and found no violation in 17,136 writes and 6,314 reads. Afterwards the lowest
+class's recall was 1.000 at 10 and 0.996 at 100.
+
 ## Open: two partitions are slower than in 0.3.0
 
 Each 8-core VM ran both releases (`b515556` and `9c0bebc`) with 1M documents, and a second VM loaded them in turn. Each figure is the highest rate

@@ -23,14 +23,13 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Keeps a number of hybrid cursors open. Each reads its pages over a minute, and every fourth then compares them with one page of the
+ * Keeps a number of hybrid cursors open. Each reads its pages over a minute, and then compares them with one page of the
  * same total length at the same snapshot.
  */
 final class CursorPool {
     static final Duration CURSOR_DURATION = Duration.ofMinutes(1);
 
     private static final int PAGE_COUNT = 3;
-    private static final int COMPARISON_INTERVAL = 4;
     private static final int PAGE_SIZE = 10;
     private static final Duration PAGE_INTERVAL = CURSOR_DURATION.dividedBy(PAGE_COUNT - 1);
 
@@ -54,7 +53,7 @@ final class CursorPool {
 
     /** Returns the requests a second that keep {@code cursorCount} cursors open. */
     static double computeRequestRate(int cursorCount) {
-        return (PAGE_COUNT + 1.0 / COMPARISON_INTERVAL) * cursorCount / CURSOR_DURATION.toSeconds();
+        return (PAGE_COUNT + 1.0) * cursorCount / CURSOR_DURATION.toSeconds();
     }
 
     /** Opens cursors at a constant rate for {@code duration}, and returns when the last one has ended. */
@@ -65,14 +64,13 @@ final class CursorPool {
             for (int index = 0; index * intervalNanos < duration.toNanos(); index++) {
                 long dueNanos = startNanos + index * intervalNanos;
                 Workload.QueryLine query = queries.get(index % queries.size());
-                boolean isCompared = index % COMPARISON_INTERVAL == 0;
                 Replayer.waitUntil(dueNanos);
-                cursors.submitTask(() -> runCursor(query, dueNanos, isCompared));
+                cursors.submitTask(() -> runCursor(query, dueNanos));
             }
         }
     }
 
-    private void runCursor(Workload.QueryLine query, long startNanos, boolean isCompared) {
+    private void runCursor(Workload.QueryLine query, long startNanos) {
         SearchRequest request = query.toRequest().withLimit(PAGE_SIZE);
         QueryLabels labels = QueryLabels.of(query.collection(), request, 0);
         List<SearchResponse> pages = new ArrayList<>();
@@ -85,7 +83,7 @@ final class CursorPool {
                         request.withCursor(pages.getLast().nextCursor()),
                         startNanos + pages.size() * PAGE_INTERVAL.toNanos()));
             }
-            if (!isConsistent(pages) || (isCompared && !matchesOnePage(labels, request, pages))) {
+            if (!isConsistent(pages) || !matchesOnePage(labels, request, pages)) {
                 shiftedCount.increment();
                 failureExamples.putIfAbsent(
                         "shifted",

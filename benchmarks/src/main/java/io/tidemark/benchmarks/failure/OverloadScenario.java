@@ -23,12 +23,12 @@ final class OverloadScenario extends Scenario {
 
     private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(60);
 
-    @Option(names = "--documents", paramLabel = "N", defaultValue = "250000", description = "Documents to load.")
+    @Option(names = "--documents", paramLabel = "N", defaultValue = "1000000", description = "Documents to load.")
     private int documentCount;
 
     @Override
     Setup createSetup() {
-        return new Setup(List.of(), new WorkloadGenerator(seed, documentCount, 1, 250_000, 2), 250_000);
+        return new Setup(List.of(), new WorkloadGenerator(seed, documentCount, 1, 500_000, 2), 250_000);
     }
 
     @Override
@@ -36,7 +36,9 @@ final class OverloadScenario extends Scenario {
         double goodput = findGoodput(testbed, verdict, 400);
         // Otherwise the replayer grows its heap at the onset, and its page faults take cores from the cluster.
         System.gc();
-        Traffic traffic = new Traffic(testbed, verdict, OVERLOAD_FACTOR * goodput, OVERLOAD_DURATION);
+        // Most requests are refused by design, so recall can only be measured by probes that retry.
+        Traffic traffic =
+                new Traffic(testbed, verdict, OVERLOAD_FACTOR * goodput, OVERLOAD_DURATION, testbed.retryingEngine);
         OverloadOutcomes outcomes = new OverloadOutcomes();
         traffic.startReplay(0, List.of(outcomes));
         traffic.runPhase("overload", Set.of(Gate.STALENESS), () -> Testbed.waitFor(OVERLOAD_DURATION));

@@ -19,8 +19,8 @@ import picocli.CommandLine.Command;
 /** Pages through old snapshots while merges replace their files, and readers and brokers restart. */
 @Command(name = "pinned-cursors", description = "10,000 cursors must survive merges and restarts.")
 final class PinnedCursorsScenario extends Scenario {
-    /** Above twice the size up to which the vector lane is exact. */
-    private static final int DOCUMENT_COUNT = 120_000;
+    /** Four times the size up to which the vector lane is exact. */
+    private static final int DOCUMENT_COUNT = 200_000;
 
     private static final int CURSOR_COUNT = 10_000;
     /** A query with few matches ends after its first page. */
@@ -51,16 +51,16 @@ final class PinnedCursorsScenario extends Scenario {
         return new Setup(
                 List.of(
                         "--partitions=" + PARTITION_COUNT,
-                        "--set=flush_interval=1500ms",
+                        "--set=flush_interval=1s",
                         "--set=snapshot_retention=" + RETENTION.toSeconds() + "s"),
-                new WorkloadGenerator(seed, DOCUMENT_COUNT, 1, 250_000, 2),
+                new WorkloadGenerator(seed, DOCUMENT_COUNT, 1, 500_000, 2),
                 DOCUMENT_COUNT / PARTITION_COUNT);
     }
 
     @Override
     void runScenario(Testbed testbed, Verdict verdict) throws IOException {
         double cursorRate = CursorPool.computeRequestRate(CURSOR_COUNT + SPARE_CURSOR_COUNT);
-        double rate = Math.max(LOAD_SHARE * findGoodput(testbed, verdict, 700), cursorRate + MIN_WORKLOAD_QUERY_RATE);
+        double rate = Math.max(LOAD_SHARE * findGoodput(testbed, verdict, 600), cursorRate + MIN_WORKLOAD_QUERY_RATE);
         // A killed broker leaves writes of unknown outcome. The log may not reach back to the start of the goodput
         // search.
         testbed.mirror.applyRecordedWrites();

@@ -46,9 +46,16 @@ abstract class Scenario implements Callable<Integer> {
     private Path scratchDirectory;
 
     @Option(
+            names = "--cluster-cores",
+            paramLabel = "N",
+            defaultValue = "16",
+            description = "The cluster gets this many of the available CPUs, and the replayer the others.")
+    private int clusterCoreCount;
+
+    @Option(
             names = "--cluster-cpus",
             paramLabel = "LIST",
-            description = "Confines the cluster to these CPUs, in taskset's syntax.")
+            description = "Confines the cluster to these CPUs, in taskset's syntax, and overrides --cluster-cores.")
     private @Nullable String clusterCpus;
 
     @Option(
@@ -71,11 +78,13 @@ abstract class Scenario implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        String cpus = clusterCpus == null ? CpuAssignment.reserveClusterCpus(clusterCoreCount) : clusterCpus;
         Setup setup = createSetup();
         Path output = Files.createDirectories(outputDirectory.resolve(spec.name()));
         Path scratch = Files.createTempDirectory(scratchDirectory, "tidemark-failure-");
         Verdict verdict = new Verdict(spec.name(), spec.commandLine().getOut());
-        List<String> commandPrefix = clusterCpus == null ? List.of() : List.of("taskset", "-c", clusterCpus);
+        verdict.putFigure("cluster_cpus", cpus);
+        List<String> commandPrefix = List.of("taskset", "-c", cpus);
         try {
             Workload workload = new Workload(scratch.resolve("workload"));
             setup.generator().writeWorkload(workload);

@@ -22,7 +22,7 @@ import picocli.CommandLine.Command;
 final class SlowPartitionScenario extends Scenario {
     private static final int PARTITION_COUNT = 200;
     private static final int DOCUMENT_COUNT = 300_000;
-    private static final int TENANT_COUNT = 400;
+    private static final int TENANT_COUNT = 1000;
     /** The largest tenant then spans all partitions, and most tenants span one. */
     private static final int DOCUMENTS_PER_PARTITION = 200;
     /** With four keyword readers, two can hold every replica of a partition while the others keep serving. */
@@ -41,8 +41,8 @@ final class SlowPartitionScenario extends Scenario {
     @Override
     Setup createSetup() {
         return new Setup(
-                List.of("--partitions=" + PARTITION_COUNT, "--log-nodes=6", "--set=snapshot_retention=60s"),
-                new WorkloadGenerator(seed, DOCUMENT_COUNT, TENANT_COUNT, 150_000, 2),
+                List.of("--partitions=" + PARTITION_COUNT, "--log-nodes=6"),
+                new WorkloadGenerator(seed, DOCUMENT_COUNT, TENANT_COUNT, 500_000, 2),
                 DOCUMENTS_PER_PARTITION);
     }
 

@@ -35,7 +35,7 @@ final class Testbed implements AutoCloseable {
 
     private static final int LOAD_PARALLELISM = 8;
     private static final int TRIALS_PER_RATE = 2;
-    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(90);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(60);
     private static final Duration SETTLE_DURATION = Duration.ofSeconds(3);
     private static final Duration TRIAL_DURATION = Duration.ofSeconds(15);
 

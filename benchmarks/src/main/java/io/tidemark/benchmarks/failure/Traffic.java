@@ -13,6 +13,7 @@ import io.tidemark.benchmarks.replay.BoundedExecutor;
 import io.tidemark.benchmarks.replay.QueryLabels;
 import io.tidemark.benchmarks.replay.ReplayListener;
 import io.tidemark.benchmarks.replay.Replayer;
+import io.tidemark.benchmarks.replay.SearchEngine;
 import io.tidemark.benchmarks.replay.Timing;
 import io.tidemark.client.ClusterStatus;
 import io.tidemark.client.SearchRequest;
@@ -39,6 +40,7 @@ import java.util.stream.Stream;
  */
 final class Traffic implements ReplayListener {
     private static final int SAMPLES_PER_CLASS = 40;
+    private static final double MAX_STALENESS_MS = 2000;
     private static final Duration MAX_DURATION = Duration.ofDays(1);
     private static final Duration SETTLE_DURATION = Duration.ofSeconds(5);
 
@@ -63,6 +65,9 @@ final class Traffic implements ReplayListener {
     private final double queryRate;
     private final long startNanos = System.nanoTime();
     private final StalenessTracker stalenessTracker = new StalenessTracker();
+    /** Includes the excluded queries, and those that end between phases. */
+    private final LatencyDistribution overallStaleness = new LatencyDistribution();
+
     private final AnswerSampler sampler;
     private final TimeSeries series;
     private final List<Phase> phases = new ArrayList<>();
@@ -77,10 +82,16 @@ final class Traffic implements ReplayListener {
 
     /** @param expectedDuration the time over which the checked answers are spread */
     Traffic(Testbed testbed, Verdict verdict, double queryRate, Duration expectedDuration) throws IOException {
+        this(testbed, verdict, queryRate, expectedDuration, testbed.engine);
+    }
+
+    /** @param probeEngine sends the recall probes, which are not part of the load */
+    Traffic(Testbed testbed, Verdict verdict, double queryRate, Duration expectedDuration, SearchEngine probeEngine)
+            throws IOException {
         this.testbed = testbed;
         this.verdict = verdict;
         this.queryRate = queryRate;
-        sampler = new AnswerSampler(testbed.retryingEngine, startNanos, expectedDuration, SAMPLES_PER_CLASS);
+        sampler = new AnswerSampler(probeEngine, startNanos, expectedDuration, SAMPLES_PER_CLASS);
         series = new TimeSeries(Files.newBufferedWriter(testbed.outputDirectory.resolve("series.csv")));
         verdict.putFigure("rate", queryRate);
     }
@@ -96,7 +107,7 @@ final class Traffic implements ReplayListener {
         Testbed.waitFor(SETTLE_DURATION);
     }
 
-    /** Leaves the matching queries out of the latency and staleness figures. Their answers are still checked. */
+    /** Leaves the matching queries out of the phases' figures. Their answers and the 2 s staleness gate are still checked. */
     void excludeQueries(Predicate<QueryLabels> condition) {
         isExcluded = condition;
     }
@@ -164,6 +175,9 @@ final class Traffic implements ReplayListener {
         Stream.of(Gate.CORRECTNESS, Gate.VECTOR_RECALL)
                 .forEach(gate -> verdict.checkGate(gate.toString(), !failedGates.contains(gate)));
         verdict.putFigure("answers", answers);
+        double maxStalenessMs = overallStaleness.summarizeLatencies().maxMs();
+        verdict.putFigure("max_staleness_ms", maxStalenessMs);
+        verdict.checkGate("staleness", maxStalenessMs <= MAX_STALENESS_MS);
         return reports;
     }
 
@@ -221,9 +235,12 @@ final class Traffic implements ReplayListener {
         if (!isExcluded.test(labels)) {
             recorder.onPageAnswered(labels, request, response, timing);
             series.onPageAnswered(labels, request, response, timing);
-            if (request.cursor() == null && !isDependent.test(labels)) {
-                independentStaleness.recordNanos(
-                        stalenessTracker.computeStalenessNanos(response.snapshotTs(), timing.sentNanos()));
+        }
+        if (request.cursor() == null && request.snapshotTs() == null) {
+            long stalenessNanos = stalenessTracker.computeStalenessNanos(response.snapshotTs(), timing.sentNanos());
+            overallStaleness.recordNanos(stalenessNanos);
+            if (!isExcluded.test(labels) && !isDependent.test(labels)) {
+                independentStaleness.recordNanos(stalenessNanos);
             }
         }
     }

@@ -1,15 +1,15 @@
 package io.tidemark.cli.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.cli.Main;
-import io.tidemark.cli.node.HeapTrimmer;
+import io.tidemark.cli.node.JvmOptions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +21,11 @@ record NodePlan(
         Path dataDirectory,
         List<String> command,
         @Nullable URI url) {
-    private static final int CORES_PER_EVENT_LOOP = 16;
     private static final String HOST = "127.0.0.1";
 
     static List<NodePlan> planNodes(LocalCluster.Options options) throws IOException {
-        ShardCountCheck.checkShardCount(options, computeHeapMebibytes(Role.LOG));
+        ShardCountCheck.checkShardCount(
+                options, JvmOptions.forThisMachine(Set.of(Role.LOG), true).computeMaxHeapMebibytes());
         ClusterLayout layout = new ClusterLayout(options.dataDirectory(), options.partitionCount());
         List<NodePlan> plans = new ArrayList<>();
         for (int index = 0; index < options.logNodeCount(); index++) {
@@ -60,25 +60,8 @@ record NodePlan(
 
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("-Xmx" + computeHeapMebibytes(mainRole) + "m");
-        int processorCount = computeProcessorCount(mainRole);
-        command.add("-XX:ActiveProcessorCount=" + processorCount);
-        command.add("-Dio.grpc.netty.shaded.io.netty.eventLoopThreads="
-                + Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_EVENT_LOOP));
-        if (!needsOptimizingCompiler(mainRole)) {
-            command.add("-XX:TieredStopAtLevel=1");
-        } else {
-            // The default lets one restarted reader's JIT take three of eight cores from the nodes that carry its load.
-            command.add("-XX:CICompilerCount=" + Math.max(2, processorCount / 2));
-        }
         List<String> inheritedOptions = ManagementFactory.getRuntimeMXBean().getInputArguments();
-        // A heap size from the user may be too small for these.
-        if (inheritedOptions.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-            command.add("-Xms" + HeapTrimmer.MAX_UNTRIMMED_BYTES);
-            if (needsLargeRegions(mainRole)) {
-                command.addAll(List.of("-XX:G1HeapRegionSize=8m", "-XX:MaxTenuringThreshold=2"));
-            }
-        }
+        command.addAll(JvmOptions.forThisMachine(Set.of(roles), true).listOptions(inheritedOptions));
         command.addAll(inheritedOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName(), "node"));
         command.add("--name=" + name);
@@ -105,48 +88,5 @@ record NodePlan(
 
     private static String formatName(Role role, int index) {
         return role.getWireName() + "-" + index;
-    }
-
-    /**
-     * In small regions, a reader's 2 MiB buffers are humongous and start a marking cycle every few seconds. A small heap
-     * cannot afford large regions: it runs out of memory on the largest writes.
-     */
-    private static boolean needsLargeRegions(Role role) {
-        return (role == Role.KEYWORD_READER || role == Role.VECTOR_READER) && computeHeapMebibytes(role) >= 1024;
-    }
-
-    /**
-     * Readers need C2 for the Vector API. A log node runs much code rarely, so C2 takes minutes to pay off; and on a
-     * small machine, compiling in every JVM leaves no CPU for requests.
-     */
-    private static boolean needsOptimizingCompiler(Role role) {
-        return switch (role) {
-            case KEYWORD_READER, VECTOR_READER -> true;
-            case BROKER, INDEXER -> Runtime.getRuntime().availableProcessors() >= 4;
-            case CONTROLLER, LOG -> false;
-        };
-    }
-
-    /**
-     * Thread pools that were each sized for the whole machine would spend their time on wake-ups, and the vector lane
-     * would form smaller batches.
-     */
-    private static int computeProcessorCount(Role role) {
-        int divisor = switch (role) {
-            case CONTROLLER, LOG, BROKER -> 8;
-            case INDEXER -> 4;
-            case KEYWORD_READER, VECTOR_READER -> 2;
-        };
-        // With one thread, a cold broker collapses under load.
-        return Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), divisor));
-    }
-
-    /** The nodes share one machine, and the page cache needs the rest of its memory for segments. */
-    private static long computeHeapMebibytes(Role role) {
-        long memoryMebibytes =
-                ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize() >> 20;
-        return role == Role.INDEXER
-                ? Math.clamp(memoryMebibytes / 8, 768, 8192)
-                : Math.clamp(memoryMebibytes / 20, 448, 2048);
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
 import java.time.Duration;
 import java.util.stream.Stream;
 
@@ -36,7 +37,9 @@ public final class HeapTrimmer {
         while (true) {
             long startPauseMs = sumPauseMs();
             Uninterruptibles.sleepUninterruptibly(INTERVAL);
-            if (shouldCollect(Runtime.getRuntime().totalMemory(), sumPauseMs() - startPauseMs)) {
+            MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+            if (heap.getCommitted() > heap.getInit()
+                    && shouldCollect(heap.getCommitted(), sumPauseMs() - startPauseMs)) {
                 System.gc();
             }
         }

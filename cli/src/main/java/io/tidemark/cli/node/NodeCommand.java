@@ -98,7 +98,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--shared-cores",
-            description = "Other nodes run on this node's cores, so its JIT compiler yields to them after a restart.")
+            description = "Other nodes run on this machine, so this one takes a share of its cores and memory.")
     private boolean sharesCores;
 
     @Mixin

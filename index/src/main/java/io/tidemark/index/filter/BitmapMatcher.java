@@ -14,7 +14,13 @@ final class BitmapMatcher extends RowMatcher {
         this.matchCount = matchCount;
     }
 
-    int getMatchCount() {
+    @Override
+    int getMinRowCount() {
+        return matchCount;
+    }
+
+    @Override
+    int getMaxRowCount() {
         return matchCount;
     }
 
@@ -42,8 +48,8 @@ final class BitmapMatcher extends RowMatcher {
     }
 
     @Override
-    void addMatches(FixedBitSet destination) {
-        destination.or(bits);
+    void addMatches(int startRow, FixedBitSet destination) {
+        FixedBitSet.orRange(bits, startRow - range.startRow(), destination, 0, destination.length());
     }
 
     @Override

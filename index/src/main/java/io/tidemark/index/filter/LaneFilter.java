@@ -58,6 +58,7 @@ public final class LaneFilter {
             matches.getMatcher().listMatches((values, count) -> {
                 order.convertToPositions(values, count);
                 builder.addPositions(values, count);
+                return true;
             });
             positions = builder.build();
             FilterCache.putMatches(cacheKey, positions);

@@ -16,6 +16,16 @@ final class PredicateMatcher extends RowMatcher {
     }
 
     @Override
+    int getMinRowCount() {
+        return 0;
+    }
+
+    @Override
+    int getMaxRowCount() {
+        return range.getRowCount();
+    }
+
+    @Override
     double estimateShare() {
         return 1;
     }
@@ -37,10 +47,10 @@ final class PredicateMatcher extends RowMatcher {
     }
 
     @Override
-    void addMatches(FixedBitSet bits) {
-        for (int row = range.startRow(); row < range.endRow(); row++) {
-            if (predicate.test(row)) {
-                bits.set(row - range.startRow());
+    void addMatches(int startRow, FixedBitSet bits) {
+        for (int bit = 0; bit < bits.length(); bit++) {
+            if (predicate.test(startRow + bit)) {
+                bits.set(bit);
             }
         }
     }

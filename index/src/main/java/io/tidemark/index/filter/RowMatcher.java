@@ -6,7 +6,7 @@ import org.apache.lucene.util.FixedBitSet;
 
 /**
  * A {@link Condition} bound to a range of one source. It can test candidates, list its matches or fill a bitmap, and estimates
- * what each would cost, in nanoseconds. Only the ratios of the costs matter, and no answer depends on them. Immutable.
+ * what each would cost, in nanoseconds. Only the ratios of the costs matter, and no answer depends on them. Not thread-safe.
  */
 abstract class RowMatcher {
     /** A cache miss that overlaps with others. */
@@ -18,11 +18,24 @@ abstract class RowMatcher {
     /** Allocating, combining or skipping one word of a bitmap. */
     static final double WORD_COST = 0.7;
 
+    /** A binary search. */
+    static final double SEARCH_COST = 50;
+
+    // Matches are listed from bitmaps of growing windows, so that a consumer that stops early pays for few rows.
+    private static final int MIN_WINDOW_ROW_COUNT = 1 << 14;
+    private static final int MAX_WINDOW_ROW_COUNT = 1 << 20;
+
     final RowRange range;
 
     RowMatcher(RowRange range) {
         this.range = range;
     }
+
+    /** Returns a lower bound of the number of matches. */
+    abstract int getMinRowCount();
+
+    /** Returns an upper bound of the number of matches. */
+    abstract int getMaxRowCount();
 
     /** Estimates the fraction of the range that matches. */
     abstract double estimateShare();
@@ -33,27 +46,39 @@ abstract class RowMatcher {
     /** Returns the cost of one candidate in {@link #testRows}. */
     abstract double estimateTestCost();
 
-    /** Sets the bit of each match. Bit 0 is the range's start row. */
-    abstract void addMatches(FixedBitSet bits);
+    /** Sets the bit of each match in a window of the range. Bit 0 is {@code startRow}. */
+    abstract void addMatches(int startRow, FixedBitSet bits);
 
-    /** Returns the cost of {@link #addMatches}. */
+    /** Returns the cost of {@link #addMatches} on the whole range. */
     abstract double estimateBitmapCost();
 
-    /** Returns the read-only matches. */
+    /** Returns the read-only matches in the whole range. */
     FixedBitSet toBits() {
         FixedBitSet bits = new FixedBitSet(range.getRowCount());
-        addMatches(bits);
+        addMatches(range.startRow(), bits);
         return bits;
     }
 
-    /** Passes each match to {@code consumer} at least once, in any order. */
-    void listMatches(RowConsumer consumer) {
+    /** Passes each match to {@code consumer} at least once, in any order. Returns false if the consumer stopped. */
+    boolean listMatches(RowConsumer consumer) {
         RowBatch batch = new RowBatch(consumer);
-        long[] words = toBits().getBits();
-        for (int index = 0; index < words.length; index++) {
-            batch.addWord(range.startRow() + Long.SIZE * index, words[index]);
+        for (int row = range.startRow(); row < range.endRow() && batch.flush(); ) {
+            int windowRowCount = Math.clamp(row - range.startRow(), MIN_WINDOW_ROW_COUNT, MAX_WINDOW_ROW_COUNT);
+            FixedBitSet bits = new FixedBitSet(Math.min(windowRowCount, range.endRow() - row));
+            addMatches(row, bits);
+            batch.addBits(bits, 0, bits.length(), row);
+            row += bits.length();
         }
-        batch.flush();
+        return batch.flush();
+    }
+
+    /** Removes those of {@code rows[0, count)} that do not match, and returns the new count. */
+    final int retainRows(int[] rows, int count) {
+        int end = 0;
+        for (int start = 0; start < count; start += Long.SIZE) {
+            end = compactValues(rows, start, testRows(rows, start, -1L >>> -Math.min(Long.SIZE, count - start)), end);
+        }
+        return end;
     }
 
     /** Returns the cost of {@link #listMatches}. */

@@ -3,6 +3,7 @@ package io.tidemark.index.filter;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.Rows.RowFilter;
 import io.tidemark.index.spi.Rows.RowRange;
+import java.util.Objects;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +51,17 @@ public final class RowMatches implements RowFilter {
      */
     @Override
     public int estimateRowCount() {
-        if (matcher instanceof BitmapMatcher bitmap) {
-            return bitmap.getMatchCount();
-        }
-        return Math.min(getRange().getRowCount(), Math.max(1, (int) Math.round(matcher.estimateRowCount())));
+        return Math.min(getMaxRowCount(), Math.max(1, (int) Math.round(matcher.estimateRowCount())));
+    }
+
+    /** Returns a lower bound of the number of matches. */
+    public int getMinRowCount() {
+        return matcher.getMinRowCount();
+    }
+
+    /** Returns an upper bound of the number of matches. */
+    public int getMaxRowCount() {
+        return matcher.getMaxRowCount();
     }
 
     /** Several times slower for each row than {@link #testRows}, whose cache misses overlap. */
@@ -80,21 +88,26 @@ public final class RowMatches implements RowFilter {
 
     /** Returns the matches in ascending order. With a selective filter, the time follows their number. */
     public int[] listRows() {
-        int startRow = getRange().startRow();
-        PositionSetBuilder builder = new PositionSetBuilder(getRange().getRowCount(), estimateRowCount());
-        matcher.listMatches((rows, count) -> {
-            addOffset(rows, count, -startRow);
-            builder.addPositions(rows, count);
-        });
-        int[] rows = builder.build().toArray();
-        addOffset(rows, rows.length, startRow);
-        return rows;
+        DistinctRows distinctRows = new DistinctRows(getRange(), estimateRowCount(), Integer.MAX_VALUE);
+        matcher.listMatches(distinctRows::addRows);
+        return Objects.requireNonNull(distinctRows.toArray());
     }
 
-    private static void addOffset(int[] values, int count, int offset) {
-        for (int i = 0; i < count; i++) {
-            values[i] += offset;
-        }
+    /**
+     * Returns the matches that are visible at {@code snapshotTs} in ascending order, or null if there are more than {@code limit}.
+     * It then stops early.
+     */
+    public int @Nullable [] listVisibleRows(Rows source, long snapshotTs, int limit) {
+        DistinctRows distinctRows = new DistinctRows(getRange(), estimateRowCount(), limit);
+        boolean isComplete = matcher.listMatches((rows, count) -> {
+            int end = 0;
+            for (int start = 0; start < count; start += Long.SIZE) {
+                long visible = source.findVisibleRows(rows, start, Math.min(Long.SIZE, count - start), snapshotTs);
+                end = RowMatcher.compactValues(rows, start, visible, end);
+            }
+            return distinctRows.addRows(rows, end);
+        });
+        return isComplete ? distinctRows.toArray() : null;
     }
 
     /**
@@ -103,6 +116,12 @@ public final class RowMatches implements RowFilter {
      */
     @Override
     public FixedBitSet getBits() {
+        computeBitmap();
+        return matcher.toBits();
+    }
+
+    /** Makes all counts exact. */
+    void computeBitmap() {
         if (!(matcher instanceof BitmapMatcher)) {
             PositionSet matches = FilterCache.findMatches(cacheKey);
             if (matches == null) {
@@ -114,7 +133,6 @@ public final class RowMatches implements RowFilter {
             }
             matcher = new BitmapMatcher(getRange().startRow(), matches.toBits(), matches.getMemberCount());
         }
-        return matcher.toBits();
     }
 
     /** Returns these matches by position in {@code order}. The source must be a segment. */

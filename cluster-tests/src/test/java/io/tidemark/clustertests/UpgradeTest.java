@@ -54,8 +54,14 @@ class UpgradeTest {
             for (String reader : List.of("keyword-reader-0", "vector-reader-0")) {
                 assertThat(directory.resolve("logs").resolve(reader + ".log"))
                         .content()
-                        .doesNotContain("Replaying the whole delta", "downloading it again");
+                        .contains("Replaying the whole delta")
+                        .doesNotContain("downloading it again");
             }
+            // Indexing is still paused.
+            assertThat(directory.resolve("logs/indexer-0.log"))
+                    .content()
+                    .contains("Migrating segment")
+                    .doesNotContain("MIGRATION of partition");
 
             long mergeCount = getStatus().get("merge_count").asLong();
             assertThat(sendRequest("POST", "/v1/admin/indexing", "{\"paused\": false}")

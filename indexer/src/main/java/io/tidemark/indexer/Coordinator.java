@@ -13,6 +13,7 @@ import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.node.NodeConfig;
@@ -152,6 +153,7 @@ final class Coordinator {
         }
         if (committer.getAttemptId() != EditCommitter.NO_ATTEMPT) {
             startRepairs(System.nanoTime());
+            assigned.stream().forEach(this::startMigrations);
         }
         if (isActive) {
             long nowNanos = System.nanoTime();
@@ -247,6 +249,21 @@ final class Coordinator {
         }
     }
 
+    /** Migrations run while indexing is paused and are not paced, because no reader loads the partition before they end. */
+    private void startMigrations(int partition) {
+        for (MergePolicy.Merge legacy : states.get(partition).selectMigrations(view.getManifest(partition))) {
+            // The estimate is the size of the input, which is larger than the output, so one migration may always try.
+            if (canStart(partition, Task.Kind.MIGRATION, System.nanoTime())
+                    && (diskBudget.tryReserveSpace(partition, legacy, builder.getRetention())
+                            || !runningTaskKinds.contains(Task.Kind.MIGRATION))) {
+                String name = createSegmentName(partition);
+                Task task = addTask(new Task(
+                        Task.Kind.MIGRATION, name, createEdit(partition, legacy.inputs()), legacy.inputs(), () -> {}));
+                runEditingTask(task, () -> builder.migrateSegment(name, partition, legacy));
+            }
+        }
+    }
+
     private long getMaxBufferBytes() {
         long limitBytes = Math.min(maxBufferBytes, flushableBytes);
         return drainPacer.isDraining() ? Math.min(limitBytes, MAX_DRAIN_BUFFER_BYTES) : limitBytes;
@@ -283,6 +300,9 @@ final class Coordinator {
             return;
         }
         boolean isConditional = slice.hasConditionalMutations(builder.getRetention());
+        if (isConditional && LegacySegments.hasLegacySegment(manifest)) {
+            return;
+        }
         if (isConditional && hasDamagedOrdinarySegment(manifest)) {
             blockedPartitions.set(slice.partition());
             return;

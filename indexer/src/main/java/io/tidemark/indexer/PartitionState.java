@@ -1,9 +1,13 @@
 package io.tidemark.indexer;
 
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentFiles;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -80,9 +84,32 @@ final class PartitionState {
                 .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs == 0));
     }
 
+    /** Returns a merge with one input for each legacy segment that can be migrated now. */
+    List<MergePolicy.Merge> selectMigrations(PartitionManifest manifest) {
+        if (!LegacySegments.hasLegacySegment(manifest) || isRepairing()) {
+            return List.of();
+        }
+        List<SegmentInfo> unreadable = DamagedSegment.listSegments(manifest).stream()
+                .filter(damaged -> SegmentFiles.listRequiredFiles(damaged.info(), SegmentCache.TEXT_COMPONENTS).stream()
+                        .anyMatch(file -> damaged.isFileDamaged(file.getExtension())))
+                .map(DamagedSegment::info)
+                .toList();
+        List<SegmentInfo> ordinary = MergePolicy.listOrdinarySegments(manifest.getSegmentsList());
+        return manifest.getSegmentsList().stream()
+                .filter(segment ->
+                        LegacySegments.isLegacy(segment) && !isTaskInput(segment) && !unreadable.contains(segment))
+                .map(segment -> new MergePolicy.Merge(List.of(segment), ordinary.indexOf(segment) == 0))
+                .toList();
+    }
+
     boolean isUnavailable(SegmentInfo segment) {
         return isRepairing()
+                || LegacySegments.isLegacy(segment)
                 || damage.stream().map(SegmentDamage::getSegmentName).anyMatch(segment.getName()::equals)
-                || tasks.stream().anyMatch(task -> task.getInputNames().contains(segment.getName()));
+                || isTaskInput(segment);
+    }
+
+    private boolean isTaskInput(SegmentInfo segment) {
+        return tasks.stream().anyMatch(task -> task.getInputNames().contains(segment.getName()));
     }
 }

@@ -1,21 +1,39 @@
 package io.tidemark.indexer;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.SegmentDecoder;
+import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.integrity.VerifiedStore;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes and uploads segments, and keeps them in a local cache for later merges. Thread-safe; every method blocks. */
 final class SegmentBuilder {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentBuilder.class);
+
     /** A flush reads only a few rows of its older segments, so it leaves their larger files to the scrub. */
     private static final long MAX_VERIFIED_FLUSH_INPUT_BYTES = 8 << 20;
 
@@ -70,6 +88,73 @@ final class SegmentBuilder {
                 () -> createWriter(partition).mergeSegments(name, merge, retention));
         cache.verifyCopies(SegmentObject.listObjects(partition, merge.inputs()));
         return uploadSegments(partition, outputs);
+    }
+
+    /**
+     * Indexes the only input of {@code original} again, from its rows file and the files of {@code components}. The input
+     * may be a legacy segment.
+     *
+     * @param components {@link SegmentCache#TEXT_COMPONENTS}, or none if the text file is lost
+     */
+    List<SegmentInfo> rebuildSegment(
+            String name, int partition, MergePolicy.Merge original, List<IndexComponent<?>> components)
+            throws IOException {
+        return uploadSegments(partition, rebuildLocally(name, partition, original, components));
+    }
+
+    /** Returns the added segments of the edit that replaces a legacy segment. */
+    ManifestEdit migrateSegment(String name, int partition, MergePolicy.Merge legacy) throws IOException {
+        SegmentInfo input = legacy.inputs().getFirst();
+        LOG.info("Migrating segment {} with {} rows to the current format", input.getName(), input.getRowCount());
+        return ManifestEdit.newBuilder()
+                .addAllAddedSegments(rebuildSegment(name, partition, legacy, SegmentCache.TEXT_COMPONENTS))
+                .build();
+    }
+
+    /** As {@link #rebuildSegment}, without the upload. */
+    List<SegmentInfo> rebuildLocally(
+            String name, int partition, MergePolicy.Merge original, List<IndexComponent<?>> components)
+            throws IOException {
+        SegmentInfo input = Iterables.getOnlyElement(original.inputs());
+        Path directory = cache.getDirectory(partition);
+        Retention retention = getRetention();
+        return cache.readSegments(partition, original.inputs(), components, () -> {
+            try (Arena arena = Arena.ofConfined();
+                    Segment segment =
+                            LegacySegments.isLegacy(input) ? null : Segment.openSegment(directory, input, components)) {
+                Iterator<Mutation> mutations = segment == null
+                        ? LegacySegments.decodeMutations(directory, input, components, arena)
+                        : SegmentDecoder.decodeMutations(segment);
+                List<SegmentInfo> outputs =
+                        createWriter(partition).rebuildSegment(name, original, applySettings(mutations), retention);
+                // A bit that flipped meanwhile would be in the output, under a valid checksum.
+                SegmentFiles.verifyFiles(directory, input, components);
+                return outputs;
+            }
+        });
+    }
+
+    /** Adds the settings of each mutation's collection, and removes the mutations of dropped collections. */
+    private Iterator<Mutation> applySettings(Iterator<Mutation> mutations) {
+        Map<Long, Collection> collectionsById = Maps.uniqueIndex(view.listCollections(""), Collection::getId);
+        Iterator<Mutation> retained = Iterators.filter(
+                mutations,
+                mutation -> collectionsById.containsKey(mutation.collectionId())
+                        || !view.isCollectionDropped(mutation.collectionId()));
+        return Iterators.transform(retained, mutation -> {
+            Collection collection = collectionsById.get(mutation.collectionId());
+            if (collection == null) {
+                throw new IllegalStateException(
+                        "Collection " + mutation.collectionId() + " is neither in the catalog nor dropped");
+            }
+            return new Mutation(
+                    mutation.commitTs(),
+                    mutation.collectionId(),
+                    mutation.operation().toBuilder()
+                            .setAnalyzer(collection.getAnalyzer())
+                            .setVectorDimensionCount(collection.getVectorDimensionCount())
+                            .build());
+        });
     }
 
     /** Deletes uploaded segments that no edit will name. */

@@ -26,6 +26,9 @@ final class SegmentCache {
     static final List<IndexComponent<?>> COMPONENTS =
             List.of(KeywordComponent.INSTANCE, VectorComponent.INSTANCE, StoredTextComponent.INSTANCE);
 
+    /** With the rows file, these have everything from which the other files are derived. */
+    static final List<IndexComponent<?>> TEXT_COMPONENTS = List.of(StoredTextComponent.INSTANCE);
+
     private final Path directory;
     private final VerifiedStore store;
     private final Map<Integer, OpenSegments> openSegments = new ConcurrentHashMap<>();

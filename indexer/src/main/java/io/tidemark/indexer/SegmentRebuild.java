@@ -3,18 +3,14 @@ package io.tidemark.indexer;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Segment;
-import io.tidemark.index.segment.SegmentDecoder;
 import io.tidemark.index.segment.SegmentWriter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -43,8 +39,21 @@ final class SegmentRebuild implements AutoCloseable {
         this.maxPartBytes = maxPartBytes;
     }
 
-    void addSegment(SegmentInfo segment) {
-        parts.add(segment);
+    /** @param segment may be a legacy segment, if the store was restored from a copy that precedes the migration */
+    void addSegment(SegmentInfo segment) throws IOException {
+        if (LegacySegments.isLegacy(segment)) {
+            parts.addAll(builder.rebuildLocally(
+                    createPartName(),
+                    partition,
+                    new MergePolicy.Merge(List.of(segment), false),
+                    SegmentCache.TEXT_COMPONENTS));
+        } else {
+            parts.add(segment);
+        }
+    }
+
+    private String createPartName() {
+        return name + "-part-" + parts.size();
     }
 
     void addLogRange(LogClient log, long afterTs, long throughTs) throws IOException {
@@ -61,37 +70,6 @@ final class SegmentRebuild implements AutoCloseable {
                                         ? openSources().reversed()
                                         : List.of()))
                 .readRange(log);
-    }
-
-    /** Indexes the keys of {@code collectionsById} in {@code segment} again. The parts share its range, but no key. */
-    void addDecodedSegment(Segment segment, Map<Long, Collection> collectionsById) throws IOException {
-        List<Mutation> mutations = new ArrayList<>();
-        long sizeBytes = 0;
-        for (Iterator<List<Mutation>> keys = SegmentDecoder.decodeKeys(segment); keys.hasNext(); ) {
-            for (Mutation mutation : keys.next()) {
-                Collection collection = collectionsById.get(mutation.collectionId());
-                if (collection != null) {
-                    mutations.add(applySettings(mutation, collection));
-                    sizeBytes += LogBuffer.measureBytes(mutation);
-                }
-            }
-            if (sizeBytes >= maxPartBytes || !keys.hasNext()) {
-                mutations.sort(Comparator.comparingLong(Mutation::commitTs));
-                writePart(mutations, segment.getAfterTs(), segment.getThroughTs(), List.of());
-                mutations.clear();
-                sizeBytes = 0;
-            }
-        }
-    }
-
-    private static Mutation applySettings(Mutation mutation, Collection collection) {
-        return new Mutation(
-                mutation.commitTs(),
-                mutation.collectionId(),
-                mutation.operation().toBuilder()
-                        .setAnalyzer(collection.getAnalyzer())
-                        .setVectorDimensionCount(collection.getVectorDimensionCount())
-                        .build());
     }
 
     /** Returns true if the result depends on the documents before the range. */
@@ -125,7 +103,7 @@ final class SegmentRebuild implements AutoCloseable {
         SegmentWriter writer = new SegmentWriter(
                 builder.getCache().getDirectory(partition), SegmentCache.COMPONENTS, Integer.MAX_VALUE);
         parts.addAll(writer.flushMutations(
-                name + "-part-" + parts.size(), mutations, afterTs, throughTs, builder.getRetention(), newestFirst));
+                createPartName(), mutations, afterTs, throughTs, builder.getRetention(), newestFirst));
     }
 
     @Override

@@ -9,11 +9,10 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.Segment;
-import io.tidemark.index.segment.SegmentFiles;
-import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.DamagedObjectException;
@@ -158,6 +157,9 @@ final class SegmentRepair {
         if (!canDecode() || hasText()) {
             return canDecode();
         }
+        if (LegacySegments.isLegacy(info)) {
+            return false;
+        }
         try (Segment segment = getCache().openSegment(target.partition(), info, List.of())) {
             return collectionsById.keySet().stream()
                     .allMatch(id -> segment.getRows().getRange(id).getRowCount() == 0);
@@ -165,13 +167,15 @@ final class SegmentRepair {
     }
 
     private Replacement rebuildFromIntactFiles() throws IOException {
-        List<IndexComponent<?>> components = hasText() ? List.of(StoredTextComponent.INSTANCE) : List.of();
-        return rebuildRange("its intact files", List.of(info), 0, rebuild -> {
-            try (Segment segment = getCache().openSegment(target.partition(), info, components)) {
-                rebuild.addDecodedSegment(segment, collectionsById);
-            }
-            SegmentFiles.verifyFiles(getCache().getDirectory(target.partition()), info, components);
-        });
+        List<SegmentInfo> removed = List.of(info);
+        List<SegmentInfo> added = context.builder()
+                .rebuildSegment(
+                        outputName,
+                        target.partition(),
+                        new MergePolicy.Merge(
+                                removed, listOlderSegments(removed).isEmpty()),
+                        hasText() ? SegmentCache.TEXT_COMPONENTS : List.of());
+        return new Replacement("its intact files", removed, added, 0, false);
     }
 
     private Replacement applyLoss() throws IOException {

@@ -4,14 +4,15 @@ import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.SegmentInfo;
 import java.util.List;
 
-/** One flush, merge or repair, from its start until the outcome of its edit is known. Confined to the coordinator thread. */
+/** One flush, merge, repair or migration, from its start until the outcome of its edit is known. Confined to the coordinator thread. */
 final class Task {
     /** Each kind has its own threads, so that a long merge delays neither flushes nor small merges. */
     enum Kind {
         FLUSH(2, 2),
         SMALL_MERGE(1, 4),
         LARGE_MERGE(1, 2),
-        REPAIR(2, 4);
+        REPAIR(2, 4),
+        MIGRATION(1, 1);
 
         private final int minThreadCount;
         private final int processorDivisor;

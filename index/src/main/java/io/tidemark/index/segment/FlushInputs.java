@@ -6,6 +6,8 @@ import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -52,10 +54,41 @@ final class FlushInputs implements AutoCloseable {
             return;
         }
         if (isHeadFull) {
-            heads.add(new HeadSource(name, mutation.commitTs() - 1, components));
-            newestFirst.addFirst(heads.getLast());
+            addHead(mutation.commitTs() - 1);
         }
         heads.getLast().appendMutation(resolved);
+    }
+
+    /**
+     * Appends upserts and deletes that have all taken effect. Only those of one key must be in commit order: each batch
+     * is sorted and starts a head, so the ranges of the sources overlap.
+     */
+    void appendDecodedMutations(Iterator<Mutation> mutations) throws IOException {
+        while (mutations.hasNext()) {
+            List<Mutation> batch = new ArrayList<>();
+            long sizeBytes = 0;
+            while (mutations.hasNext()
+                    && batch.size() < HEAD_OPERATION_LIMIT
+                    && sizeBytes < HeadSource.MAX_SIZE_BYTES) {
+                batch.add(mutations.next());
+                sizeBytes += batch.getLast().getSizeBytes();
+            }
+            batch.sort(Comparator.comparingLong(Mutation::commitTs));
+            for (int index = 0; index < batch.size(); index++) {
+                Mutation mutation = batch.get(index);
+                if (index == 0 || heads.getLast().isFull(HEAD_OPERATION_LIMIT)) {
+                    spillLargeHeads();
+                    addHead(mutation.commitTs() - 1);
+                }
+                heads.getLast()
+                        .appendMutation(new ResolvedMutation(ResolvedMutation.createKey(mutation), mutation, null));
+            }
+        }
+    }
+
+    private void addHead(long afterTs) {
+        heads.add(new HeadSource(name, afterTs, components));
+        newestFirst.addFirst(heads.getLast());
     }
 
     /** Returns the sources, oldest first. */

@@ -16,7 +16,7 @@ public final class HeadSource extends RowSource {
     /** Ordinary text stays far below this, but text whose tokens are all new takes over ten times its size. */
     public static final long MAX_HEAP_BYTES = 24 << 20;
 
-    private static final int MAX_SIZE_BYTES = 4 << 20;
+    static final int MAX_SIZE_BYTES = 4 << 20;
     private static final Operation DELETE =
             Operation.newBuilder().setIsDelete(true).build();
 

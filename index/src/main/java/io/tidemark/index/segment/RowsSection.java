@@ -29,10 +29,7 @@ enum RowsSection {
     ATTRIBUTE_OFFSETS,
     ATTRIBUTE_INDEX;
 
-    static final int FORMAT_VERSION = 4;
-
-    /** Version 3 is version 4 without short attribute blocks. */
-    static final int MIN_FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 5;
 
     static final int COUNT = values().length;
 

@@ -66,13 +66,8 @@ public final class Segment extends RowSource implements AutoCloseable {
             if (info.getRowCount() > 0) {
                 for (IndexComponent<?> component : components) {
                     extension = component.getFileExtension();
-                    MemorySegment body = SegmentFiles.mapBody(
-                            directory,
-                            info,
-                            extension,
-                            component.getMinFormatVersion(),
-                            component.getFormatVersion(),
-                            arena);
+                    MemorySegment body =
+                            SegmentFiles.mapBody(directory, info, extension, component.getFormatVersion(), arena);
 
                     segment.indexes.put(component, component.openSegment(segment.rows, body));
                 }

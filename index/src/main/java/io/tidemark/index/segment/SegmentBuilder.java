@@ -55,7 +55,7 @@ final class SegmentBuilder implements AutoCloseable {
                 .setGcHorizonTs(gcHorizonTs)
                 .setRowCount(rowsWriter.getRowCount())
                 .setKeyCount(rowsWriter.getKeyCount())
-                .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION));
+                .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION));
         rowsOutput.close();
         NativeLongList collectionIds = rowsWriter.getCollectionIds();
         if (collectionIds.size() <= MAX_LISTED_COLLECTION_COUNT) {
@@ -87,7 +87,7 @@ final class SegmentBuilder implements AutoCloseable {
         String extension = component.getFileExtension();
         try (IndexOutput output = SegmentFiles.createFile(directory, name, extension, component.getFormatVersion())) {
             component.writeSegment(rows, componentInputs, output);
-            return SegmentFiles.finishFile(output, extension);
+            return SegmentFiles.finishFile(output, extension, component.getFormatVersion());
         }
     }
 

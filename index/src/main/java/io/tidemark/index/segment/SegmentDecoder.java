@@ -2,13 +2,8 @@ package io.tidemark.index.segment;
 
 import com.google.common.collect.Iterators;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.api.proto.Operation;
 import io.tidemark.index.stored.StoredText;
 import java.util.Iterator;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a segment back into mutations, from which its damaged files can be written again. */
@@ -16,49 +11,38 @@ public final class SegmentDecoder {
     private SegmentDecoder() {}
 
     /**
-     * Returns, for each key in ascending order, mutations in commit order that give the same snapshots as the segment.
-     * Their operations lack the collection's settings.
+     * Returns the {@linkplain KeyHistory#iterateMutations mutations} of each key, by key ascending.
      *
-     * @param segment not a history segment. If it was opened without stored text, each upsert becomes a delete without a
-     *     client version, so that no older version reappears and the client can send the document again.
+     * @param segment if it was opened without stored text, its rows are {@linkplain KeyHistory#addLostRow lost}
      */
-    public static Iterator<List<Mutation>> decodeKeys(Segment segment) {
+    public static Iterator<Mutation> decodeMutations(Segment segment) {
         RowTable rows = segment.getRowTable();
-        return Iterators.transform(rows.iterateKeys(), entry -> decodeKey(entry, rows, segment.findStoredText()));
+        return Iterators.concat(
+                Iterators.transform(rows.iterateKeys(), entry -> decodeKey(entry, rows, segment.findStoredText())));
     }
 
-    private static List<Mutation> decodeKey(KeyEntry entry, RowTable rows, @Nullable StoredText text) {
-        // An operation that has left no row, such as an upsert below the GC horizon, is equivalent to a delete.
-        NavigableMap<Long, Operation.Builder> operationsByTs = new TreeMap<>();
-        LongFunction<Operation.Builder> operationAt = ts -> operationsByTs.computeIfAbsent(
-                ts, _ -> Operation.newBuilder().setId(entry.getKey().getId()).setIsDelete(true));
+    private static Iterator<Mutation> decodeKey(KeyEntry entry, RowTable rows, @Nullable StoredText text) {
+        KeyHistory history =
+                new KeyHistory(entry.getKey().collectionId, entry.getKey().getId());
         if (entry.getOperationCount() > 0) {
-            var _ = operationAt.apply(entry.getOperationTs(0));
+            history.addOperation(entry.getOperationTs(0));
         }
         for (int index = 0; index < entry.getVersionCount(); index++) {
-            operationAt.apply(entry.getVersionTs(index)).setVersion(entry.getVersion(index));
+            history.addClientVersion(entry.getVersionTs(index), entry.getVersion(index));
         }
         for (int index = 0; index < entry.getRowCount(); index++) {
             int row = entry.getRow(index);
-            Operation.Builder operation = operationAt.apply(rows.getCommitTs(row));
-            if (text != null) {
-                operation
-                        .setIsDelete(false)
-                        .setText(text.getText(row))
-                        .setVector(text.getVector(row))
-                        .setAttributes(rows.getAttributes(row));
-            }
-            if (rows.getEndTs(row) != RowTable.NOT_ENDED) {
-                var _ = operationAt.apply(rows.getEndTs(row));
-            } else if (text == null) {
-                operationsByTs.values().forEach(Operation.Builder::clearVersion);
+            if (text == null) {
+                history.addLostRow(rows.getCommitTs(row), rows.getEndTs(row));
+            } else {
+                history.addRow(
+                        rows.getCommitTs(row),
+                        rows.getEndTs(row),
+                        upsert -> upsert.setText(text.getText(row))
+                                .setVector(text.getVector(row))
+                                .setAttributes(rows.getAttributes(row)));
             }
         }
-        return operationsByTs.entrySet().stream()
-                .map(operation -> new Mutation(
-                        operation.getKey(),
-                        entry.getKey().collectionId,
-                        operation.getValue().build()))
-                .toList();
+        return history.iterateMutations();
     }
 }

@@ -136,7 +136,7 @@ public final class SegmentFiles {
     }
 
     /** Writes the footer that Lucene's {@code CodecUtil} defines. */
-    static SegmentFile finishFile(IndexOutput output, String extension) throws IOException {
+    static SegmentFile finishFile(IndexOutput output, String extension, int formatVersion) throws IOException {
         CodecUtil.writeBEInt(output, CodecUtil.FOOTER_MAGIC);
         CodecUtil.writeBEInt(output, CRC32_ALGORITHM_ID);
         long checksum = output.getChecksum();
@@ -145,12 +145,13 @@ public final class SegmentFiles {
                 .setExtension(extension)
                 .setSizeBytes(output.getFilePointer())
                 .setChecksum(checksum)
+                .setFormatVersion(formatVersion)
                 .build();
     }
 
     /** Maps the body of a file that {@link #verifyFiles} has accepted, and refuses another format version. */
-    static MemorySegment mapBody(
-            Path directory, SegmentInfo segment, String extension, int minVersion, int expectedVersion, Arena arena)
+    public static MemorySegment mapBody(
+            Path directory, SegmentInfo segment, String extension, int expectedVersion, Arena arena)
             throws IOException {
         SegmentFile file = segment.getFilesList().stream()
                 .filter(candidate -> candidate.getExtension().equals(extension))
@@ -165,7 +166,7 @@ public final class SegmentFiles {
             throw new CorruptSegmentException(path, "it does not start with the header of " + getCodecName(extension));
         }
         int formatVersion = ByteBuffer.wrap(header).getInt(prefix.length);
-        if (formatVersion < minVersion || formatVersion > expectedVersion) {
+        if (formatVersion != expectedVersion) {
             throw new IOException(path + " has format version " + formatVersion + ", but this release reads version "
                     + expectedVersion);
         }
@@ -180,8 +181,7 @@ public final class SegmentFiles {
     }
 
     static MemorySegment mapRowsBody(Path directory, SegmentInfo segment, Arena arena) throws IOException {
-        return mapBody(
-                directory, segment, ROWS_EXTENSION, RowsSection.MIN_FORMAT_VERSION, RowsSection.FORMAT_VERSION, arena);
+        return mapBody(directory, segment, ROWS_EXTENSION, RowsSection.FORMAT_VERSION, arena);
     }
 
     private static String getCodecName(String extension) {

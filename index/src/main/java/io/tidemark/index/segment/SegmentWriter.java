@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.spi.IndexComponent;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -28,7 +30,7 @@ public final class SegmentWriter {
     /** A spill writes its rows twice, so a flush may take a good part of the heap first. */
     private static final int FLUSH_HEAP_DIVISOR = 12;
 
-    /** A reader writes several runs from mutations at a time. */
+    /** A reader writes several runs from mutations at a time, and an indexer rebuilds several segments. */
     private static final long MAX_RUN_HEAP_BYTES = 96 << 20;
 
     private static final int ALL_OPERATIONS = Integer.MAX_VALUE;
@@ -109,6 +111,27 @@ public final class SegmentWriter {
     }
 
     /**
+     * Indexes the content of {@code original} again, and writes at most one segment, of the same kind and range.
+     *
+     * @param original a merge with one input, whose files are not read
+     * @param mutations the input's {@linkplain KeyHistory decoded} mutations, with their collections' settings
+     */
+    public List<SegmentInfo> rebuildSegment(
+            String name, MergePolicy.Merge original, Iterator<Mutation> mutations, Retention retention)
+            throws IOException {
+        SegmentInfo info = Iterables.getOnlyElement(original.inputs());
+        boolean isHistory = info.getExpiresTs() != 0;
+        int operationsPerKey = isHistory || original.includesOldest() ? 0 : 1;
+        long maxHeapBytes = Math.min(maxFlushHeapBytes, MAX_RUN_HEAP_BYTES);
+        try (FlushInputs inputs = new FlushInputs(directory, name, components, retention, maxHeapBytes, List.of())) {
+            inputs.appendDecodedMutations(mutations);
+            Job job = new Job(
+                    name, inputs.listSources(), info.getAfterTs(), info.getThroughTs(), operationsPerKey, retention);
+            return job.inputs().isEmpty() ? List.of() : inputs.verifyRuns(writeSegments(job, isHistory));
+        }
+    }
+
+    /**
      * Writes a reader's run from adjacent heads and runs, or from history runs, without their rows through {@code
      * flushedTs}. A run keeps every operation timestamp, because a later {@code flushed_ts} can fall inside its range.
      */
@@ -143,8 +166,11 @@ public final class SegmentWriter {
     }
 
     private List<SegmentInfo> writeSegments(Job job) throws IOException {
+        return writeSegments(job, job.inputs().getFirst().isHistory() || hasSignificantHistory(job));
+    }
+
+    private List<SegmentInfo> writeSegments(Job job, boolean hasHistory) throws IOException {
         Files.createDirectories(directory);
-        boolean hasHistory = job.inputs().getFirst().isHistory() || hasSignificantHistory(job);
         try (SegmentBuilder ordinary = new SegmentBuilder(directory, job.name(), job.inputs(), components);
                 SegmentBuilder history = hasHistory
                         ? new SegmentBuilder(directory, job.name() + "-history", job.inputs(), components)

@@ -15,7 +15,7 @@ import org.apache.lucene.store.IndexOutput;
 public interface IndexComponent<I> {
     String getFileExtension();
 
-    /** The caller stores this in the file's header and refuses a later version. */
+    /** The caller stores this in the file's header and refuses any other version. */
     int getFormatVersion();
 
     /** Returns the oldest version that {@link #openSegment} reads. */

@@ -6,6 +6,7 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.CorruptSegmentException;
@@ -55,6 +56,7 @@ final class Replica {
     private volatile boolean isInstalling;
     private volatile boolean isRetired;
     private volatile boolean lacksDiskSpace;
+    private boolean isMigrationLogged;
     private volatile long nextInstallNanos = System.nanoTime();
     private volatile long nextSubscribeNanos = System.nanoTime();
 
@@ -157,6 +159,14 @@ final class Replica {
             return;
         }
         PartitionManifest manifest = view.getManifest(partition);
+        if (LegacySegments.hasLegacySegment(manifest)) {
+            // The cached legacy files stay until then, because they can repair the object store.
+            if (!isMigrationLogged) {
+                LOG.info("Partition {} loads once an indexer has migrated its segments of release 0.3.0", partition);
+                isMigrationLogged = true;
+            }
+            return;
+        }
         boolean advancesIndex = manifest.getFlushedTs() > index.getFlushedTs()
                 && (index.countDeltaOperations() > 0
                         || manifest.getFlushedTs() > index.getAppliedTs()

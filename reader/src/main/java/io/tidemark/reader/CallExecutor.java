@@ -53,7 +53,7 @@ public final class CallExecutor {
         this.isCollectionDropped = isCollectionDropped;
     }
 
-    public void executeCalls(List<Call> calls) {
+    public void executeCalls(Iterable<Call> calls) {
         try (SnapshotScope scope = new SnapshotScope(indexFinder, isCollectionDropped)) {
             List<VectorCall> vectorCalls = new ArrayList<>();
             for (Call call : calls) {

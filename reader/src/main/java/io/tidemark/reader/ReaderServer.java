@@ -59,7 +59,6 @@ public final class ReaderServer implements AutoCloseable {
         workers = new WorkerPool(
                 Runtime.getRuntime().availableProcessors(),
                 lane.maxBatchSize(),
-                replicas::isLagging,
                 new CallExecutor(
                                 lane,
                                 replicas::findIndex,

@@ -52,7 +52,6 @@ final class LoopbackReader implements AutoCloseable {
         workers = new WorkerPool(
                 threadCount,
                 lane.maxBatchSize(),
-                () -> false,
                 new CallExecutor(lane, _ -> index, _ -> false, (_, _) -> {})::executeCalls);
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))
                 .addService(new ReaderRpcService(workers::submitCalls, ReaderProgress::getDefaultInstance))

@@ -58,7 +58,10 @@ public final class BrokerMetrics implements AutoCloseable {
                 .description("Reads that hold an admission permit")
                 .register(registry);
         Gauge.builder("tidemark.reads.limit", admission::getLimit)
-                .description("The adaptive limit on concurrent reads")
+                .description("The lowest adaptive limit on the concurrent reads of a collection")
+                .register(registry);
+        Gauge.builder("tidemark.reads.waiting", admission::getWaitingCount)
+                .description("Reads that wait for an admission permit")
                 .register(registry);
         for (Lane lane : ReaderPool.LANES) {
             String laneName = PartitionReplicas.getLaneName(lane);

@@ -18,17 +18,37 @@ final class PendingQuery {
     private final BatchScope scope;
     private final ReaderRequest request;
     private final CompletableFuture<List<ReaderResponse>> parts;
+    private final long startNanos = System.nanoTime();
+    private volatile long arrivalNanos;
 
     PendingQuery(SnapshotRead read, BatchScope scope, ReaderRequest request) {
         this.read = read;
         this.scope = scope;
         this.request = request;
-        parts = read.submitQuery(scope, request);
+        parts = submitQuery(request);
+    }
+
+    private CompletableFuture<List<ReaderResponse>> submitQuery(ReaderRequest sent) {
+        CompletableFuture<List<ReaderResponse>> future = new CompletableFuture<>();
+        read.submitQuery(scope, sent, results -> {
+            arrivalNanos = System.nanoTime();
+            future.complete(results);
+        });
+        return future;
     }
 
     /** Blocks for the merged result of all partitions, at most until the read's deadline, and throws its failure. */
     ReaderResponse awaitResult() {
+        if (!parts.isDone()) {
+            parts.join();
+            read.getDelays().addSchedulingDelay(System.nanoTime() - arrivalNanos);
+        }
         ReaderResponse result = ResultMerger.mergeResults(parts.join());
+        read.getDelays().recordResponse(result);
+        if (hasFailed(result, ErrorCode.OVERLOADED) || hasFailed(result, ErrorCode.DEADLINE_EXCEEDED)) {
+            // A query that never left a reader's queue reports no delay.
+            read.getDelays().recordCollectionDelay(arrivalNanos - startNanos);
+        }
         if (hasFailed(result, ErrorCode.PAYLOAD_TOO_LARGE)) {
             result = awaitLargeResult();
         }
@@ -45,7 +65,7 @@ final class PendingQuery {
         ReaderRequest unlimited = request.toBuilder().clearMaxResponseBytes().build();
         while (true) {
             ReaderResponse result =
-                    ResultMerger.mergeResults(read.submitQuery(scope, unlimited).join());
+                    ResultMerger.mergeResults(submitQuery(unlimited).join());
             // One large response congests a reader's stream, so the next one waits for its turn.
             if (!hasFailed(result, ErrorCode.OVERLOADED)
                     || read.getDeadline().getRemainingNanos() <= CONGESTION_BACKOFF_NANOS) {

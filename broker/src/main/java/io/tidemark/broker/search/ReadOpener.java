@@ -13,7 +13,6 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.broker.snapshot.SnapshotSelector;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.route.OutageDiagnosis;
-import io.tidemark.query.route.PartitionReplicas;
 import io.tidemark.query.tree.QueryTree;
 import java.util.BitSet;
 import java.util.List;
@@ -94,11 +93,7 @@ public final class ReadOpener {
 
     private Permit acquirePermit(long collectionId, BitSet partitions, Deadline deadline) {
         try {
-            boolean isResumed = System.nanoTime() - deadline.arrivalNanos() > PartitionReplicas.MIN_OUTAGE_NANOS
-                    && !outages.listOutages(partitions, deadline).isEmpty();
-            return isResumed
-                    ? admission.acquirePermitAfterOutage(collectionId, deadline)
-                    : admission.acquirePermit(collectionId, deadline);
+            return admission.acquirePermit(collectionId, deadline);
         } catch (TidemarkException e) {
             throw outages.addOutages(e, partitions, deadline);
         }

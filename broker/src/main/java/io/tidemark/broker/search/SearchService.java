@@ -62,7 +62,7 @@ public final class SearchService {
             Reservation memory,
             StageTimer timer) {
         timer.finishStage("snapshot");
-        SearchRequest request = unboundRequest.bindCollection(read.getCollection());
+        SearchRequest request = read.bindRequest(unboundRequest);
         ResponseOptions options = request.response();
         PageRanking ranking = PageRanking.rankPage(read, request, position);
         timer.finishStage("rank");

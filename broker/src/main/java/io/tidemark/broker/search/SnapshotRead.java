@@ -1,5 +1,7 @@
 package io.tidemark.broker.search;
 
+import io.tidemark.broker.admission.LongQueryExecutor;
+import io.tidemark.broker.admission.ReadDelays;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Partitioning;
@@ -18,7 +20,7 @@ import io.tidemark.query.tree.RootQuery;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.concurrent.Semaphore;
 
 /** An admitted read of one collection at one snapshot. Closing it releases its permits. Confined to one thread. */
@@ -103,15 +105,22 @@ final class SnapshotRead implements AutoCloseable {
         return new PendingQuery(this, createScope(lane, queriedPartitions), ResponseSizeLimit.applyLimit(request));
     }
 
-    CompletableFuture<List<ReaderResponse>> submitQuery(BatchScope scope, ReaderRequest request) {
-        CompletableFuture<List<ReaderResponse>> parts = new CompletableFuture<>();
-        context.tree.submitQuery(new RootQuery(scope, request, deadline, parts::complete, permit::releaseEarly));
-        return parts;
+    void submitQuery(BatchScope scope, ReaderRequest request, Consumer<List<ReaderResponse>> resultListener) {
+        context.tree.submitQuery(new RootQuery(scope, request, deadline, resultListener));
+    }
+
+    ReadDelays getDelays() {
+        return permit.getDelays();
+    }
+
+    SearchRequest bindRequest(SearchRequest request) {
+        return request.query().size() < LongQueryExecutor.MIN_QUERY_BYTES
+                ? request.bindCollection(collection)
+                : LongQueryExecutor.runTask(collection.getId(), deadline, getDelays(), () -> request.bindCollection(collection));
     }
 
     /** Blocks until the queries so far may have responses of any size. */
     void allowLargeResponses() {
-        permit.releaseEarly();
         sizeLimit.removeLimit(deadline);
     }
 

@@ -59,10 +59,9 @@ public final class WriteService {
 
     /** Returns the {@code commit_ts}. Any refusal but {@code commit_unknown} means that the write never commits. */
     public long commitWrite(String name, WriteRequest request, Deadline deadline) {
-        admission.admitWrite();
         while (true) {
             Collection collection = bindCollection(name, request, deadline);
-            try {
+            try (var _ = admission.admitWrite(collection.getId())) {
                 return appendRecord(createRecord(collection, request, deadline), deadline);
             } catch (TidemarkException e) {
                 // A record that is sequenced after the drop is void. The name may by now belong to a new collection.

@@ -30,6 +30,8 @@ public final class ResultMerger {
                 return part;
             }
             addFieldTypes(part, merged);
+            merged.setQueueDelayMs(Math.max(merged.getQueueDelayMs(), part.getQueueDelayMs()));
+            merged.setSharedQueueDelayMs(Math.max(merged.getSharedQueueDelayMs(), part.getSharedQueueDelayMs()));
         }
         ReaderResponse first = parts.getFirst();
         if (first.hasStatistics()) {

@@ -115,11 +115,6 @@ public final class QueryTree implements AutoCloseable {
         public void completeQuery(int queryIndex, List<ReaderResponse> parts) {
             queries.get(queryIndex).resultListener().accept(parts);
         }
-
-        @Override
-        public void reportStall(int queryIndex) {
-            queries.get(queryIndex).stallListener().run();
-        }
     }
 
     /** Tells the other brokers whether to use this one as a merger. It answers their batches either way. */

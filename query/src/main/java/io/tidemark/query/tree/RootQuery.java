@@ -11,11 +11,9 @@ import java.util.function.Consumer;
  * One query of a read.
  *
  * @param resultListener called once, by the deadline, with the parts for {@link ResultMerger}; it must not block
- * @param stallListener called, maybe repeatedly, while one of the partitions has no replica to wait for
  */
 public record RootQuery(
         BatchScope scope,
         ReaderRequest request,
         Deadline deadline,
-        Consumer<List<ReaderResponse>> resultListener,
-        Runnable stallListener) {}
+        Consumer<List<ReaderResponse>> resultListener) {}

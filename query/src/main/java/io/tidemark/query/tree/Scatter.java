@@ -44,9 +44,6 @@ final class Scatter {
 
         /** Called after an event has completed queries. */
         default void flushResults() {}
-
-        /** Called, maybe repeatedly, while a partition of the query has no replica to wait for. */
-        default void reportStall(int queryIndex) {}
     }
 
     private final QueryBatch batch;
@@ -253,7 +250,7 @@ final class Scatter {
         List<Route> routes = router.chooseHedgeRoutes(
                 scope, attempt.route.target(), waitNanos, timeoutNanos, excludeTargets(overlapping));
         if (routes.isEmpty()) {
-            reportStall(scope, queries, nowNanos);
+            diagnosis.detectOutages(scope, nowNanos);
         } else {
             attempt.isHedged = true;
             repeatQueries(queries, routes);
@@ -325,16 +322,10 @@ final class Scatter {
             }
         }
         if (routes.isEmpty()) {
-            reportStall(scope, queries, nowNanos);
+            diagnosis.detectOutages(scope, nowNanos);
         } else {
             router.recordFailover(scope.lane());
             repeatQueries(queries, routes);
-        }
-    }
-
-    private void reportStall(BatchScope scope, BitSet queries, long nowNanos) {
-        if (diagnosis.detectOutages(scope, nowNanos)) {
-            queries.stream().forEach(listener::reportStall);
         }
     }
 

@@ -178,7 +178,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
                     }
                 },
                 0);
-        tree.submitQuery(new RootQuery(scope, request, deadline, listener, () -> {}));
+        tree.submitQuery(new RootQuery(scope, request, deadline, listener));
     }
 
     private void failRead(String message) {

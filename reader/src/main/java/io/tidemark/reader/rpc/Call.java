@@ -1,5 +1,6 @@
 package io.tidemark.reader.rpc;
 
+import java.util.concurrent.TimeUnit;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderRequest;
@@ -14,6 +15,8 @@ public final class Call {
     private final ReaderRequest request;
     private final Deadline deadline;
     private final ResponseSink sink;
+    private int queueDelayMs;
+    private int sharedQueueDelayMs;
     private boolean isComplete;
 
     public Call(BatchScope scope, ReaderRequest request, Deadline deadline, ResponseSink sink) {
@@ -68,11 +71,17 @@ public final class Call {
         }
     }
 
+    /** Sets the delays that the response reports to the root; see {@code ReaderResponse.queue_delay_ms}. */
+    public void setQueueDelays(long delayNanos, long sharedDelayNanos) {
+        queueDelayMs = (int) TimeUnit.NANOSECONDS.toMillis(delayNanos);
+        sharedQueueDelayMs = (int) TimeUnit.NANOSECONDS.toMillis(sharedDelayNanos);
+    }
+
     /** Buffers the response until the sink's next flush, unless the call already has one. */
     public void complete(ReaderResponse response) {
         if (!isComplete) {
             isComplete = true;
-            sink.addResponse(response);
+            sink.addResponse(queueDelayMs + sharedQueueDelayMs == 0 ? response : response.toBuilder().setQueueDelayMs(queueDelayMs).setSharedQueueDelayMs(sharedQueueDelayMs).build());
         }
     }
 

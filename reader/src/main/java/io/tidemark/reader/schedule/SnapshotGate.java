@@ -11,6 +11,8 @@ import java.util.function.Predicate;
 
 /** Holds calls whose snapshot is not applied yet, without occupying a worker. */
 public final class SnapshotGate {
+    private static final int MAX_CALL_COUNT = 8192;
+
     private final Predicate<BatchScope> isAwaitingSnapshot;
     private final Consumer<List<Call>> callConsumer;
 
@@ -36,13 +38,13 @@ public final class SnapshotGate {
     /** Tests again under the lock, so that a concurrent {@link #releaseCalls} cannot miss the call. */
     private boolean holdCall(Call call) {
         synchronized (this) {
-            if (waitingCalls.size() < CallQueue.MAX_CALL_COUNT) {
+            if (waitingCalls.size() < MAX_CALL_COUNT) {
                 return isAwaitingSnapshot.test(call.getScope()) && waitingCalls.add(call);
             }
         }
         call.fail(
                 ErrorCode.UNAVAILABLE,
-                "Cannot serve snapshot " + call.getScope().snapshotTs() + ": " + CallQueue.MAX_CALL_COUNT
+                "Cannot serve snapshot " + call.getScope().snapshotTs() + ": " + MAX_CALL_COUNT
                         + " calls already wait for the log");
         return true;
     }

@@ -1,8 +1,8 @@
 package io.tidemark.reader.schedule;
 
+import com.google.common.collect.AbstractIterator;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.platform.BackgroundThreads;
-import io.tidemark.query.batch.QueryCost;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,41 +11,32 @@ import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs the batches of a {@link CallQueue}. It has one thread for the searches that bypass the queue, and one so that a
- * lookup never waits for a search. The most recently idle thread wakes first, because its scratch memory is still cached.
- */
+/** Runs the turns of a {@link FairCallQueue}. The most recently idle thread wakes first, because its scratch memory is still cached. */
 public final class WorkerPool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
+    private static final int QUEUE_HEAP_DIVISOR = 4;
 
-    private final Consumer<List<Call>> batchExecutor;
+    private final Consumer<Iterable<Call>> callExecutor;
     private final ReentrantLock lock = new ReentrantLock();
 
     // Guarded by lock.
-    private final CallQueue queue;
+    private final FairCallQueue queue;
     private final Deque<Condition> idleWorkers = new ArrayDeque<>();
     private boolean hasTimedWaiter;
     private boolean isClosed;
 
-    /**
-     * @param isLogLagging while true, searches get a quarter of the threads, which leaves CPU for log application
-     * @param batchExecutor completes every call of a batch
-     */
-    public WorkerPool(
-            int searchThreadCount, int maxBatchSize, BooleanSupplier isLogLagging, Consumer<List<Call>> batchExecutor) {
-        this.batchExecutor = batchExecutor;
-        this.queue = new CallQueue(
-                maxBatchSize,
-                () -> isLogLagging.getAsBoolean() ? Math.ceilDiv(searchThreadCount, 4) : searchThreadCount,
-                System.nanoTime());
+    /** @param callExecutor completes every call. It iterates once, and the iteration takes calls from the queue. */
+    public WorkerPool(int coreCount, int maxBatchSize, Consumer<Iterable<Call>> callExecutor) {
+        this.callExecutor = callExecutor;
+        queue = new FairCallQueue(
+                coreCount, maxBatchSize, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR, System.nanoTime());
         ThreadFactory threads = BackgroundThreads.createSearchFactory("reader-worker-");
-        for (int i = 0; i < searchThreadCount + 2; i++) {
+        for (int i = 0; i < queue.getThreadCount(); i++) {
             threads.newThread(this::runWorker).start();
         }
     }
@@ -65,64 +56,88 @@ public final class WorkerPool implements AutoCloseable {
             lock.unlock();
         }
         for (Call call : refusedCalls) {
-            call.fail(ErrorCode.OVERLOADED, "The reader's queue is too long for timeout_ms; retry at a lower rate");
+            call.fail(ErrorCode.OVERLOADED, "The reader's queue has no memory for this collection; retry at a lower rate");
         }
     }
 
     private void wakeWorker(long nowNanos) {
+        if (idleWorkers.isEmpty()) {
+            return;
+        }
         long delayNanos = queue.getDelayNanos(nowNanos);
-        if (!idleWorkers.isEmpty() && (delayNanos == 0 || (delayNanos != CallQueue.NO_WORK && !hasTimedWaiter))) {
+        if (delayNanos == 0 || (delayNanos != FairCallQueue.NO_WORK && !hasTimedWaiter)) {
             idleWorkers.pop().signal();
         }
     }
 
+    /** Consecutive turns within one quantum share their response messages. */
     private void runWorker() {
         Condition wakeup = lock.newCondition();
+        List<Call> unflushedCalls = new ArrayList<>();
         try {
-            for (CallQueue.Batch batch = awaitBatch(wakeup, null); batch != null; batch = awaitBatch(wakeup, batch)) {
-                executeBatch(batch.calls());
+            Turn turn = awaitTurn(wakeup);
+            while (turn != null) {
+                long flushNanos = turn.startNanos + FairCallQueue.QUANTUM_NANOS;
+                do {
+                    executeTurn(turn);
+                    unflushedCalls.addAll(turn.calls);
+                    turn = switchTurn(turn);
+                } while (turn != null
+                        && !turn.flow.key.isExpensive()
+                        && turn.startNanos + turn.expectedNanos - flushNanos < 0);
+                unflushedCalls.forEach(call -> call.getSink().flushResponses());
+                unflushedCalls.clear();
+                turn = turn == null ? awaitTurn(wakeup) : turn;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
     }
 
-    /** Each expensive call runs by itself after the others, so that it delays none of their responses. */
-    private void executeBatch(List<Call> calls) {
-        List<Call> cheapCalls = new ArrayList<>(calls.size());
-        List<Call> expensiveCalls = new ArrayList<>(0);
-        calls.forEach(call -> (QueryCost.isExpensive(call.getRequest()) ? expensiveCalls : cheapCalls).add(call));
-        executeCalls(cheapCalls);
-        expensiveCalls.forEach(call -> executeCalls(List.of(call)));
-    }
-
-    private void executeCalls(List<Call> calls) {
-        try {
-            batchExecutor.accept(calls);
-        } catch (RuntimeException | Error e) {
-            LOG.error("A batch of {} calls failed", calls.size(), e);
-            calls.forEach(call -> call.fail(ErrorCode.INTERNAL, "The reader failed: " + e));
+    private void executeTurn(Turn turn) {
+        for (Call call : turn.shedCalls) {
+            call.fail(ErrorCode.OVERLOADED, "The reader's queue is too long for timeout_ms; retry at a lower rate");
         }
-        calls.forEach(call -> call.getSink().flushResponses());
+        try {
+            callExecutor.accept(() -> new TurnIterator(turn));
+        } catch (RuntimeException | Error e) {
+            LOG.error("A batch of {} calls failed", turn.calls.size(), e);
+            turn.calls.forEach(call -> call.fail(ErrorCode.INTERNAL, "The reader failed: " + e));
+        }
     }
 
-    private CallQueue.@Nullable Batch awaitBatch(Condition wakeup, CallQueue.@Nullable Batch finishedBatch)
-            throws InterruptedException {
+    private @Nullable Turn switchTurn(Turn finished) {
         lock.lock();
         try {
-            if (finishedBatch != null) {
-                queue.finishBatch(finishedBatch, System.nanoTime());
-            }
+            long nowNanos = System.nanoTime();
+            queue.finishTurn(finished, nowNanos);
+            return isClosed ? null : startTurn(nowNanos);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private @Nullable Turn startTurn(long nowNanos) {
+        Turn turn = queue.startTurn(nowNanos);
+        if (turn != null) {
+            wakeWorker(nowNanos);
+        }
+        return turn;
+    }
+
+    /** Returns null once the pool is closed. */
+    private @Nullable Turn awaitTurn(Condition wakeup) throws InterruptedException {
+        lock.lock();
+        try {
             while (!isClosed) {
                 long nowNanos = System.nanoTime();
-                CallQueue.Batch batch = queue.startBatch(nowNanos);
-                if (batch != null) {
-                    wakeWorker(nowNanos);
-                    return batch;
+                Turn turn = startTurn(nowNanos);
+                if (turn != null) {
+                    return turn;
                 }
                 long delayNanos = queue.getDelayNanos(nowNanos);
                 idleWorkers.push(wakeup);
-                if (delayNanos == CallQueue.NO_WORK || hasTimedWaiter) {
+                if (delayNanos == FairCallQueue.NO_WORK || hasTimedWaiter) {
                     wakeup.await();
                 } else {
                     hasTimedWaiter = true;
@@ -145,6 +160,30 @@ public final class WorkerPool implements AutoCloseable {
             idleWorkers.forEach(Condition::signal);
         } finally {
             lock.unlock();
+        }
+    }
+
+    /** Takes each further call only when the previous one has ended, so that a slow call leaves the rest to other threads. */
+    private final class TurnIterator extends AbstractIterator<Call> {
+        private final Turn turn;
+        private int nextIndex;
+
+        TurnIterator(Turn turn) {
+            this.turn = turn;
+        }
+
+        @Override
+        protected @Nullable Call computeNext() {
+            return nextIndex < turn.calls.size() || extendTurn() ? turn.calls.get(nextIndex++) : endOfData();
+        }
+
+        private boolean extendTurn() {
+            lock.lock();
+            try {
+                return queue.extendTurn(turn, System.nanoTime());
+            } finally {
+                lock.unlock();
+            }
         }
     }
 }

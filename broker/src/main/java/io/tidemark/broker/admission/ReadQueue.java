@@ -1,0 +1,221 @@
+package io.tidemark.broker.admission;
+
+import io.tidemark.broker.admission.ReadTicket.State;
+import io.tidemark.query.QueueDelay;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+
+/**
+ * A broker's queue of reads. A read runs when both its collection's {@link CongestionWindow} and the shared one have room. The first
+ * follows the collection's own delay at the readers, and the second the delay that all collections have. Not thread-safe.
+ *
+ * <p>A burst may wait for half of its timeout. Once a read has waited that long in vain, the queue sheds: it refuses the
+ * reads that it would otherwise defer.
+ */
+final class ReadQueue {
+    static final int MIN_COLLECTION_WINDOW = 8;
+    static final int MIN_SHARED_WINDOW = 32;
+
+    /** A read that is refused after a shorter wait had a short timeout, and proves no overload. */
+    private static final long MIN_OVERLOAD_WAIT_NANOS = 10 * QueueDelay.TARGET_NANOS;
+
+    /** Running and waiting reads. A collection may have as many as remain free. */
+    private static final int MAX_READ_COUNT = 6_144;
+
+    private final Map<Long, CollectionReads> collections = new HashMap<>();
+
+    /** The collections with a waiting read and room in their own window. Slow reads run longer, so the order is fair by cost. */
+    private final NavigableSet<CollectionReads> readyCollections =
+            new TreeSet<>(Comparator.<CollectionReads>comparingInt(reads -> reads.window.readCount)
+                    .thenComparing(reads -> reads.recent.isEmpty())
+                    .thenComparingLong(reads -> reads.sequenceNumber));
+
+    private final CongestionWindow sharedWindow;
+    private final QueueDelay schedulingDelay;
+    private int waitingCount;
+    private long nextSequenceNumber;
+    private volatile long lastSheddingEndNanos;
+
+    /** Exists while the collection has a request here. Change it only while it is not in {@link #readyCollections}. */
+    private static final class CollectionReads {
+        final long id;
+        final CongestionWindow window;
+        final SequencedSet<ReadTicket> recent = new LinkedHashSet<>();
+        final SequencedSet<ReadTicket> deferred = new LinkedHashSet<>();
+        long sequenceNumber;
+
+        CollectionReads(long id, long nowNanos) {
+            this.id = id;
+            window = new CongestionWindow(MIN_COLLECTION_WINDOW, nowNanos);
+        }
+
+        int countWaitingReads() {
+            return recent.size() + deferred.size();
+        }
+    }
+
+    ReadQueue(long nowNanos) {
+        sharedWindow = new CongestionWindow(MIN_SHARED_WINDOW, nowNanos);
+        schedulingDelay = new QueueDelay(nowNanos);
+        lastSheddingEndNanos = nowNanos;
+    }
+
+    int getRunningCount() {
+        return sharedWindow.readCount;
+    }
+
+    int getWaitingCount() {
+        return waitingCount;
+    }
+
+    /** Returns the size of the smallest window. */
+    int findLowestLimit() {
+        return collections.values().stream()
+                .mapToInt(reads -> reads.window.getSize())
+                .reduce(sharedWindow.getSize(), Math::min);
+    }
+
+    /** Returns true if the reads of any collection are shed. Thread-safe. */
+    boolean hasSheddingCollection(long nowNanos) {
+        return nowNanos - lastSheddingEndNanos < 0;
+    }
+
+    /** Starts, queues or refuses the read. */
+    void offerRead(ReadTicket ticket, long nowNanos) {
+        CollectionReads reads =
+                collections.computeIfAbsent(ticket.collectionId, id -> new CollectionReads(id, nowNanos));
+        readyCollections.remove(reads);
+        int freeCount = MAX_READ_COUNT - sharedWindow.readCount - waitingCount;
+        if (reads.window.readCount + reads.countWaitingReads() >= freeCount) {
+            shedRead(reads, ticket, nowNanos);
+        } else if (!reads.window.isFull() && !sharedWindow.isFull()) {
+            startRead(reads, ticket);
+        } else if (isShedding(reads, nowNanos) && reads.recent.size() > reads.window.readCount / 2) {
+            // It would be refused after its wait.
+            shedRead(reads, ticket, nowNanos);
+        } else {
+            reads.recent.add(ticket);
+            waitingCount++;
+        }
+        updateCollection(reads);
+    }
+
+    /** Defers or refuses a read that still waits at its {@link ReadTicket#getReviewNanos}. */
+    void reviewRead(ReadTicket ticket, long nowNanos) {
+        if (!ticket.isWaiting()) {
+            return;
+        }
+        CollectionReads reads = detachCollection(ticket.collectionId);
+        boolean wasRecent = reads.recent.remove(ticket);
+        boolean isShedding = isShedding(reads, nowNanos);
+        if (wasRecent && !isShedding) {
+            ticket.state = State.DEFERRED;
+            reads.deferred.add(ticket);
+        } else {
+            reads.deferred.remove(ticket);
+            waitingCount--;
+            ticket.state = State.REFUSED;
+            if (isShedding || ticket.expiryNanos - ticket.deferralNanos >= MIN_OVERLOAD_WAIT_NANOS) {
+                shedRead(reads, ticket, nowNanos);
+            }
+        }
+        updateCollection(reads);
+    }
+
+    /** Ends a running read, and starts the waiting ones that now fit. */
+    void finishRead(ReadTicket ticket, ReadDelays delays, long nowNanos) {
+        if (ticket.state != State.RUNNING) {
+            return;
+        }
+        ticket.state = State.FINISHED;
+        CollectionReads reads = detachCollection(ticket.collectionId);
+        schedulingDelay.recordWait(delays.getSchedulingNanos(), nowNanos);
+        reads.window.recordDelay(delays.getCollectionNanos());
+        sharedWindow.recordDelay(
+                delays.getSharedNanos() + schedulingDelay.computeSustainedNanos(delays.getSchedulingNanos()));
+        reads.window.readCount--;
+        sharedWindow.readCount--;
+        updateCollection(reads);
+        while (!sharedWindow.isFull() && !readyCollections.isEmpty()) {
+            CollectionReads next = readyCollections.removeFirst();
+            ReadTicket started = (next.recent.isEmpty() ? next.deferred : next.recent).removeFirst();
+            waitingCount--;
+            startRead(next, started);
+            updateCollection(next);
+            started.startListener.run();
+        }
+    }
+
+    /** Returns true if a write to the collection needs {@link #tryStartWrite}. */
+    boolean limitsWrites(long collectionId, long nowNanos) {
+        CollectionReads reads = collections.get(collectionId);
+        return reads != null && reads.window.isShedding(nowNanos);
+    }
+
+    /** Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. */
+    boolean tryStartWrite(long collectionId, long nowNanos) {
+        CongestionWindow window = Objects.requireNonNull(collections.get(collectionId)).window;
+        if (window.writeCount >= Math.max(MIN_SHARED_WINDOW, window.getSize())
+                || sharedWindow.writeCount >= sharedWindow.getSize()) {
+            recordRefusal(window, nowNanos);
+            return false;
+        }
+        window.writeCount++;
+        sharedWindow.writeCount++;
+        return true;
+    }
+
+    void finishWrite(long collectionId) {
+        CollectionReads reads = detachCollection(collectionId);
+        reads.window.writeCount--;
+        sharedWindow.writeCount--;
+        updateCollection(reads);
+    }
+
+    private boolean isShedding(CollectionReads reads, long nowNanos) {
+        return reads.window.isShedding(nowNanos) || sharedWindow.isShedding(nowNanos);
+    }
+
+    private void startRead(CollectionReads reads, ReadTicket ticket) {
+        reads.window.readCount++;
+        sharedWindow.readCount++;
+        ticket.state = State.RUNNING;
+    }
+
+    private void shedRead(CollectionReads reads, ReadTicket ticket, long nowNanos) {
+        ticket.state = State.REFUSED;
+        recordRefusal(reads.window, nowNanos);
+        if (sharedWindow.isFull() && !reads.window.isFull()) {
+            recordRefusal(sharedWindow, nowNanos);
+        }
+    }
+
+    private void recordRefusal(CongestionWindow window, long nowNanos) {
+        window.recordRefusal(nowNanos);
+        lastSheddingEndNanos = window.getSheddingEndNanos();
+    }
+
+    /** The caller passes the result to {@link #updateCollection}. */
+    private CollectionReads detachCollection(long collectionId) {
+        CollectionReads reads = Objects.requireNonNull(collections.get(collectionId));
+        readyCollections.remove(reads);
+        return reads;
+    }
+
+    private void updateCollection(CollectionReads reads) {
+        if (reads.countWaitingReads() == 0) {
+            if (reads.window.readCount + reads.window.writeCount == 0) {
+                collections.remove(reads.id);
+            }
+        } else if (!reads.window.isFull()) {
+            reads.sequenceNumber = ++nextSequenceNumber;
+            readyCollections.add(reads);
+        }
+    }
+}

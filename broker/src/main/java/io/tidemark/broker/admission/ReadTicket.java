@@ -1,0 +1,47 @@
+package io.tidemark.broker.admission;
+
+import io.tidemark.query.Deadline;
+
+/** One read's entry in a {@link ReadQueue}, which alone changes its state. */
+final class ReadTicket {
+    /** The wait under overload is 20 ms with the default timeout. */
+    private static final int OVERLOAD_TIMEOUT_DIVISOR = 50;
+
+    enum State {
+        RECENT,
+        /** Has waited longer than it would under overload, and gets only the capacity that recent reads leave. */
+        DEFERRED,
+        RUNNING,
+        REFUSED,
+        FINISHED
+    }
+
+    final long collectionId;
+    final long deferralNanos;
+
+    /** Leaves the read half of its remaining time to run. */
+    final long expiryNanos;
+
+    /** Called under the queue's lock when a waiting read starts. */
+    final Runnable startListener;
+
+    volatile State state = State.RECENT;
+
+    ReadTicket(long collectionId, Deadline deadline, long nowNanos, Runnable startListener) {
+        this.collectionId = collectionId;
+        this.startListener = startListener;
+        long maxWaitNanos = (deadline.getExpiryNanos() - nowNanos) / 2;
+        deferralNanos = nowNanos + Math.min(maxWaitNanos, deadline.getTimeoutNanos() / OVERLOAD_TIMEOUT_DIVISOR);
+        expiryNanos = nowNanos + maxWaitNanos;
+    }
+
+    boolean isWaiting() {
+        State current = state;
+        return current == State.RECENT || current == State.DEFERRED;
+    }
+
+    /** Returns when a waiting read must be passed to {@link ReadQueue#reviewRead}. */
+    long getReviewNanos() {
+        return state == State.RECENT ? deferralNanos : expiryNanos;
+    }
+}

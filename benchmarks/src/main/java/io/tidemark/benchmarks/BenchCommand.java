@@ -1,6 +1,7 @@
 package io.tidemark.benchmarks;
 
 import io.tidemark.benchmarks.failure.FailureCommand;
+import io.tidemark.benchmarks.fairness.FairnessCommand;
 import io.tidemark.benchmarks.fanout.FanOutCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
 import io.tidemark.benchmarks.ingest.IngestCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Spec;
             RoundsCommand.class,
             FanOutCommand.class,
             FailureCommand.class,
+            FairnessCommand.class,
             FaultsCommand.class,
             IngestCommand.class,
             ScaleCommand.class

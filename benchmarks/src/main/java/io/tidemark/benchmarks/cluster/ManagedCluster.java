@@ -157,6 +157,17 @@ public final class ManagedCluster implements AutoCloseable {
         startNode(name, node.roles(), node.command(), node.dataDirectory());
     }
 
+    /** As {@link #restartNode}, with the node confined to {@code cpus} and its thread pools sized for them. */
+    public void restartNodeOnCpus(String name, String cpus) {
+        killNode(name);
+        ClusterNode node = getNode(name);
+        List<String> command = new ArrayList<>(List.of("taskset", "-c", cpus));
+        command.addAll(node.command());
+        command.removeIf(
+                argument -> argument.startsWith("-XX:ActiveProcessorCount=") || argument.equals("--shared-cores"));
+        startNode(name, node.roles(), command, node.dataDirectory());
+    }
+
     /** Starts another reader, indexer or broker with the options of the first one, and returns its name. */
     public synchronized String addNode(String role) {
         ClusterNode template = getNode(role + "-0");

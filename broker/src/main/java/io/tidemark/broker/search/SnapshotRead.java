@@ -1,7 +1,5 @@
 package io.tidemark.broker.search;
 
-import io.tidemark.broker.admission.LongQueryExecutor;
-import io.tidemark.broker.admission.ReadDelays;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Partitioning;
@@ -12,6 +10,8 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.broker.admission.AdmissionController.Permit;
+import io.tidemark.broker.admission.LongQueryExecutor;
+import io.tidemark.broker.admission.ReadDelays;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.route.OutageDiagnosis;
@@ -20,8 +20,8 @@ import io.tidemark.query.tree.RootQuery;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /** An admitted read of one collection at one snapshot. Closing it releases its permits. Confined to one thread. */
 final class SnapshotRead implements AutoCloseable {
@@ -116,7 +116,8 @@ final class SnapshotRead implements AutoCloseable {
     SearchRequest bindRequest(SearchRequest request) {
         return request.query().size() < LongQueryExecutor.MIN_QUERY_BYTES
                 ? request.bindCollection(collection)
-                : LongQueryExecutor.runTask(collection.getId(), deadline, getDelays(), () -> request.bindCollection(collection));
+                : LongQueryExecutor.runTask(
+                        collection.getId(), deadline, getDelays(), () -> request.bindCollection(collection));
     }
 
     /** Blocks until the queries so far may have responses of any size. */

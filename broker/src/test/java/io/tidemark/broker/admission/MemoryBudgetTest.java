@@ -16,6 +16,19 @@ class MemoryBudgetTest {
     private final MemoryBudget budget = new MemoryBudget(80 << 20, Duration.ofHours(1));
 
     @Test
+    void largeRequestsShareTheMemoryBudgetAndSmallOnesBypassIt() {
+        MemoryBudget small = new MemoryBudget(1 << 20, Duration.ZERO);
+        try (Reservation waiting = small.openReservation()) {
+            try (Reservation oversized = small.openReservation()) {
+                oversized.reserveBytes(1600 << 10);
+                waiting.reserveBytes(1 << 10);
+                assertThatThrownBy(() -> waiting.reserveBytes(512 << 10)).hasMessageContaining("request memory");
+            }
+            waiting.reserveBytes(1 << 10);
+        }
+    }
+
+    @Test
     void responsesThatFillTheCapacityTogetherAllComplete() {
         List<Reservation> responses =
                 Stream.generate(() -> reserveMebibytes(10)).limit(7).toList();

@@ -13,7 +13,4 @@ import java.util.function.Consumer;
  * @param resultListener called once, by the deadline, with the parts for {@link ResultMerger}; it must not block
  */
 public record RootQuery(
-        BatchScope scope,
-        ReaderRequest request,
-        Deadline deadline,
-        Consumer<List<ReaderResponse>> resultListener) {}
+        BatchScope scope, ReaderRequest request, Deadline deadline, Consumer<List<ReaderResponse>> resultListener) {}

@@ -49,6 +49,22 @@ class QueryTreeFaultTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {10, READS_PER_SECOND})
+    void aLongRoundTripToTheReadersFailsNoRead(int readsPerSecond) {
+        SimulatedCluster cluster = new SimulatedCluster(SEED);
+        cluster.network.readerRoundTripNanos = SimulatedClock.toNanos(150);
+        cluster.runLoad(readsPerSecond, 1_500);
+        cluster.drainAndCheckIdle();
+
+        assertThat(cluster.listBrokers()).flatMap(root -> root.failures).isEmpty();
+        // A read has two or three rounds.
+        assertThat(cluster.listBrokers())
+                .flatMap(root -> root.latenciesMs)
+                .isNotEmpty()
+                .allMatch(latencyMs -> latencyMs > 300 && latencyMs < 600);
+    }
+
     @Test
     void aRefusalOfBothReplicasReachesEveryRootUnchanged() {
         SimulatedCluster cluster = new SimulatedCluster(SEED);

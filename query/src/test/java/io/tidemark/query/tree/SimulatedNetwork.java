@@ -24,6 +24,9 @@ final class SimulatedNetwork {
     private final List<Connection> connections = new ArrayList<>();
     private final List<BiPredicate<SimulatedProcess, SimulatedProcess>> cuts = new ArrayList<>();
 
+    /** Added to each round trip between a broker and a reader. */
+    long readerRoundTripNanos;
+
     SimulatedNetwork(SimulatedClock clock) {
         this.clock = clock;
     }
@@ -181,6 +184,9 @@ final class SimulatedNetwork {
         /** A message takes 0.1 to 0.5 ms, and one in 1,000 up to 20 ms. */
         void sendMessage(Runnable delivery) {
             long delayNanos = clock.random.nextLong(100_000, clock.random.nextInt(1_000) == 0 ? 20_000_000 : 500_000);
+            if (sender instanceof SimulatedReader || receiver instanceof SimulatedReader) {
+                delayNanos += readerRoundTripNanos / 2;
+            }
             lastArrivalNanos = Math.max(lastArrivalNanos, clock.readNanos() + delayNanos);
             clock.scheduleEvent(
                     () -> {

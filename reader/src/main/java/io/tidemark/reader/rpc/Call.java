@@ -1,6 +1,5 @@
 package io.tidemark.reader.rpc;
 
-import java.util.concurrent.TimeUnit;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderRequest;
@@ -8,6 +7,7 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.merge.ResultMerger;
+import java.util.concurrent.TimeUnit;
 
 /** One query of a batch, from its arrival to its response. One thread at a time uses it. */
 public final class Call {
@@ -81,7 +81,13 @@ public final class Call {
     public void complete(ReaderResponse response) {
         if (!isComplete) {
             isComplete = true;
-            sink.addResponse(queueDelayMs + sharedQueueDelayMs == 0 ? response : response.toBuilder().setQueueDelayMs(queueDelayMs).setSharedQueueDelayMs(sharedQueueDelayMs).build());
+            sink.addResponse(
+                    queueDelayMs + sharedQueueDelayMs == 0
+                            ? response
+                            : response.toBuilder()
+                                    .setQueueDelayMs(queueDelayMs)
+                                    .setSharedQueueDelayMs(sharedQueueDelayMs)
+                                    .build());
         }
     }
 

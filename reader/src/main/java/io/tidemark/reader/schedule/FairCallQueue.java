@@ -45,8 +45,9 @@ final class FairCallQueue {
     private final SequencedMap<CallFlow.Key, CallFlow> idleFlows = new LinkedHashMap<>();
 
     /** The flows that have queued calls. */
-    private final NavigableSet<CallFlow> readyFlows = new TreeSet<>(
-            Comparator.<CallFlow>comparingLong(flow -> flow.virtualNanos).thenComparingLong(flow -> flow.sequenceNumber));
+    private final NavigableSet<CallFlow> readyFlows =
+            new TreeSet<>(Comparator.<CallFlow>comparingLong(flow -> flow.virtualNanos)
+                    .thenComparingLong(flow -> flow.sequenceNumber));
 
     private final List<Turn> runningTurns = new ArrayList<>();
 

@@ -27,6 +27,7 @@ public final class WorkerPool implements AutoCloseable {
     // Guarded by lock.
     private final FairCallQueue queue;
     private final Deque<Condition> idleWorkers = new ArrayDeque<>();
+    private long busyNanos;
     private boolean hasTimedWaiter;
     private boolean isClosed;
 
@@ -56,7 +57,19 @@ public final class WorkerPool implements AutoCloseable {
             lock.unlock();
         }
         for (Call call : refusedCalls) {
-            call.fail(ErrorCode.OVERLOADED, "The reader's queue has no memory for this collection; retry at a lower rate");
+            call.fail(
+                    ErrorCode.OVERLOADED,
+                    "The reader's queue has no memory for this collection; retry at a lower rate");
+        }
+    }
+
+    /** Returns the elapsed time of all finished turns. Turns can share a core, so it may exceed the cores' time. */
+    public long getBusyNanos() {
+        lock.lock();
+        try {
+            return busyNanos;
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -111,6 +124,7 @@ public final class WorkerPool implements AutoCloseable {
         try {
             long nowNanos = System.nanoTime();
             queue.finishTurn(finished, nowNanos);
+            busyNanos += nowNanos - finished.startNanos;
             return isClosed ? null : startTurn(nowNanos);
         } finally {
             lock.unlock();

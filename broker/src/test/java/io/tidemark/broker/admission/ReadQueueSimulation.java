@@ -1,0 +1,115 @@
+package io.tidemark.broker.admission;
+
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.query.Deadline;
+import io.tidemark.query.QueueDelay;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+
+/** Brokers' queues in front of first-in, first-out readers, on a virtual clock. */
+final class ReadQueueSimulation {
+    static final long MS = 1_000_000;
+
+    record Outcome(double arrivalMs, double latencyMs, boolean isAnswered) {}
+
+    private record Event(long timeNanos, Runnable action) {}
+
+    final SplittableRandom random = new SplittableRandom(1);
+    private final Queue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos));
+    private long nowNanos;
+
+    /** A reader, or one collection's fair share of it. */
+    static final class SimulatedServer {
+        final QueueDelay delay = new QueueDelay(0);
+        int readsPerSecond;
+        long roundTripNanos = 2 * MS;
+        long busyUntilNanos;
+        boolean reportsSharedDelay;
+
+        SimulatedServer(int readsPerSecond) {
+            this.readsPerSecond = readsPerSecond;
+        }
+    }
+
+    /** Schedules Poisson arrivals. The result fills during {@link #runEvents}. */
+    List<Outcome> addLoad(
+            ReadQueue queue, SimulatedServer server, LongSupplier collectionIds, int rate, int startMs, int endMs) {
+        List<Outcome> outcomes = new ArrayList<>();
+        for (long time = startMs * MS; time < endMs * MS; time += (long) (random.nextExponential() * 1e9 / rate)) {
+            scheduleEvent(
+                    time, () -> new SimulatedRead(queue, server, collectionIds.getAsLong(), outcomes).offerRead());
+        }
+        return outcomes;
+    }
+
+    void scheduleEvent(long timeNanos, Runnable action) {
+        events.add(new Event(timeNanos, action));
+    }
+
+    void runEvents() {
+        for (Event event = events.poll(); event != null; event = events.poll()) {
+            nowNanos = event.timeNanos;
+            event.action.run();
+        }
+    }
+
+    private final class SimulatedRead {
+        private final ReadQueue queue;
+        private final SimulatedServer server;
+        private final List<Outcome> outcomes;
+        private final long arrivalNanos = nowNanos;
+        private final ReadTicket ticket;
+
+        SimulatedRead(ReadQueue queue, SimulatedServer server, long collectionId, List<Outcome> outcomes) {
+            this.queue = queue;
+            this.server = server;
+            this.outcomes = outcomes;
+            ticket = new ReadTicket(collectionId, new Deadline(nowNanos, 1_000), nowNanos, this::sendRead);
+        }
+
+        void offerRead() {
+            queue.offerRead(ticket, nowNanos);
+            handleState();
+        }
+
+        private void handleState() {
+            switch (ticket.state) {
+                case RUNNING -> sendRead();
+                case RECENT, DEFERRED -> scheduleEvent(ticket.getReviewNanos(), this::reviewRead);
+                case REFUSED, FINISHED ->
+                    outcomes.add(new Outcome(
+                            (double) arrivalNanos / MS,
+                            (double) (nowNanos - arrivalNanos) / MS,
+                            ticket.state == ReadTicket.State.FINISHED));
+            }
+        }
+
+        private void reviewRead() {
+            if (ticket.isWaiting()) {
+                queue.reviewRead(ticket, nowNanos);
+                handleState();
+            }
+        }
+
+        private void sendRead() {
+            long waitNanos = Math.max(0, server.busyUntilNanos - nowNanos);
+            server.busyUntilNanos = nowNanos + waitNanos + 1_000 * MS / server.readsPerSecond;
+            scheduleEvent(server.busyUntilNanos + server.roundTripNanos, () -> {
+                server.delay.recordWait(waitNanos, nowNanos);
+                int delayMs = (int) (server.delay.computeSustainedNanos(waitNanos) / MS);
+                ReadDelays delays = new ReadDelays();
+                delays.recordResponse(ReaderResponse.newBuilder()
+                        .setQueueDelayMs(delayMs)
+                        .setSharedQueueDelayMs(server.reportsSharedDelay ? delayMs : 0)
+                        .build());
+                queue.finishRead(ticket, delays, nowNanos);
+                handleState();
+            });
+        }
+    }
+}

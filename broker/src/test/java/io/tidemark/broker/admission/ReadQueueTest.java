@@ -1,0 +1,137 @@
+package io.tidemark.broker.admission;
+
+import static io.tidemark.broker.admission.ReadQueueSimulation.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.math.Quantiles;
+import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
+import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times are virtual. */
+class ReadQueueTest {
+    private static final int CAPACITY = 2_000;
+
+    private final ReadQueueSimulation simulation = new ReadQueueSimulation();
+    private final ReadQueue queue = new ReadQueue(0);
+    private final SimulatedServer server = new SimulatedServer(CAPACITY);
+
+    @AfterEach
+    void checkThatNoReadIsLeft() {
+        assertThat(queue.getRunningCount() + queue.getWaitingCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 150, 450})
+    void aLongRoundTripRefusesNothingAtNineTenthsOfTheCapacity(int roundTripMs) {
+        simulation.scheduleEvent(1_000 * MS, () -> server.roundTripNanos = roundTripMs * MS);
+        List<Outcome> outcomes = addLoad(CAPACITY * 9 / 10, 0, 10_000);
+        simulation.runEvents();
+        assertThat(outcomes).allMatch(Outcome::isAnswered);
+        assertThat(computeP99Ms(outcomes)).isLessThan(roundTripMs + 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,180", "150,60", "450,60"})
+    void aPauseRefusesNothingAtSevenTenthsOfTheCapacity(int roundTripMs, int pauseMs) {
+        server.roundTripNanos = roundTripMs * MS;
+        simulation.scheduleEvent(1_000 * MS, () -> server.busyUntilNanos = (1_000 + pauseMs) * MS);
+        List<Outcome> outcomes = addLoad(CAPACITY * 7 / 10, 0, 5_000);
+        simulation.runEvents();
+        assertThat(listAnswers(outcomes, 0).size()).isEqualTo(outcomes.size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1.2", "1,3", "1,10", "5000,3"})
+    void overloadIsRefusedQuicklyAndTheReaderStaysBusy(int collectionCount, double loadFactor) {
+        server.reportsSharedDelay = collectionCount > 1;
+        List<Outcome> outcomes = simulation.addLoad(
+                queue,
+                server,
+                () -> simulation.random.nextInt(collectionCount),
+                (int) (CAPACITY * loadFactor),
+                0,
+                7_000);
+        simulation.runEvents();
+        assertThat(listAnswers(outcomes, 2_000).size() / 5.0).isGreaterThan(0.98 * CAPACITY);
+        assertThat(computeP99Ms(listAnswers(outcomes, 2_000))).isLessThan(70);
+        outcomes.removeIf(outcome -> outcome.isAnswered() || outcome.arrivalMs() < 2_000);
+        assertThat(computeP99Ms(outcomes)).isLessThanOrEqualTo(20);
+    }
+
+    @Test
+    void refusalsEndWithTheOverload() {
+        addLoad(3 * CAPACITY, 0, 3_000);
+        List<Outcome> outcomes = addLoad(CAPACITY * 9 / 10, 3_000, 6_000);
+        simulation.runEvents();
+        assertThat(outcomes).filteredOn(outcome -> outcome.arrivalMs() > 3_200).allMatch(Outcome::isAnswered);
+    }
+
+    @Test
+    void aSecondBrokerGetsAnEqualShare() {
+        List<Outcome> first = addLoad(2 * CAPACITY, 0, 12_000);
+        List<Outcome> second = simulation.addLoad(new ReadQueue(0), server, () -> 1, 2 * CAPACITY, 2_000, 12_000);
+        simulation.runEvents();
+        assertThat((double) listAnswers(first, 7_000).size()
+                        / listAnswers(second, 7_000).size())
+                .isBetween(0.8, 1.25);
+    }
+
+    @Test
+    void aFloodOfSlowReadsDoesNotLimitAnotherCollection() {
+        List<Outcome> flood = simulation.addLoad(queue, new SimulatedServer(50), () -> 2, 200, 0, 5_000);
+        List<Outcome> outcomes = addLoad(CAPACITY / 2, 0, 5_000);
+        simulation.runEvents();
+        assertThat(flood).anyMatch(outcome -> !outcome.isAnswered());
+        assertThat(outcomes).allMatch(outcome -> outcome.isAnswered() && outcome.latencyMs() < 10);
+    }
+
+    @Test
+    void aSmallCollectionGoesFirstWhenTheSharedWindowIsFull() {
+        server.reportsSharedDelay = true;
+        simulation.addLoad(queue, server, () -> simulation.random.nextInt(2, 10), 3 * CAPACITY, 0, 5_000);
+        List<Outcome> outcomes = addLoad(20, 1_000, 5_000);
+        simulation.runEvents();
+        assertThat(outcomes).allMatch(Outcome::isAnswered);
+    }
+
+    @Test
+    void onlyTheWritesOfAShedCollectionAreLimited() {
+        addLoad(3 * CAPACITY, 0, 3_000);
+        long nowNanos = 2_000 * MS;
+        simulation.scheduleEvent(nowNanos, () -> {
+            assertThat(queue.limitsWrites(1, nowNanos)).isTrue();
+            assertThat(queue.limitsWrites(2, nowNanos)).isFalse();
+            assertThat(IntStream.range(0, 1_000)
+                            .filter(_ -> queue.tryStartWrite(1, nowNanos))
+                            .count())
+                    .isBetween(32L, 100L);
+            queue.finishWrite(1);
+            assertThat(queue.tryStartWrite(1, nowNanos)).isTrue();
+        });
+        simulation.runEvents();
+        assertThat(queue.limitsWrites(1, 4_000 * MS)).isFalse();
+    }
+
+    private List<Outcome> addLoad(int readsPerSecond, int startMs, int endMs) {
+        return simulation.addLoad(queue, server, () -> 1, readsPerSecond, startMs, endMs);
+    }
+
+    private static List<Outcome> listAnswers(List<Outcome> outcomes, int startMs) {
+        return outcomes.stream()
+                .filter(outcome -> outcome.isAnswered() && outcome.arrivalMs() >= startMs)
+                .toList();
+    }
+
+    private static double computeP99Ms(List<Outcome> outcomes) {
+        return Quantiles.percentiles()
+                .index(99)
+                .compute(outcomes.stream().map(Outcome::latencyMs).toList());
+    }
+}

@@ -1,6 +1,7 @@
 package io.tidemark.broker.admission;
 
 import io.tidemark.query.QueueDelay;
+import java.time.Duration;
 
 /**
  * The number of reads that may run at once. As in delay-based congestion control, it falls while they report more queueing delay
@@ -15,8 +16,8 @@ final class CongestionWindow {
     /** Lowers the size by at most half in each round trip. */
     private static final double MIN_ERROR = -2;
 
-    /** Shedding ends after this long without a refusal. */
-    private static final long SHEDDING_NANOS = 10 * QueueDelay.TARGET_NANOS;
+    /** Shedding ends after one {@code Retry-After} interval without a refusal. */
+    private static final long SHEDDING_NANOS = Duration.ofSeconds(1).toNanos();
 
     int readCount;
 

@@ -2,6 +2,7 @@ package io.tidemark.broker.admission;
 
 import io.tidemark.broker.admission.ReadTicket.State;
 import io.tidemark.query.QueueDelay;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +29,8 @@ final class ReadQueue {
     /** Running and waiting reads. A collection may have as many as remain free. */
     private static final int MAX_READ_COUNT = 6_144;
 
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final Map<Long, CollectionReads> collections = new HashMap<>();
 
     /** The collections with a waiting read and room in their own window. Slow reads run longer, so the order is fair by cost. */
@@ -40,18 +43,24 @@ final class ReadQueue {
     private final QueueDelay schedulingDelay;
     private int waitingCount;
     private long nextSequenceNumber;
+    private long lastSweepNanos;
     private volatile long lastSheddingEndNanos;
 
-    /** Exists while the collection has a request here. Change it only while it is not in {@link #readyCollections}. */
+    /** Change it only while it is not in {@link #readyCollections}. */
     private static final class CollectionReads {
         final long id;
         final CongestionWindow window;
         final SequencedSet<ReadTicket> recent = new LinkedHashSet<>();
         final SequencedSet<ReadTicket> deferred = new LinkedHashSet<>();
         long sequenceNumber;
+        long lastReadNanos;
+
+        /** When a read last found a window full. */
+        long lastCongestionNanos;
 
         CollectionReads(long id, long nowNanos) {
             this.id = id;
+            lastCongestionNanos = nowNanos - IDLE_TIMEOUT_NANOS;
             window = new CongestionWindow(MIN_COLLECTION_WINDOW, nowNanos);
         }
 
@@ -64,6 +73,7 @@ final class ReadQueue {
         sharedWindow = new CongestionWindow(MIN_SHARED_WINDOW, nowNanos);
         schedulingDelay = new QueueDelay(nowNanos);
         lastSheddingEndNanos = nowNanos;
+        lastSweepNanos = nowNanos;
     }
 
     int getRunningCount() {
@@ -91,10 +101,16 @@ final class ReadQueue {
         CollectionReads reads =
                 collections.computeIfAbsent(ticket.collectionId, id -> new CollectionReads(id, nowNanos));
         readyCollections.remove(reads);
+        reads.lastReadNanos = nowNanos;
+        removeIdleCollections(nowNanos);
+        boolean hasRoom = !reads.window.isFull() && !sharedWindow.isFull();
+        if (!hasRoom) {
+            reads.lastCongestionNanos = nowNanos;
+        }
         int freeCount = MAX_READ_COUNT - sharedWindow.readCount - waitingCount;
         if (reads.window.readCount + reads.countWaitingReads() >= freeCount) {
             shedRead(reads, ticket, nowNanos);
-        } else if (!reads.window.isFull() && !sharedWindow.isFull()) {
+        } else if (hasRoom) {
             startRead(reads, ticket);
         } else if (isShedding(reads, nowNanos) && reads.recent.size() > reads.window.readCount / 2) {
             // It would be refused after its wait.
@@ -155,7 +171,10 @@ final class ReadQueue {
     /** Returns true if a write to the collection needs {@link #tryStartWrite}. */
     boolean limitsWrites(long collectionId, long nowNanos) {
         CollectionReads reads = collections.get(collectionId);
-        return reads != null && reads.window.isShedding(nowNanos);
+        // Few reads raise the windows slowly, so refused writes must not prolong the shedding by themselves.
+        return reads != null
+                && reads.window.isShedding(nowNanos)
+                && nowNanos - reads.lastCongestionNanos < IDLE_TIMEOUT_NANOS;
     }
 
     /** Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. */
@@ -201,6 +220,16 @@ final class ReadQueue {
         lastSheddingEndNanos = window.getSheddingEndNanos();
     }
 
+    private void removeIdleCollections(long nowNanos) {
+        if (nowNanos - lastSweepNanos >= IDLE_TIMEOUT_NANOS) {
+            lastSweepNanos = nowNanos;
+            collections
+                    .values()
+                    .removeIf(reads -> nowNanos - reads.lastReadNanos >= IDLE_TIMEOUT_NANOS
+                            && reads.countWaitingReads() + reads.window.readCount + reads.window.writeCount == 0);
+        }
+    }
+
     /** The caller passes the result to {@link #updateCollection}. */
     private CollectionReads detachCollection(long collectionId) {
         CollectionReads reads = Objects.requireNonNull(collections.get(collectionId));
@@ -209,11 +238,7 @@ final class ReadQueue {
     }
 
     private void updateCollection(CollectionReads reads) {
-        if (reads.countWaitingReads() == 0) {
-            if (reads.window.readCount + reads.window.writeCount == 0) {
-                collections.remove(reads.id);
-            }
-        } else if (!reads.window.isFull()) {
+        if (reads.countWaitingReads() > 0 && !reads.window.isFull()) {
             reads.sequenceNumber = ++nextSequenceNumber;
             readyCollections.add(reads);
         }

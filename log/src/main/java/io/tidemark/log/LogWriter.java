@@ -44,6 +44,7 @@ final class LogWriter {
     private static final long MAX_CUT_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final long writerId;
+    private final long batchIntervalMicros;
     private final ClusterView view;
     private final CutHistory history;
     private final ShardAppender.Transport transport;
@@ -65,12 +66,14 @@ final class LogWriter {
     /** {@code executor} runs a task on the writer's thread and then calls {@link #advanceState()}. */
     LogWriter(
             long writerId,
+            long batchIntervalMicros,
             ClusterView view,
             CutHistory history,
             ShardAppender.Transport transport,
             LongSupplier nanoClock,
             Executor executor) {
         this.writerId = writerId;
+        this.batchIntervalMicros = batchIntervalMicros;
         this.view = view;
         this.history = history;
         this.transport = transport;
@@ -221,7 +224,7 @@ final class LogWriter {
      */
     private long computeNextBatchNanos(long nowNanos) {
         long nowTs = latestTs + TimeUnit.NANOSECONDS.toMicros(nowNanos - latestCutNanos);
-        long nextTs = Math.ceilDiv(nowTs + BATCH_INTERVAL_MICROS / 2, BATCH_INTERVAL_MICROS) * BATCH_INTERVAL_MICROS;
+        long nextTs = Math.ceilDiv(nowTs + batchIntervalMicros / 2, batchIntervalMicros) * batchIntervalMicros;
         return nowNanos + TimeUnit.MICROSECONDS.toNanos(nextTs - nowTs);
     }
 

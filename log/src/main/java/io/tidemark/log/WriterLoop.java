@@ -47,7 +47,13 @@ final class WriterLoop implements AutoCloseable {
     WriterLoop(ClusterView view, CutHistory history, Function<String, Channel> channels) {
         this.streams = new CallStreams<>(ShardServiceGrpc.getStreamAppendsMethod(), channels);
         this.writer = new LogWriter(
-                new SecureRandom().nextLong(), view, history, this::sendRequest, System::nanoTime, this::submitEvent);
+                new SecureRandom().nextLong(),
+                LogWriter.BATCH_INTERVAL_MICROS,
+                view,
+                history,
+                this::sendRequest,
+                System::nanoTime,
+                this::submitEvent);
     }
 
     CompletableFuture<Long> appendRecord(WriteRecord record, Duration timeout) {

@@ -87,7 +87,10 @@ class LogWriterTest {
     }
 
     private static WriterSimulation simulateLoad(int intervalMs, int durationMs) {
-        WriterSimulation simulation = new WriterSimulation(0);
+        return scheduleLoad(new WriterSimulation(0), intervalMs, durationMs);
+    }
+
+    private static WriterSimulation scheduleLoad(WriterSimulation simulation, int intervalMs, int durationMs) {
         for (int timeMs = 0; timeMs < durationMs; timeMs += intervalMs) {
             simulation.scheduleWrite(timeMs, 5_000);
         }
@@ -199,8 +202,18 @@ class LogWriterTest {
 
         assertThat(simulation.shards).allSatisfy(shard -> assertThat(shard.log).hasSizeBetween(18, 23));
         assertThat(simulation.writes)
-                .allSatisfy(write ->
-                        assertThat(getLatencyMs(write)).isLessThan(LogWriter.BATCH_INTERVAL_MICROS / 1000 + 20));
+                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(70));
+    }
+
+    @Test
+    void onlyTheBatchIntervalDelaysAWriteUnderLoad() {
+        WriterSimulation simulation = scheduleLoad(new WriterSimulation(0, 20_000), 1, 2_000);
+
+        simulation.runUntil(3_000);
+
+        assertThat(simulation.shards).allSatisfy(shard -> assertThat(shard.log).hasSizeBetween(45, 55));
+        assertThat(simulation.writes)
+                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(40));
     }
 
     @Test

@@ -55,10 +55,15 @@ final class WriterSimulation {
     private long timerGeneration;
 
     WriterSimulation(long seed) {
+        this(seed, LogWriter.BATCH_INTERVAL_MICROS);
+    }
+
+    WriterSimulation(long seed, long batchIntervalMicros) {
         random = new Random(seed);
         CutHistory history = new CutHistory(controller);
         writer = new LogWriter(
                 1,
+                batchIntervalMicros,
                 controller,
                 history,
                 this::sendRequest,

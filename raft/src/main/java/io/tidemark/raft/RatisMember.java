@@ -304,6 +304,10 @@ final class RatisMember implements AutoCloseable {
         return reply;
     }
 
+    RecoveryGuard getGuard() {
+        return guard;
+    }
+
     /** The election that this starts sends ordinary vote requests, which pass the guard like any others. */
     StartLeaderElectionReplyProto handleTransfer(StartLeaderElectionRequestProto request) throws IOException {
         return server.startLeaderElection(request);

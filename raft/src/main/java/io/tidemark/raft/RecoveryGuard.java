@@ -20,6 +20,7 @@ final class RecoveryGuard {
     private final Set<String> excludedMembers;
     private final Set<String> pendingMembers = new HashSet<>();
     private boolean areMembersKnown;
+    private long decidedVoteCount;
     private long termBound = -1;
     private TermIndex entryBound = TermIndex.valueOf(-1, -1);
 
@@ -55,7 +56,12 @@ final class RecoveryGuard {
 
     /** Applies both to a vote for another member and to this member's own candidacy. */
     synchronized boolean isVoteAllowed(boolean isPreVote, long term, TermIndex lastEntry) {
+        decidedVoteCount++;
         return isOpen() && (isPreVote || term > termBound) && lastEntry.compareTo(entryBound) >= 0;
+    }
+
+    synchronized long getDecidedVoteCount() {
+        return decidedVoteCount;
     }
 
     /** A deposed leader and a member that lost its term would otherwise form a majority. */

@@ -143,6 +143,11 @@ final class RaftGroupFixture implements AutoCloseable {
         return -1;
     }
 
+    /** A candidacy that the member's own guard refuses counts once for each other member. */
+    long countDecidedVotes(int index) {
+        return ((GroupSupervisor) nodes[index].member()).findMember().getGuard().getDecidedVoteCount();
+    }
+
     int waitForLeader() {
         return AWAIT.alias("a leader").until(this::findLeader, leader -> leader >= 0);
     }

@@ -62,8 +62,11 @@ class RecoveryTest {
 
         group.startNode(1);
         group.startNode(2);
-        Thread.sleep(2000);
-        assertThat(group.findLeader()).isEqualTo(-1);
+        // An election timeout is at least 200 ms, so this covers 2 s of candidacies on a machine of any speed.
+        RaftGroupFixture.AWAIT.alias("10 candidacies of each member").until(() -> {
+            assertThat(group.findLeader()).isEqualTo(-1);
+            return Math.min(group.countDecidedVotes(1), group.countDecidedVotes(2)) >= 10 * 2;
+        });
 
         group.startNode(0);
         for (int index = 0; index < 3; index++) {

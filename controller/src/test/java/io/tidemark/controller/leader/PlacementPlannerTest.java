@@ -51,9 +51,13 @@ class PlacementPlannerTest {
         assertThat(countPartitions()).as("without a spare").isEqualTo(Map.of("a", 24, "b", 24));
         loadingNodes.add("c");
         startReaders("c");
-        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", Rebalancer.MAX_LOADING_COUNT));
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", 4));
         loadingNodes.clear();
-        runSeconds(4);
+        for (int loadedCount = 4; loadedCount < 24; loadedCount += 4) {
+            placement = planRound();
+            assertThat(countPartitions()).isEqualTo(Map.of("a", 24 - loadedCount, "b", 24, "c", loadedCount + 4));
+        }
+        placement = planRound();
         assertThat(countPartitions()).isEqualTo(Map.of("b", 24, "c", 24));
     }
 

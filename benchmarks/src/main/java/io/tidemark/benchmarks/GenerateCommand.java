@@ -1,9 +1,13 @@
 package io.tidemark.benchmarks;
 
+import io.tidemark.benchmarks.workload.RealText;
+import io.tidemark.benchmarks.workload.TextModel;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.benchmarks.workload.WorkloadGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,8 +36,15 @@ final class GenerateCommand implements Callable<Integer> {
             names = "--workload",
             paramLabel = "NAME",
             defaultValue = "whole-corpus",
-            description = "whole-corpus or tenants.")
+            description = "whole-corpus, tenants or real-text.")
     private String workloadName;
+
+    @Option(
+            names = "--data-set",
+            paramLabel = "PATH",
+            description =
+                    "The sources of real-text: NAME.documents.ndjson.gz beside NAME.queries.ndjson.gz, or a directory of them.")
+    private List<Path> dataSets = new ArrayList<>();
 
     @Option(names = "--documents", paramLabel = "N", defaultValue = "1000000", description = "Documents to load.")
     private int documentCount;
@@ -65,14 +76,19 @@ final class GenerateCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         int collectionCount = switch (workloadName) {
-            case "whole-corpus" -> 1;
+            case "whole-corpus", "real-text" -> 1;
             case "tenants" -> tenantCount;
             default ->
                 throw new ParameterException(
-                        spec.commandLine(), "--workload must be whole-corpus or tenants, but is " + workloadName);
+                        spec.commandLine(),
+                        "--workload must be whole-corpus, tenants or real-text, but is " + workloadName);
         };
+        if (workloadName.equals("real-text") == dataSets.isEmpty()) {
+            throw new ParameterException(spec.commandLine(), "--workload real-text and --data-set require each other");
+        }
+        TextModel text = dataSets.isEmpty() ? TextModel.createSynthetic(seed) : new RealText(seed, dataSets);
         new WorkloadGenerator(seed, documentCount, collectionCount, queryCount, writesPerQuery)
-                .writeWorkload(new Workload(directory));
+                .writeWorkload(new Workload(directory), text);
         spec.commandLine()
                 .getOut()
                 .println("Wrote " + documentCount + " documents and " + queryCount + " queries to " + directory);

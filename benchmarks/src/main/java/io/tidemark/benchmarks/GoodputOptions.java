@@ -1,9 +1,15 @@
 package io.tidemark.benchmarks;
 
+import io.tidemark.benchmarks.goodput.ReferenceMirror;
 import io.tidemark.benchmarks.replay.TidemarkEngine;
 import io.tidemark.benchmarks.workload.Workload;
+import io.tidemark.client.Analyzer;
+import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -36,6 +42,20 @@ public final class GoodputOptions {
             description = "Tidemark's answers to check in each query class at each rate.")
     private int samplesPerClass;
 
+    @Option(
+            names = "--analyzer",
+            paramLabel = "NAME",
+            converter = AnalyzerConverter.class,
+            description = "Tidemark's analyzer, such as standard. Without it, collections get the server's default.")
+    private @Nullable Analyzer analyzer;
+
+    static final class AnalyzerConverter implements ITypeConverter<Analyzer> {
+        @Override
+        public Analyzer convert(String name) {
+            return Analyzer.valueOf(name.toUpperCase(Locale.ROOT));
+        }
+    }
+
     /** Validates all of these options first. */
     public Workload openWorkload() throws IOException {
         if (documentsPerPartition < 1 || samplesPerClass < 1) {
@@ -43,6 +63,14 @@ public final class GoodputOptions {
                     spec.commandLine(), "--documents-per-partition and --samples-per-class must be positive");
         }
         return new Workload(directory);
+    }
+
+    public TidemarkEngine createEngine(TidemarkClient client) {
+        return new TidemarkEngine(client, documentsPerPartition, analyzer);
+    }
+
+    public ReferenceMirror createMirror(TidemarkClient client) {
+        return new ReferenceMirror(client, analyzer);
     }
 
     public int getDocumentsPerPartition() {

@@ -11,7 +11,6 @@ import io.tidemark.benchmarks.goodput.TrialRunner;
 import io.tidemark.benchmarks.replay.Loader;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.SearchEngine;
-import io.tidemark.benchmarks.replay.TidemarkEngine;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
@@ -98,9 +97,9 @@ final class RunCommand implements Callable<Integer> {
                 TidemarkClient measuredClient = brokers.createClient(ClientOptions.NO_RETRIES);
                 TimeSeries timeSeries = new TimeSeries(
                         timeSeriesFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timeSeriesFile))) {
-            SearchEngine engine = new TidemarkEngine(measuredClient, goodputOptions.getDocumentsPerPartition());
+            SearchEngine engine = goodputOptions.createEngine(measuredClient);
             try (Replayer replayer = new Replayer(engine, workload)) {
-                ReferenceMirror mirror = new ReferenceMirror(retryingClient);
+                ReferenceMirror mirror = goodputOptions.createMirror(retryingClient);
                 Loader.Result load = prepareCollections(workload, retryingClient, mirror);
                 double goodput = runTrials(new TrialRunner(
                         engine,
@@ -129,11 +128,7 @@ final class RunCommand implements Callable<Integer> {
         if (skipLoad) {
             mirror.copyClusterDocuments(workload);
         } else {
-            load = new Loader(
-                            new TidemarkEngine(client, goodputOptions.getDocumentsPerPartition()),
-                            mirror,
-                            loadParallelism)
-                    .loadWorkload(workload);
+            load = new Loader(goodputOptions.createEngine(client), mirror, loadParallelism).loadWorkload(workload);
             printLine(String.format(
                     Locale.ROOT,
                     "Loaded %d documents in %.1f s (%.0f a second); searchable after %.1f s",

@@ -43,6 +43,7 @@ public final class ReferenceMirror implements ReplayListener {
     /** Null for a peer, which has neither snapshots nor a change feed. */
     private final @Nullable TidemarkClient client;
 
+    private final @Nullable Analyzer analyzer;
     private final Map<String, ReferenceCollection> collections = new ConcurrentHashMap<>();
     private final Queue<CommittedWrite> unappliedWrites = new ConcurrentLinkedQueue<>();
 
@@ -53,12 +54,19 @@ public final class ReferenceMirror implements ReplayListener {
     private long completeTs;
 
     public ReferenceMirror(TidemarkClient client) {
+        this(client, Analyzer.STANDARD);
+    }
+
+    /** @param analyzer that of every collection, or null to ask the cluster for each one's */
+    public ReferenceMirror(TidemarkClient client, @Nullable Analyzer analyzer) {
+        this.analyzer = analyzer;
         this.client = client;
         completeTs = client.getStatus().watermarkTs();
     }
 
     private ReferenceMirror() {
         client = null;
+        analyzer = Analyzer.STANDARD;
     }
 
     /** Returns a mirror of acknowledged writes only, which is enough to measure recall but not to check answers. */
@@ -75,7 +83,10 @@ public final class ReferenceMirror implements ReplayListener {
     }
 
     public ReferenceCollection getCollection(String collection) {
-        return collections.computeIfAbsent(collection, _ -> new ReferenceCollection(Analyzer.STANDARD));
+        return collections.computeIfAbsent(
+                collection,
+                _ -> new ReferenceCollection(
+                        analyzer == null ? getClient().getCollection(collection).analyzer() : analyzer));
     }
 
     @Override

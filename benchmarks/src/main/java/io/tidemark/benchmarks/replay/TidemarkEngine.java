@@ -8,26 +8,39 @@ import io.tidemark.client.SearchResponse;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
+import org.jspecify.annotations.Nullable;
 
-/** A Tidemark cluster whose collections get one partition for each {@code documentsPerPartition} expected documents. */
-public record TidemarkEngine(TidemarkClient client, int documentsPerPartition) implements SearchEngine {
+/**
+ * A Tidemark cluster whose collections get one partition for each {@code documentsPerPartition} expected documents.
+ *
+ * @param analyzer null for the server's default
+ */
+public record TidemarkEngine(
+        TidemarkClient client,
+        int documentsPerPartition,
+        @Nullable Analyzer analyzer) implements SearchEngine {
     /** The sizing rule of {@code docs/benchmarking.md}. */
     public static final int DEFAULT_DOCUMENTS_PER_PARTITION = 500_000;
 
     /** The compared products and earlier releases index the standard tokens. */
     public static final CollectionSettings SETTINGS = CollectionSettings.DEFAULT.withAnalyzer(Analyzer.STANDARD);
 
+    public TidemarkEngine(TidemarkClient client, int documentsPerPartition) {
+        this(client, documentsPerPartition, SETTINGS.analyzer());
+    }
+
     @Override
     public void createCollection(Workload.CollectionLine collection) {
         long partitionCount = Math.max(1, Math.ceilDiv(collection.expectedDocumentCount(), documentsPerPartition));
+        CollectionSettings settings = SETTINGS.withAnalyzer(analyzer);
         try {
-            client.createCollection(collection.collection(), SETTINGS.withPartitions(Math.toIntExact(partitionCount)));
+            client.createCollection(collection.collection(), settings.withPartitions(Math.toIntExact(partitionCount)));
         } catch (TidemarkClientException e) {
             if (partitionCount == 1 || !e.getCode().equals("invalid_request")) {
                 throw e;
             }
             // The cluster has fewer partitions than the rule asks for.
-            client.createCollection(collection.collection(), SETTINGS);
+            client.createCollection(collection.collection(), settings);
         }
         if (client.getCollection(collection.collection()).documentCount() > 0) {
             throw new IllegalStateException("collection " + collection.collection()

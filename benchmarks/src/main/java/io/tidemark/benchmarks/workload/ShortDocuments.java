@@ -21,7 +21,7 @@ public final class ShortDocuments {
         SplittableRandom random = text.deriveRandom(-1, tenantIndex, firstNumber);
         List<Document> documents = new ArrayList<>(documentCount);
         for (long number = firstNumber; number < firstNumber + documentCount; number++) {
-            int topic = TicketText.sampleTopic(random, tenantIndex);
+            int topic = text.sampleTopic(random, tenantIndex);
             documents.add(new Document(
                     Long.toString(number, Character.MAX_RADIX), text.generateKeywords(random, topic, WORD_COUNT)));
         }

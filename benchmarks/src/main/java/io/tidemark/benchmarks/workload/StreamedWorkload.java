@@ -34,8 +34,9 @@ public final class StreamedWorkload implements RequestSource {
 
     public StreamedWorkload(Corpus corpus, Shard shard, long trafficSeed) {
         sizes = new TenantSizes(corpus.documentCount(), corpus.tenantCount(), corpus.tenantsPerRank());
-        queriedTenants = sizes.createTenants(corpus.seed(), shard);
-        writtenTenants = sizes.createTenants(corpus.seed(), shard);
+        TextModel text = new TicketText(corpus.seed());
+        queriedTenants = sizes.createTenants(text, shard);
+        writtenTenants = sizes.createTenants(text, shard);
         SplittableRandom random = new TicketText(trafficSeed).deriveRandom(shard.index());
         queryRandom = random.split();
         writeRandom = random.split();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,8 @@ public final class Tenant {
     private static final int TAG_COUNT = 200;
     private static final int CANNED_REPLY_COUNT = 300;
     private static final int POPULAR_QUERY_COUNT = 50_000;
+    private static final String IDENTIFIER_PREFIX = "INV";
+    private static final long IDENTIFIER_PREFIX_HASH = EmbeddingAccumulator.hashToken(IDENTIFIER_PREFIX);
     private static final List<String> STATUS_DECILES =
             List.of("new", "open", "open", "pending", "hold", "solved", "solved", "solved", "solved", "solved");
 
@@ -37,18 +40,19 @@ public final class Tenant {
         POPULAR_QUERY
     }
 
-    private final TicketText text;
+    private final TextModel text;
     private final int index;
     private final String name;
     private final int documentCount;
     private final Shard shard;
+    private final Map<Integer, long[]> cannedReplyHashes = new ConcurrentHashMap<>();
     // The remaining fields count and number the tickets of `shard` only.
     private final int initialTicketCount;
     private final Map<Integer, Integer> revisions = new HashMap<>();
     private final Set<Integer> deletedTickets = new HashSet<>();
     private int ticketCount;
 
-    Tenant(TicketText text, int index, String name, int documentCount, Shard shard) {
+    Tenant(TextModel text, int index, String name, int documentCount, Shard shard) {
         if (documentCount < shard.count()) {
             throw new IllegalArgumentException(name + " has " + documentCount + " documents, which is fewer than the "
                     + shard.count() + " clients");
@@ -64,7 +68,11 @@ public final class Tenant {
 
     /** Returns the only tenant of the whole-corpus workload. */
     public static Tenant createWholeCorpus(long seed, int ticketCount) {
-        return new Tenant(new TicketText(seed), 0, "tickets", ticketCount, Shard.WHOLE);
+        return createWholeCorpus(new TicketText(seed), ticketCount);
+    }
+
+    public static Tenant createWholeCorpus(TextModel text, int ticketCount) {
+        return new Tenant(text, 0, "tickets", ticketCount, Shard.WHOLE);
     }
 
     Workload.CollectionLine toCollectionLine() {
@@ -120,7 +128,7 @@ public final class Tenant {
     /** A quarter of the query texts come from a Zipf-popular pool; the others are drawn afresh. */
     public Workload.QueryLine generateQuery(SplittableRandom random) {
         SplittableRandom textRandom = random.nextInt(4) == 0
-                ? deriveRandom(Purpose.POPULAR_QUERY, TicketText.sampleZipf(random, POPULAR_QUERY_COUNT, 10), 0)
+                ? deriveRandom(Purpose.POPULAR_QUERY, ZipfSampler.sampleRank(random, POPULAR_QUERY_COUNT, 10), 0)
                 : random;
         String query = generateQueryText(textRandom);
         int pageCount = random.nextInt(100) < 2 ? random.nextInt(2, 4) : 1;
@@ -135,19 +143,18 @@ public final class Tenant {
     }
 
     private String generateQueryText(SplittableRandom random) {
-        int topic = TicketText.sampleTopic(random, index);
+        int topic = text.sampleTopic(random, index);
         int percentile = random.nextInt(100);
         if (percentile < 4) {
-            return TicketText.formatIdentifier(random.nextInt(ticketCount * shard.count()) / 5 * 5);
+            return formatIdentifier(random.nextInt(ticketCount * shard.count()) / 5 * 5L);
         }
         if (percentile < 8) {
-            return text.generateProse(random, topic, random.nextInt(20, 100));
+            return text.generatePastedQuery(random, topic);
         }
         if (percentile < 9) {
-            return generateCannedReply(random);
+            return generateCannedReply(sampleCannedReply(random));
         }
-        int wordCount = percentile < 27 ? 1 : percentile < 80 ? random.nextInt(2, 4) : random.nextInt(4, 9);
-        return text.generateKeywords(random, topic, wordCount);
+        return text.generateTypedQuery(random, topic, percentile);
     }
 
     /** Two queries in five have a filter, which selects from 0.1% (assignee) to 50% (solved) of the tickets. */
@@ -171,14 +178,25 @@ public final class Tenant {
         };
     }
 
+    /** Returns one agent's permissions: the tickets of 2 to 20 groups, and those assigned to the agent. They rarely repeat. */
+    public static Filter generatePermissionFilter(SplittableRandom random) {
+        List<Object> groups = random.ints(0, GROUP_COUNT)
+                .distinct()
+                .limit(random.nextInt(2, 21))
+                .<Object>mapToObj(group -> "group-" + group)
+                .toList();
+        return new Filter.Or(List.of(
+                new Filter.In("group", groups), new Filter.Equal("assignee_id", random.nextInt(ASSIGNEE_COUNT))));
+    }
+
     /** Picks a recent ticket (50%), a hot one of any age (20%) or any ticket. */
     private int sampleEditedTicket(SplittableRandom random) {
         int decile = random.nextInt(10);
         if (decile < 5) {
-            return ticketCount - 1 - TicketText.sampleZipf(random, ticketCount, 200);
+            return ticketCount - 1 - ZipfSampler.sampleRank(random, ticketCount, 200);
         }
         return decile < 7
-                ? deriveRandom(Purpose.HOT_TICKET, TicketText.sampleZipf(random, 2000, 30), 0)
+                ? deriveRandom(Purpose.HOT_TICKET, ZipfSampler.sampleRank(random, 2000, 30), 0)
                         .nextInt(initialTicketCount)
                 : random.nextInt(ticketCount);
     }
@@ -187,15 +205,10 @@ public final class Tenant {
     public Document generateTicket(int ticket, int revision) {
         SplittableRandom random = deriveRandom(Purpose.TICKET, ticket, 0);
         SplittableRandom revisionRandom = deriveRandom(Purpose.REVISION, ticket, revision);
-        int topic = TicketText.sampleTopic(random, index);
-        String body = ticket % 5 != 0 && random.nextInt(10) == 0
-                ? generateCannedReply(random)
-                : text.generateProse(random, topic, TicketText.sampleLength(random));
-        if (ticket % 5 == 0) {
-            body += " " + TicketText.formatIdentifier(ticket);
-        }
+        int topic = text.sampleTopic(random, index);
+        String body = generateDescription(ticket, random, topic);
         if (revision > 0 && revisionRandom.nextBoolean()) {
-            body += "\n" + text.generateProse(revisionRandom, topic, revisionRandom.nextInt(3, 25));
+            body += "\n" + text.generateComment(revisionRandom, topic);
         }
         Map<String, Object> attributes = new LinkedHashMap<>();
         attributes.put("status", STATUS_DECILES.get(revisionRandom.nextInt(STATUS_DECILES.size())));
@@ -212,14 +225,67 @@ public final class Tenant {
         return new Document(formatId(ticket), body, attributes);
     }
 
+    /** Returns the text of revision 0 of any ticket, also beyond the tenant's size. Thread-safe. */
+    public String generateText(long ticket) {
+        SplittableRandom random = deriveRandom(Purpose.TICKET, ticket, 0);
+        return generateDescription(ticket, random, text.sampleTopic(random, index));
+    }
+
+    /** Writes the built-in embedding of {@link #generateText} to {@code components}. Each thread needs its own accumulator. */
+    public void embedText(long ticket, EmbeddingAccumulator embedding, int[] components) {
+        SplittableRandom random = deriveRandom(Purpose.TICKET, ticket, 0);
+        int topic = text.sampleTopic(random, index);
+        if (isCannedReply(ticket, random)) {
+            embedding.addTokens(cannedReplyHashes.computeIfAbsent(
+                    sampleCannedReply(random), reply -> EmbeddingAccumulator.hashTokens(generateCannedReply(reply))));
+        } else {
+            text.embedDescription(random, topic, embedding);
+        }
+        if (hasIdentifier(ticket)) {
+            embedding.addToken(IDENTIFIER_PREFIX_HASH);
+            embedding.addToken(EmbeddingAccumulator.hashToken(formatIdentifierNumber(ticket)));
+        }
+        embedding.finishEmbedding(components);
+    }
+
+    private String generateDescription(long ticket, SplittableRandom random, int topic) {
+        String description = isCannedReply(ticket, random)
+                ? generateCannedReply(sampleCannedReply(random))
+                : text.generateDescription(random, topic);
+        return hasIdentifier(ticket) ? description + " " + formatIdentifier(ticket) : description;
+    }
+
+    private static boolean isCannedReply(long ticket, SplittableRandom random) {
+        return !hasIdentifier(ticket) && random.nextInt(10) == 0;
+    }
+
+    private static boolean hasIdentifier(long ticket) {
+        return ticket % 5 == 0;
+    }
+
+    public static boolean isIdentifier(String query) {
+        return query.startsWith(IDENTIFIER_PREFIX + "-");
+    }
+
+    private static String formatIdentifier(long ticket) {
+        return IDENTIFIER_PREFIX + "-" + formatIdentifierNumber(ticket);
+    }
+
+    private static String formatIdentifierNumber(long ticket) {
+        return Long.toString(10_000_000 + ticket * 7);
+    }
+
     private Document generateShardTicket(int position, int revision) {
         return generateTicket(shard.getTicket(position), revision);
     }
 
-    private String generateCannedReply(SplittableRandom random) {
-        SplittableRandom reply =
-                deriveRandom(Purpose.CANNED_REPLY, TicketText.sampleZipf(random, CANNED_REPLY_COUNT, 3), 0);
-        return text.generateProse(reply, TicketText.sampleTopic(reply, index), reply.nextInt(15, 70));
+    private static int sampleCannedReply(SplittableRandom random) {
+        return ZipfSampler.sampleRank(random, CANNED_REPLY_COUNT, 3);
+    }
+
+    private String generateCannedReply(int reply) {
+        SplittableRandom random = deriveRandom(Purpose.CANNED_REPLY, reply, 0);
+        return text.generateCannedReply(random, text.sampleTopic(random, index));
     }
 
     private String deleteTicket(int ticket) {
@@ -227,12 +293,12 @@ public final class Tenant {
         return formatId(shard.getTicket(ticket));
     }
 
-    private SplittableRandom deriveRandom(Purpose purpose, int key, int revision) {
+    private SplittableRandom deriveRandom(Purpose purpose, long key, int revision) {
         return text.deriveRandom(purpose.name().hashCode(), index, key, revision);
     }
 
     private static String sampleTag(SplittableRandom random) {
-        return "tag-" + TicketText.sampleZipf(random, TAG_COUNT, 2);
+        return "tag-" + ZipfSampler.sampleRank(random, TAG_COUNT, 2);
     }
 
     private static long computeCreatedAt(int ticket) {

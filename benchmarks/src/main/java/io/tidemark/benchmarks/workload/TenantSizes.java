@@ -25,8 +25,7 @@ final class TenantSizes {
                 .toArray();
     }
 
-    List<Tenant> createTenants(long seed, Shard shard) {
-        TicketText text = new TicketText(seed);
+    List<Tenant> createTenants(TextModel text, Shard shard) {
         return IntStream.range(0, endOffsets.length)
                 .mapToObj(index -> new Tenant(
                         text,

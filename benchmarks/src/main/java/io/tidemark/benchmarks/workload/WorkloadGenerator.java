@@ -25,9 +25,13 @@ public record WorkloadGenerator(long seed, int documentCount, int tenantCount, i
     }
 
     public void writeWorkload(Workload workload) throws IOException {
+        writeWorkload(workload, new TicketText(seed));
+    }
+
+    public void writeWorkload(Workload workload, TextModel text) throws IOException {
         Files.createDirectories(workload.directory());
         TenantSizes sizes = new TenantSizes(documentCount, tenantCount, 1);
-        List<Tenant> tenants = sizes.createTenants(seed, Shard.WHOLE);
+        List<Tenant> tenants = sizes.createTenants(text, Shard.WHOLE);
         try (SequenceWriter collections = openWriter(workload.getCollectionsFile());
                 SequenceWriter load = openWriter(workload.getLoadFile())) {
             for (Tenant tenant : tenants) {

@@ -1,6 +1,6 @@
 /**
  * The workload file format and a seeded generator of support-desk traffic. The same settings give the same bytes.
- * Classes here are not thread-safe.
+ * Classes here are not thread-safe unless they say so.
  */
 @NullMarked
 package io.tidemark.benchmarks.workload;

@@ -82,7 +82,7 @@ public final class Broker implements AutoCloseable {
         List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
                         view,
                         collections,
-                        new WriteService(view, log, collections, readers, rounds, admission),
+                        new WriteService(view, log, collections, readers, admission),
                         new SearchService(
                                 view, opener, freshness, config.settings().snapshotRetention()),
                         new DocumentService(view, opener))

@@ -15,7 +15,8 @@ class CollectionLagTest extends BrokerFixture {
         long commitTs = loadDocuments(10, 1);
         sendRequest("PUT", NEIGHBOUR, Map.of()).requireSuccess();
         keywordReaders.forEach(reader -> reader.collectionLags = createLags(commitTs));
-        Map<String, ?> write = Map.of("deletes", List.of("t-1"), "timeout_ms", 200);
+        Map<String, ?> write =
+                Map.of("upserts", List.of(Map.of("id", "t-1", "text", " ".repeat(300_000))), "timeout_ms", 200);
         AWAIT.until(() -> sendRequest("POST", TICKETS + "/write", write).status() == 429);
 
         long laterTs = sendRequest("POST", NEIGHBOUR + "/write", Map.of("deletes", List.of("t-1")))
@@ -44,7 +45,6 @@ class CollectionLagTest extends BrokerFixture {
                         .setPartition(partition)
                         .setCollectionId(getTicketsId())
                         .setAppliedTs(appliedTs)
-                        .setIsFlooded(true)
                         .build())
                 .toList();
     }

@@ -63,7 +63,6 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
 
     volatile long maxAppliedTs = Long.MAX_VALUE;
     volatile List<Integer> overloadedPartitions = List.of();
-    volatile List<Integer> floodedPartitions = List.of();
     volatile List<CollectionLag> collectionLags = List.of();
 
     private final String name;
@@ -109,7 +108,6 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
                 .setProgress(ReaderProgress.newBuilder()
                         .setVersion(++progressVersion)
                         .addAllOverloadedPartitions(overloadedPartitions)
-                        .addAllFloodedPartitions(floodedPartitions)
                         .addAllCollectionLags(collectionLags)
                         .addPartitions(PartitionProgress.newBuilder()
                                 .setLane(lane)

@@ -2,6 +2,7 @@ package io.tidemark.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.proto.CollectionLag;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -9,28 +10,38 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class WriteBackpressureTest extends BrokerFixture {
+    private static final String PADDING = " ".repeat(300_000);
+
     @BeforeEach
-    void floodVectorLane() {
-        vectorReaders.forEach(reader -> reader.floodedPartitions = ALL_PARTITIONS);
-        AWAIT.until(() -> sendWrite("probe", 100).status() == 429);
+    void exhaustCreditsInVectorLane() {
+        List<CollectionLag> lags = ALL_PARTITIONS.stream()
+                .map(partition -> CollectionLag.newBuilder()
+                        .setPartition(partition)
+                        .setCollectionId(
+                                controller.getView().findCollection("tickets").getId())
+                        .setAppliedTs(1)
+                        .build())
+                .toList();
+        vectorReaders.forEach(reader -> reader.collectionLags = lags);
+        AWAIT.until(() -> sendWrite("prepare", 400).status() == 429);
     }
 
     @Test
-    void refusedWriteNamesTheLaneAndDoesNotCommit() {
-        assertThat(sendWrite("t-1", 100).requireError(429, "overloaded")).contains("(vector lane)");
+    void refusedWriteNamesThePartitionAndDoesNotCommit() {
+        assertThat(sendWrite("refused", 100).requireError(429, "overloaded")).containsPattern("partition \\d");
 
         assertThat(sendRequest("GET", TICKETS + "/changes", null)
                         .requireSuccess()
                         .toString())
-                .doesNotContain("t-1");
+                .doesNotContain("refused");
     }
 
     @Test
     void waitingWriteCommitsOnceOneReplicaCatchesUp() {
         CompletableFuture<Response> waiting =
-                CompletableFuture.supplyAsync(() -> sendWrite("t-1", 30_000), Thread::startVirtualThread);
+                CompletableFuture.supplyAsync(() -> sendWrite("waiting", 30_000), Thread::startVirtualThread);
 
-        vectorReaders.getFirst().floodedPartitions = List.of();
+        vectorReaders.getFirst().collectionLags = List.of();
 
         waiting.join().requireSuccess();
     }
@@ -39,10 +50,20 @@ class WriteBackpressureTest extends BrokerFixture {
     void deadReplicasDoNotHoldWrites() {
         vectorReaders.forEach(FakeReader::stopServer);
 
-        sendWrite("t-1", 30_000).requireSuccess();
+        sendWrite("waiting", 30_000).requireSuccess();
     }
 
-    private Response sendWrite(String id, int timeoutMs) {
-        return sendRequest("POST", TICKETS + "/write", Map.of("deletes", List.of(id), "timeout_ms", timeoutMs));
+    @Test
+    void responsiveReplicasThatApplyNothingDoNotHoldWrites() {
+        vectorReaders.forEach(reader -> reader.maxAppliedTs = 1);
+
+        sendWrite("waiting", 30_000).requireSuccess();
+    }
+
+    private Response sendWrite(String word, int timeoutMs) {
+        return sendRequest(
+                "POST",
+                TICKETS + "/write",
+                Map.of("upserts", List.of(Map.of("id", "t-1", "text", word + PADDING)), "timeout_ms", timeoutMs));
     }
 }

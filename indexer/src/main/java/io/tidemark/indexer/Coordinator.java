@@ -17,6 +17,7 @@ import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.platform.BackgroundBudget;
 import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.platform.DiskFullException;
 import java.io.IOException;
@@ -42,8 +43,6 @@ final class Coordinator {
     private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final long MAX_FLUSH_BYTES = 64 << 20;
-    /** A backlog keeps the buffer full, and the garbage collection of a large one cannot be paced. */
-    private static final long MAX_DRAIN_BUFFER_BYTES = 192 << 20;
     /** Flushes start when this fraction of the buffer waits, so the subscription can continue while they run. */
     private static final int FLUSH_THRESHOLD_DIVISOR = 3;
 
@@ -68,7 +67,7 @@ final class Coordinator {
     private final StepLoop loop = new StepLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
     private final ExecutorService taskExecutor =
             Executors.newCachedThreadPool(BackgroundThreads.createFactory("indexer-task-"));
-    private final DrainPacer drainPacer = new DrainPacer();
+    private final BackgroundBudget budget;
     private final EditCommitter committer;
     private final FlushSchedule schedule;
     private final IndexerErasureTracker erasureTracker;
@@ -98,6 +97,7 @@ final class Coordinator {
             SegmentBuilder builder,
             PartitionRepairer repairer,
             StoreInventory inventory,
+            BackgroundBudget budget,
             long maxBufferBytes,
             GarbageCollector garbageCollector) {
         this.nodeName = config.name();
@@ -106,6 +106,7 @@ final class Coordinator {
         this.builder = builder;
         this.repairer = repairer;
         this.inventory = inventory;
+        this.budget = budget;
         this.diskBudget = new TaskDiskBudget(config.dataDirectory().resolve("indexer"), config.objectStore());
         this.checkedVersions = new long[view.getPartitionCount()];
         this.maxBufferBytes = maxBufferBytes;
@@ -165,16 +166,11 @@ final class Coordinator {
                     && states.stream().noneMatch(PartitionState::isFlushing)) {
                 // No edit can move flushed_ts now, so the view's value is where the subscription must start.
                 LogBuffer newBuffer = new LogBuffer(flushable, view, this::getMaxBufferBytes, loop::requestStep);
-                newBuffer.subscribe(
-                        log,
-                        drainPacer.paceConsumer(newBuffer, view.getLatestCut().getTs() - backlogMicros));
+                newBuffer.subscribe(log);
                 buffer = newBuffer;
             }
             if (!view.isIndexingPaused()) {
                 startMerges(nowNanos);
-            }
-            if (drainPacer.isDraining() && isDrained()) {
-                drainPacer.endDrain();
             }
         }
         if (!assigned.isEmpty() || committer.getAttemptId() != EditCommitter.NO_ATTEMPT) {
@@ -265,13 +261,7 @@ final class Coordinator {
     }
 
     private long getMaxBufferBytes() {
-        long limitBytes = Math.min(maxBufferBytes, flushableBytes);
-        return drainPacer.isDraining() ? Math.min(limitBytes, MAX_DRAIN_BUFFER_BYTES) : limitBytes;
-    }
-
-    private boolean isDrained() {
-        return !runningTaskKinds.contains(Task.Kind.LARGE_MERGE)
-                && assignedPartitions.stream().noneMatch(this::hasBacklog);
+        return Math.min(maxBufferBytes, flushableBytes);
     }
 
     private void startFlushes(LogBuffer source, long nowNanos) {
@@ -398,7 +388,7 @@ final class Coordinator {
         runEditingTask(
                 task,
                 () -> ManifestEdit.newBuilder()
-                        .addAllAddedSegments(drainPacer.callTask(work))
+                        .addAllAddedSegments(budget.callTask(work::get))
                         .build());
     }
 

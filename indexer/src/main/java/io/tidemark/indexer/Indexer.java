@@ -7,6 +7,7 @@ import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
+import io.tidemark.platform.BackgroundBudget;
 import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -28,7 +29,8 @@ public final class Indexer implements AutoCloseable {
         VerifiedStore verifiedStore = new VerifiedStore(store, controller);
         SegmentCache cache = new SegmentCache(cacheDirectory, verifiedStore);
         inventory = new StoreInventory(config, view, store, verifiedStore);
-        scrubber = new StoreScrubber(config, view, verifiedStore, cache);
+        BackgroundBudget budget = new BackgroundBudget(() -> 0);
+        scrubber = new StoreScrubber(config, view, verifiedStore, cache, budget);
         uploader = new CacheUploader(
                 verifiedStore, controller, cacheDirectory, () -> IntStream.range(0, view.getPartitionCount()));
         garbageCollector = new GarbageCollector(config, controller, store, inventory);
@@ -36,7 +38,7 @@ public final class Indexer implements AutoCloseable {
         long maxPartBytes = maxBufferBytes / 2 / Task.Kind.REPAIR.getThreadCount();
         PartitionRepairer repairer = new PartitionRepairer(controller, log, verifiedStore, builder, maxPartBytes);
         coordinator = new Coordinator(
-                config, controller, log, builder, repairer, inventory, maxBufferBytes, garbageCollector);
+                config, controller, log, builder, repairer, inventory, budget, maxBufferBytes, garbageCollector);
     }
 
     public static Indexer start(NodeContext context, ControllerClient controller, LogClient log, ObjectStore store) {

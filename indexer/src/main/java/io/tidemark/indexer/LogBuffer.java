@@ -101,9 +101,8 @@ final class LogBuffer implements LogClient.LogConsumer {
         return (long) mutation.getSizeBytes() + MUTATION_OVERHEAD_BYTES;
     }
 
-    /** @param consumer passes everything to this buffer */
-    void subscribe(LogClient log, LogClient.LogConsumer consumer) {
-        subscription = log.subscribe((BitSet) partitions.clone(), throughTs, consumer);
+    void subscribe(LogClient log) {
+        subscription = log.subscribe((BitSet) partitions.clone(), throughTs, this);
     }
 
     @Override

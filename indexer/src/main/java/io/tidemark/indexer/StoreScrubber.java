@@ -8,6 +8,7 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.platform.BackgroundBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -26,15 +27,18 @@ final class StoreScrubber {
     private final ClusterView view;
     private final VerifiedStore store;
     private final SegmentCache cache;
+    private final BackgroundBudget budget;
     private final RateLimiter requestRate = RateLimiter.create(REQUESTS_PER_SECOND);
     private final RateLimiter byteRate;
     private final EventLoop loop = new EventLoop("indexer-scrub");
 
-    StoreScrubber(NodeConfig config, ClusterView view, VerifiedStore store, SegmentCache cache) {
+    StoreScrubber(
+            NodeConfig config, ClusterView view, VerifiedStore store, SegmentCache cache, BackgroundBudget budget) {
         this.config = config;
         this.view = view;
         this.store = store;
         this.cache = cache;
+        this.budget = budget;
         this.byteRate = RateLimiter.create((double) config.settings().scrubMibPerSecond() * (1 << 20));
     }
 
@@ -56,7 +60,7 @@ final class StoreScrubber {
                     return;
                 }
                 if (object.isReferenced(view)) {
-                    scrubObject(object);
+                    budget.runTask(() -> scrubObject(object));
                 }
             }
         }

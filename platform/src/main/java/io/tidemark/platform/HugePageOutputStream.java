@@ -18,6 +18,7 @@ import java.util.Arrays;
  *
  * <p>A large file is synced in steps. The kernel would write it back in one burst, which delays the fsyncs of a log on
  * the same disk by hundreds of milliseconds (journal/write-path-cost.md). The end of the file is not synced.
+ * Within a task of a {@link BackgroundBudget}, each write to the file may pause.
  */
 public final class HugePageOutputStream extends OutputStream {
     private static final int HUGE_PAGE_BYTES = 2 << 20;
@@ -77,6 +78,6 @@ public final class HugePageOutputStream extends OutputStream {
             file.force(false);
             unsyncedBytes = 0;
         }
-        CpuBudget.chargeCurrentTask();
+        BackgroundBudget.chargeCurrentTask();
     }
 }

@@ -1,5 +1,5 @@
 /**
- * Calls to the operating system: thread scheduling, CPU accounting, disk space, file output and child processes. Types are
+ * Calls to the operating system: thread scheduling, the budget of background work, disk space, file output and child processes. Types are
  * thread-safe unless they say otherwise.
  */
 @NullMarked

@@ -54,12 +54,20 @@ public final class ReaderServer implements AutoCloseable {
         lane = ReaderLane.fromRoles(config.roles());
         replicas = new ReplicaSet(lane.lane(), config.settings().maxDeltaRowCount());
         supervisor = new ReplicaSupervisor(
-                config, lane.role(), lane.components(), replicas, controller, log, store, this::publishProgress);
+                config,
+                lane.role(),
+                lane.components(),
+                replicas,
+                controller,
+                log,
+                store,
+                this::getSearchNanos,
+                this::publishProgress);
         CallSplitter splitter = new CallSplitter(Runtime.getRuntime().availableProcessors());
         workers = new WorkerPool(
                 Runtime.getRuntime().availableProcessors(),
                 lane.maxBatchSize(),
-                replicas::isLagging,
+                () -> false,
                 new CallExecutor(
                                 lane,
                                 replicas::findIndex,
@@ -96,6 +104,10 @@ public final class ReaderServer implements AutoCloseable {
         return server;
     }
 
+    private long getSearchNanos() {
+        return workers.getBusyNanos();
+    }
+
     private void acceptCalls(List<Call> calls) {
         calls.forEach(_ -> warmingCalls.countDown());
         gate.submitCalls(calls);
@@ -123,8 +135,6 @@ public final class ReaderServer implements AutoCloseable {
                 if (Uninterruptibles.awaitUninterruptibly(warmingCalls, TRAFFIC_TIMEOUT) || isClosed) {
                     return;
                 }
-            } else {
-                supervisor.stopRestartPacing();
             }
             new WarmUp(lane).run(directory, duration);
         } catch (IOException | RuntimeException e) {

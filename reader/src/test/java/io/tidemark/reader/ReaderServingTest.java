@@ -145,30 +145,8 @@ class ReaderServingTest extends ReaderFixture {
     }
 
     @Test
-    void namesOnlyTheFloodedPartitionWhileItLags() throws Exception {
+    void floodOfOnePartitionLosesNoWrite() throws Exception {
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
-        FakeCluster.AWAIT.until(() -> cluster.log.openSubscriptionCount.get() == 1);
-        reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(1));
-        WriteRecord.Builder flood = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
-        flood.addOperationsBuilder().setId(FakeCluster.getId(0));
-        for (int i = 0; i < 600; i++) {
-            flood.addOperationsBuilder().setPartition(1).setId(FakeCluster.getId(3 * i + 1));
-        }
-        reader.waitUntilApplied(cluster.listPartitions(), cluster.log.commitRecord(flood.build()));
-        assertThat(reader.getProgress().getFloodedPartitionsList()).isEmpty();
-
-        cluster.log.isDeliveryPaused = true;
-        cluster.writeRecords(500);
-        FakeCluster.AWAIT.until(
-                () -> reader.getProgress().getFloodedPartitionsList().equals(List.of(1)));
-        cluster.log.isDeliveryPaused = false;
-        FakeCluster.AWAIT.until(() -> reader.getProgress().getFloodedPartitionsCount() == 0);
-    }
-
-    @Test
-    void floodedPartitionGetsItsOwnSubscriptionAndLosesNoWrite() throws Exception {
-        ReaderConnection reader = startReader(Role.KEYWORD_READER);
-        FakeCluster.AWAIT.until(() -> cluster.log.openSubscriptionCount.get() == 1);
         WriteRecord.Builder flood = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
         for (int i = 0; i < 600; i++) {
             flood.addOperationsBuilder()
@@ -177,11 +155,10 @@ class ReaderServingTest extends ReaderFixture {
                     .setIsDelete(true);
         }
 
-        FakeCluster.AWAIT.until(() -> {
+        for (int batch = 0; batch < 5; batch++) {
             cluster.log.commitRecord(flood.build());
             reader.waitUntilApplied(cluster.listPartitions(), cluster.writeRecords(5));
-            return cluster.log.openSubscriptionCount.get() == 2;
-        });
+        }
 
         cluster.log.commitRecord(flood.build());
         verifyKeywordLane(reader, cluster.writeRecords(50));

@@ -64,6 +64,13 @@ abstract class Scenario implements Callable<Integer> {
             description = "Queries a second that this set-up sustains. Default: searched before the faults.")
     private @Nullable Double knownGoodput;
 
+    @Option(
+            names = "--start-rate",
+            paramLabel = "N",
+            description =
+                    "Queries a second of the warm-up and of the first trial. A value near the goodput shortens the search.")
+    private @Nullable Double requestedStartRate;
+
     @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "The workload's seed.")
     long seed;
 
@@ -104,8 +111,9 @@ abstract class Scenario implements Callable<Integer> {
         return verdict.printFigures();
     }
 
-    /** Warms the cluster up, and returns {@code --goodput} or else the result of a search from {@code startRate}. */
-    double findGoodput(Testbed testbed, Verdict verdict, double startRate) {
+    /** Warms the cluster up, and returns {@code --goodput} or else the result of a search. */
+    double findGoodput(Testbed testbed, Verdict verdict, double defaultStartRate) {
+        double startRate = requestedStartRate == null ? defaultStartRate : requestedStartRate;
         testbed.warmUp(knownGoodput == null ? startRate : LOAD_SHARE * knownGoodput);
         double goodput = knownGoodput == null ? testbed.searchGoodput(startRate) : knownGoodput;
         verdict.putFigure("goodput", goodput);

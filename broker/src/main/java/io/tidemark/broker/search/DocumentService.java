@@ -53,7 +53,6 @@ public final class DocumentService {
         opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read =
                     opener.openRead(name, snapshot, LANES, deadline, collection -> listPartitions(collection, ids))) {
-                read.excludeFromQueryActivity();
                 read.createFetcher(FieldSelection.ATTRIBUTES).visitDocuments(ids, visitor);
                 return read.getSnapshotTs();
             }

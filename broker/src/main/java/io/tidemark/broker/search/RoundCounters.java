@@ -3,18 +3,12 @@ package io.tidemark.broker.search;
 import io.tidemark.api.proto.Lane;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Counts a broker's reader queries and the searches among them that had to be repeated. Thread-safe. */
+/** Counts a broker's lane searches and those that had to be repeated. Thread-safe. */
 public final class RoundCounters {
-    final LongAdder queryCount = new LongAdder();
     private final LongAdder keywordSearchCount = new LongAdder();
     private final LongAdder vectorSearchCount = new LongAdder();
     private final LongAdder keywordSecondRoundCount = new LongAdder();
     private final LongAdder vectorSecondRoundCount = new LongAdder();
-
-    /** Leaves out the reads of writes. */
-    public long getQueryCount() {
-        return queryCount.sum();
-    }
 
     public long getSearchCount(Lane lane) {
         return (lane == Lane.KEYWORD ? keywordSearchCount : vectorSearchCount).sum();

@@ -36,7 +36,6 @@ final class SnapshotRead implements AutoCloseable {
     private final Deadline deadline;
     private final Permit permit;
     private final ResponseSizeLimit sizeLimit;
-    private boolean isQuery = true;
 
     SnapshotRead(
             Context context,
@@ -78,11 +77,6 @@ final class SnapshotRead implements AutoCloseable {
         return context.counters;
     }
 
-    /** Writes are paced while queries run, so the reads of a write must not count as queries. */
-    void excludeFromQueryActivity() {
-        isQuery = false;
-    }
-
     boolean hasSingleKeywordReader() {
         return partitions.cardinality() == 1 || context.tree.hasSingleReader(createScope(Lane.KEYWORD, partitions));
     }
@@ -96,9 +90,6 @@ final class SnapshotRead implements AutoCloseable {
     }
 
     PendingQuery startQuery(Lane lane, BitSet queriedPartitions, ReaderRequest.Builder request) {
-        if (isQuery) {
-            context.counters.queryCount.increment();
-        }
         sizeLimit.restoreLimit();
         return new PendingQuery(this, createScope(lane, queriedPartitions), ResponseSizeLimit.applyLimit(request));
     }

@@ -39,11 +39,11 @@ public record PatchGuard(
             }
         }
         if (patchesById.isEmpty()) {
-            return writes.commitWrite(name, request, deadline);
+            return writes.commitWrite(name, request, 0, deadline);
         }
         PatchedDocuments patched = new PatchedDocuments(name, patchesById, deadline, memory);
         patched.checkLimits();
-        long commitTs = writes.commitWrite(name, request, deadline);
+        long commitTs = writes.commitWrite(name, request, patched.attributeBytes / patchesById.size(), deadline);
         patched.confirmPatches(commitTs);
         return commitTs;
     }
@@ -62,6 +62,8 @@ public record PatchGuard(
         private final Deadline deadline;
         private final Reservation memory;
         private int reservedBytes;
+        /** Of all documents in the latest read. */
+        private long attributeBytes;
 
         PatchedDocuments(String name, Map<ByteString, ByteString> patchesById, Deadline deadline, Reservation memory) {
             this.name = name;
@@ -135,9 +137,11 @@ public record PatchGuard(
 
         private List<ByteString> listIds(SnapshotRequest snapshot, Predicate<StoredDocument> predicate) {
             List<ByteString> ids = new ArrayList<>();
+            attributeBytes = 0;
             documents.visitAttributes(name, List.copyOf(patchesById.keySet()), snapshot, deadline, document -> {
                 int missingBytes = Math.max(0, document.getAttributes().size() - reservedBytes);
                 reservedBytes += missingBytes;
+                attributeBytes += document.getAttributes().size();
                 memory.reserveBytes(missingBytes, deadline);
                 if (predicate.test(document)) {
                     ids.add(document.getId());

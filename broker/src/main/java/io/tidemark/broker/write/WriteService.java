@@ -1,7 +1,6 @@
 package io.tidemark.broker.write;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.base.Ticker;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
@@ -14,56 +13,49 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.catalog.CollectionService;
-import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.route.PartitionReplicas;
 import io.tidemark.query.route.ReaderPool;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 
 /** Appends write requests to the log, and reads them back as a change feed. */
 public final class WriteService {
-    private static final long FLOOD_RECHECK_NANOS = 50_000_000;
-    /** Smaller writes are a partition's ordinary traffic, which must not wait behind a flood. */
-    private static final int MIN_PACED_OPERATION_COUNT = 100;
-    /** Writes this large, to a collection of one partition, are a bulk load and start slowly. */
-    private static final int MIN_BULK_OPERATION_COUNT = 500;
-
     private final ClusterView view;
     private final LogClient log;
     private final CollectionService collections;
     private final ReaderPool readers;
-    private final RoundCounters rounds;
-    private final Map<PartitionReplicas, FloodPacer> floodPacers = new ConcurrentHashMap<>();
     private final AdmissionController admission;
-    private final WriteLimiter limiter = new WriteLimiter(System.nanoTime());
-    private final QueryActivity queries = new QueryActivity(System.nanoTime());
+    private final WriteCredits credits;
 
     public WriteService(
             ClusterView view,
             LogClient log,
             CollectionService collections,
             ReaderPool readers,
-            RoundCounters rounds,
             AdmissionController admission) {
         this.admission = admission;
         this.view = view;
         this.log = log;
         this.collections = collections;
         this.readers = readers;
-        this.rounds = rounds;
+        credits = new WriteCredits(
+                partition -> new ReaderApplyProgress(readers, partition),
+                Ticker.systemTicker(),
+                Thread::startVirtualThread);
     }
 
-    /** Returns the {@code commit_ts}. Any refusal but {@code commit_unknown} means that the write never commits. */
-    public long commitWrite(String name, WriteRequest request, Deadline deadline) {
+    /**
+     * Returns the {@code commit_ts}. Any refusal but {@code commit_unknown} means that the write never commits.
+     *
+     * @param patchedRowBytes as in {@link WriteCost#fromRecord}
+     */
+    long commitWrite(String name, WriteRequest request, long patchedRowBytes, Deadline deadline) {
         admission.admitWrite();
         while (true) {
             Collection collection = bindCollection(name, request, deadline);
             try {
-                return appendRecord(createRecord(collection, request, deadline), deadline);
+                return commitRecord(createRecord(collection, request), patchedRowBytes, deadline);
             } catch (TidemarkException e) {
                 // A record that is sequenced after the drop is void. The name may by now belong to a new collection.
                 if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND) {
@@ -98,22 +90,17 @@ public final class WriteService {
         return collection;
     }
 
-    private WriteRecord createRecord(Collection collection, WriteRequest request, Deadline deadline) {
+    private WriteRecord createRecord(Collection collection, WriteRequest request) {
         WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
         int clusterPartitionCount = view.getPartitionCount();
-        Multiset<Integer> partitions = HashMultiset.create();
         for (Operation.Builder operation : request.operations()) {
             int partition = Partitioning.getPartition(collection, operation.getId(), clusterPartitionCount);
-            partitions.add(partition);
             record.addOperations(operation.setPartition(partition));
         }
-        DiskSpaceGate.checkOperations(record.getOperationsList(), view.getDiskShortages());
-        partitions.forEachEntry(
-                (partition, operationCount) -> checkBacklog(collection, partition, operationCount, deadline));
         return record.build();
     }
 
-    private void checkBacklog(Collection collection, int partition, int operationCount, Deadline deadline) {
+    private void checkDeltaSize(int partition) {
         for (Lane lane : ReaderPool.LANES) {
             PartitionReplicas replicas = readers.getReplicas(lane, partition);
             if (replicas.isOverloaded()) {
@@ -122,43 +109,25 @@ public final class WriteService {
                         "The delta of " + replicas
                                 + " is full; retry later, and check that indexing is running and not paused");
             }
-            // Pacing leaves CPU for queries. Without any, a bulk load is held only while the readers lag.
-            if (operationCount >= MIN_PACED_OPERATION_COUNT
-                    && queries.isBusy(rounds.getQueryCount(), System.nanoTime())) {
-                if (collection.getPartitionCount() == 1 && operationCount >= MIN_BULK_OPERATION_COUNT) {
-                    getFloodPacer(replicas).startSlowlyIfIdle(System.nanoTime());
-                }
-                paceWrite(replicas, operationCount, deadline);
-            }
-            awaitReaders(replicas, collection.getId(), deadline);
         }
     }
 
-    private void paceWrite(PartitionReplicas replicas, int operationCount, Deadline deadline) {
-        long maxWaitNanos = Math.max(0, deadline.getRemainingNanos() - deadline.getTimeoutNanos() / 2);
-        long nowNanos = System.nanoTime();
-        long waitNanos = getFloodPacer(replicas)
-                .reserveOperations(operationCount, replicas.isFloodedAlone(nowNanos), nowNanos, maxWaitNanos);
-        if (waitNanos > maxWaitNanos) {
-            throw createFloodRefusal(replicas);
+    private long commitRecord(WriteRecord record, long patchedRowBytes, Deadline deadline) {
+        WriteCost cost = WriteCost.fromRecord(record, patchedRowBytes);
+        DiskSpaceGate.checkOperations(record.getOperationsList(), view.getDiskShortages());
+        cost.bytesByPartition().keySet().forEach(this::checkDeltaSize);
+        WriteCredits.Request request = credits.requestCredits(cost);
+        // The other half of the timeout is for the commit.
+        request.awaitAdmission(deadline.getRemainingNanos() - deadline.getTimeoutNanos() / 2);
+        long commitTs;
+        try {
+            commitTs = appendRecord(record, deadline);
+        } catch (RuntimeException | Error e) {
+            request.recordFailure();
+            throw e;
         }
-        LockSupport.parkNanos(waitNanos);
-    }
-
-    private static TidemarkException createFloodRefusal(PartitionReplicas replicas) {
-        return new TidemarkException(
-                ErrorCode.OVERLOADED,
-                "Writes arrive faster than the readers of " + replicas + " apply them; retry at a lower rate");
-    }
-
-    /** Holds a write to a flooded partition for up to half its timeout, so that queries stay fresh. */
-    private void awaitReaders(PartitionReplicas replicas, long collectionId, Deadline deadline) {
-        while (replicas.isFlooded(collectionId, System.nanoTime())) {
-            if (deadline.getRemainingNanos() < deadline.getTimeoutNanos() / 2) {
-                throw createFloodRefusal(replicas);
-            }
-            LockSupport.parkNanos(FLOOD_RECHECK_NANOS);
-        }
+        request.recordCommit(commitTs);
+        return commitTs;
     }
 
     private long appendRecord(WriteRecord record, Deadline deadline) {
@@ -168,19 +137,11 @@ public final class WriteService {
                     ErrorCode.UNAVAILABLE,
                     "timeout_ms " + deadline.timeoutMs() + " passed before the write was sent; retry, or raise it");
         }
-        limiter.beginWrite();
-        long startNanos = System.nanoTime();
         try {
             // The log client enforces the timeout, because only it knows whether the record can still commit.
             return log.appendRecord(record, Duration.ofNanos(remainingNanos)).join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof TidemarkException refusal ? refusal : e;
-        } finally {
-            limiter.endWrite(startNanos, System.nanoTime());
         }
-    }
-
-    private FloodPacer getFloodPacer(PartitionReplicas replicas) {
-        return floodPacers.computeIfAbsent(replicas, _ -> new FloodPacer(System.nanoTime()));
     }
 }

@@ -21,7 +21,9 @@ public final class CollectionBacklog {
     private final Deque<MutationFile> files = new ArrayDeque<>();
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private volatile long appliedTs;
-    private volatile long waitingBytes;
+    /** The size of the requests behind those that are applied next. */
+    private long waitingBytes;
+
     private volatile long mutationCount;
 
     CollectionBacklog(long collectionId, long appliedTs) {
@@ -36,11 +38,6 @@ public final class CollectionBacklog {
     /** Returns the newest snapshot of the collection that the partition serves. */
     public long getAppliedTs() {
         return appliedTs;
-    }
-
-    /** Returns the size of the requests behind those that are applied next. */
-    public long getWaitingBytes() {
-        return waitingBytes;
     }
 
     long getMutationCount() {

@@ -134,25 +134,22 @@ public final class PartitionReplicas {
         return readers.stream().map(reader -> reader.getNode().getName()).toList();
     }
 
-    /** Returns true if some replica is responsive, and the partition's write volume makes each of those lag. */
-    public boolean isFlooded(long collectionId, long nowNanos) {
-        boolean isFlooded = false;
-        for (ReaderPeer reader : readers) {
-            if (getResponsiveTs(reader, collectionId, nowNanos) > 0) {
-                if (!reader.getServedPartitions().isFlooded(partition, collectionId)) {
-                    return false;
-                }
-                isFlooded = true;
-            }
-        }
-        return isFlooded;
+    /** Returns the largest {@code bulk_credit_delay_ms} of a responsive replica. */
+    public int getBulkCreditDelayMs(long nowNanos) {
+        return readers.stream()
+                .filter(reader -> getResponsiveTs(reader, NO_COLLECTION, nowNanos) > 0)
+                .mapToInt(reader -> reader.getServedPartitions().getBulkCreditDelayMs())
+                .reduce(0, Math::max);
     }
 
-    /** Returns true if this partition is flooded while others are not, unlike in a bulk load of many partitions. */
-    public boolean isFloodedAlone(long nowNanos) {
-        return isFlooded(NO_COLLECTION, nowNanos)
-                && readers.stream()
-                        .anyMatch(reader -> reader.getServedPartitions().isFloodedAlone(partition));
+    /** Returns the largest number of partitions that the reader of a replica serves. */
+    public int countPartitionsPerReader() {
+        int partitionCount = 0;
+        for (ReaderPeer reader : readers) {
+            partitionCount =
+                    Math.max(partitionCount, reader.getServedPartitions().countPartitions());
+        }
+        return partitionCount;
     }
 
     public boolean isOverloaded() {

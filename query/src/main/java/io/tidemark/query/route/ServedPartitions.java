@@ -16,7 +16,7 @@ final class ServedPartitions {
 
     private final BitSet served = new BitSet();
     private final BitSet overloaded = new BitSet();
-    private final BitSet flooded = new BitSet();
+    private final int bulkCreditDelayMs;
     // Starts at firstPartition, so that a report costs little on a reader with one of hundreds of partitions.
     private final long[] appliedTimestamps;
     private final int firstPartition;
@@ -25,7 +25,7 @@ final class ServedPartitions {
     private ServedPartitions(ReaderProgress progress, Lane lane) {
         lagsByPartition = Multimaps.index(progress.getCollectionLagsList(), CollectionLag::getPartition);
         progress.getOverloadedPartitionsList().forEach(overloaded::set);
-        progress.getFloodedPartitionsList().forEach(flooded::set);
+        bulkCreditDelayMs = progress.getBulkCreditDelayMs();
         for (PartitionProgress group : progress.getPartitionsList()) {
             for (int i = 0; group.getLane() == lane && i < group.getPartitionsCount(); i++) {
                 served.set(group.getPartitions(i));
@@ -80,14 +80,8 @@ final class ServedPartitions {
         return served.isEmpty();
     }
 
-    /** Returns true if {@code partition} is flooded, and the reader has others, none of which is. */
-    boolean isFloodedAlone(int partition) {
-        return flooded.get(partition) && flooded.cardinality() == 1 && served.cardinality() > 1;
-    }
-
-    boolean isFlooded(int partition, long collectionId) {
-        CollectionLag lag = findLag(partition, collectionId);
-        return flooded.get(partition) || (lag != null && lag.getIsFlooded());
+    int getBulkCreditDelayMs() {
+        return bulkCreditDelayMs;
     }
 
     boolean isOverloaded(int partition) {

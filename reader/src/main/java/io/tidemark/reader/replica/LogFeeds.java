@@ -11,87 +11,56 @@ import java.util.concurrent.ForkJoinPool;
 
 /**
  * Groups replicas into subscriptions. New replicas catch up on their own, and feeds that are current are joined, so the
- * steady state is one subscription a reader, plus one for each flooded partition. Confined to the supervisor thread.
+ * steady state is one subscription a reader. Confined to the supervisor thread.
  */
 final class LogFeeds {
     private static final int MAX_FEED_COUNT = 5;
 
     private final LogClient log;
     private final ClusterView view;
-    private final ForkJoinPool bulkPool;
-    private final RestartPacer pacer;
+    private final ForkJoinPool replayPool;
+    private final BulkCreditDelay creditDelay;
     private final Runnable progressListener;
     private final List<LogFeed> feeds = new ArrayList<>();
 
-    LogFeeds(LogClient log, ClusterView view, ForkJoinPool bulkPool, RestartPacer pacer, Runnable progressListener) {
+    LogFeeds(
+            LogClient log,
+            ClusterView view,
+            ForkJoinPool replayPool,
+            BulkCreditDelay creditDelay,
+            Runnable progressListener) {
         this.log = log;
         this.view = view;
-        this.bulkPool = bulkPool;
-        this.pacer = pacer;
+        this.replayPool = replayPool;
+        this.creditDelay = creditDelay;
         this.progressListener = progressListener;
     }
 
     void updateFeeds(Collection<Replica> replicas) {
         closeFeeds(feeds.stream().filter(feed -> feed.getReplicas().isEmpty()).toList());
-        List.copyOf(feeds).forEach(this::isolateFlood);
-        List<LogFeed> currentFeeds = feeds.stream()
-                .filter(feed -> feed.isCurrent() && !feed.isIsolated())
-                .toList();
+        List<LogFeed> currentFeeds = feeds.stream().filter(LogFeed::isCurrent).toList();
         if (currentFeeds.size() > 1 || currentFeeds.stream().anyMatch(LogFeed::hasLostReplicas)) {
             closeFeeds(currentFeeds);
-            startFeed(
-                    currentFeeds.stream()
-                            .flatMap(feed -> feed.getReplicas().stream())
-                            .toList(),
-                    false);
+            startFeed(currentFeeds.stream()
+                    .flatMap(feed -> feed.getReplicas().stream())
+                    .toList());
         }
         if (feeds.size() < MAX_FEED_COUNT) {
             Set<Replica> subscribed = new HashSet<>();
             feeds.forEach(feed -> subscribed.addAll(feed.getReplicas()));
-            startFeed(
-                    replicas.stream()
-                            .filter(replica -> !subscribed.contains(replica) && replica.canSubscribe())
-                            .toList(),
-                    false);
+            startFeed(replicas.stream()
+                    .filter(replica -> !subscribed.contains(replica) && replica.canSubscribe())
+                    .toList());
         }
-    }
-
-    /** Gives a flooded partition its own subscription, so that its lag does not age the others. */
-    private void isolateFlood(LogFeed feed) {
-        int partition = feed.findDominantPartition();
-        if (partition != LogFeed.NO_PARTITION && feed.getReplicas().size() > 1 && feeds.size() < MAX_FEED_COUNT) {
-            closeFeeds(List.of(feed));
-            startFeed(
-                    feed.getReplicas().stream()
-                            .filter(replica -> replica.getPartition() != partition)
-                            .toList(),
-                    false);
-            startFeed(
-                    feed.getReplicas().stream()
-                            .filter(replica -> replica.getPartition() == partition)
-                            .toList(),
-                    true);
-        }
-    }
-
-    /** An isolated flood is throttled at the brokers instead of taking CPU from queries. */
-    boolean isLagging() {
-        return feeds.stream().anyMatch(feed -> feed.isLagging() && !feed.isIsolated());
-    }
-
-    List<Integer> listFloodedPartitions() {
-        return feeds.stream()
-                .flatMap(feed -> feed.listFloodedPartitions().stream())
-                .toList();
     }
 
     void close() {
         closeFeeds(List.copyOf(feeds));
     }
 
-    private void startFeed(List<Replica> replicas, boolean isIsolated) {
+    private void startFeed(List<Replica> replicas) {
         if (!replicas.isEmpty()) {
-            LogFeed feed = new LogFeed(replicas, isIsolated, view, bulkPool, pacer, progressListener);
+            LogFeed feed = new LogFeed(replicas, view, replayPool, creditDelay, progressListener);
             feed.start(log);
             feeds.add(feed);
         }

@@ -13,7 +13,7 @@ import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.integrity.VerifiedStore;
-import io.tidemark.platform.CpuBudget;
+import io.tidemark.platform.BackgroundBudget;
 import io.tidemark.platform.DiskFullException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +40,7 @@ final class Replica {
     private final ClusterView view;
     private final PartitionOptions options;
     private final VerifiedStore store;
+    private final BackgroundBudget budget;
     private final Path segmentDirectory;
     private final PartitionIndex index;
     private final DeltaCheckpoint checkpoint;
@@ -50,7 +51,6 @@ final class Replica {
 
     private final LongAdder mutationCount = new LongAdder();
     private final BulkLoadDetector bulkLoadDetector = new BulkLoadDetector(System.nanoTime());
-    private final BacklogGate backlogGate = new BacklogGate();
 
     private volatile long installedVersion = NOT_LOADED;
     private volatile boolean isInstalling;
@@ -64,6 +64,7 @@ final class Replica {
             int partition,
             ClusterView view,
             VerifiedStore store,
+            BackgroundBudget budget,
             PartitionOptions options,
             Path segmentDirectory,
             Path runDirectory,
@@ -75,6 +76,7 @@ final class Replica {
                 Math.max(view.getGcHorizonTs(), view.getManifest(partition).getGcHorizonTs()),
                 view::isCollectionDropped));
         this.store = store;
+        this.budget = budget;
         this.segmentDirectory = segmentDirectory;
         this.lossTs = view.getManifest(partition).getLossTs();
         this.previousRunDirectory = previousRunDirectory;
@@ -149,12 +151,8 @@ final class Replica {
         }
     }
 
-    /**
-     * Starts to install the view's manifest, unless that changes nothing, is deferred, or an installation is running.
-     *
-     * @param backlogExecutor has one thread, because runs and the segments that replace them are on disk together
-     */
-    void refreshManifest(Executor installExecutor, Executor backlogExecutor, Runnable loadListener) {
+    /** Starts to install the view's manifest, unless that changes nothing, is deferred, or an installation is running. */
+    void refreshManifest(Executor installExecutor, Runnable loadListener) {
         if (isInstalling || isRetired || System.nanoTime() - nextInstallNanos < 0) {
             return;
         }
@@ -175,26 +173,18 @@ final class Replica {
             return;
         }
         if (isLoaded() && index.deferManifest(manifest.getFlushedTs())) {
-            backlogGate.recordBacklog();
-            return;
-        }
-        // A replica that the manifest has overtaken may need it to pass the truncated log.
-        if (manifest.getFlushedTs() <= index.getAppliedTs()
-                && backlogGate.isAwaitingMerge(manifest, System.nanoTime())) {
             return;
         }
         isInstalling = true;
-        boolean endsBacklog = backlogGate.hasBacklog();
-        (endsBacklog ? backlogExecutor : installExecutor).execute(() -> runInstallation(endsBacklog, loadListener));
-        backlogGate.recordInstallation();
+        installExecutor.execute(() -> runInstallation(loadListener));
     }
 
-    private void runInstallation(boolean isPaced, Runnable loadListener) {
+    private void runInstallation(Runnable loadListener) {
         boolean wasLoaded = isLoaded();
         try {
             PartitionManifest manifest = view.getManifest(partition);
             restoreRuns(manifest.getFlushedTs());
-            installManifest(manifest, isPaced);
+            installManifest(manifest);
             lacksDiskSpace = false;
         } catch (IOException | RuntimeException | Error e) {
             lacksDiskSpace = e instanceof DiskFullException;
@@ -243,7 +233,7 @@ final class Replica {
         return previousRunDirectory != null;
     }
 
-    private void installManifest(PartitionManifest manifest, boolean isPaced) throws IOException {
+    private void installManifest(PartitionManifest manifest) throws IOException {
         Map<String, SegmentObject> objectsByKey = new LinkedHashMap<>();
         for (SegmentInfo segment : manifest.getSegmentsList()) {
             for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, options.components())) {
@@ -255,15 +245,11 @@ final class Replica {
         store.getCache(segmentDirectory).retainObjects(objectsByKey::containsKey);
         Set<Path> corruptFiles = new HashSet<>();
         while (!isRetired) {
-            if (isPaced) {
-                // Only the download waits for the budget, because the installation holds the partition's locks.
-                new CpuBudget().callTask(() -> {
-                    fetchObjects(objectsByKey.values());
-                    return true;
-                });
-            } else {
+            // Only the download may pause, because the installation holds the partition's locks.
+            var _ = budget.callTask(() -> {
                 fetchObjects(objectsByKey.values());
-            }
+                return true;
+            });
             try {
                 index.installManifest(manifest);
                 installedVersion = manifest.getVersion();

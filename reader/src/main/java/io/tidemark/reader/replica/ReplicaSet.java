@@ -1,18 +1,22 @@
 package io.tidemark.reader.replica;
 
+import io.tidemark.api.proto.CollectionLag;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionBacklog;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
+import io.tidemark.index.partition.CollectionBacklog;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.query.batch.BatchScope;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +26,8 @@ public final class ReplicaSet {
     private final long maxDeltaRowCount;
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private volatile boolean isAdvertising;
-    private volatile boolean isLagging;
     private volatile List<Integer> overloadedPartitions = List.of();
-    private volatile List<Integer> floodedPartitions = List.of();
+    private volatile IntSupplier bulkCreditDelayMs = () -> 0;
 
     public ReplicaSet(Lane lane, long maxDeltaRowCount) {
         this.lane = lane;
@@ -53,11 +56,6 @@ public final class ReplicaSet {
         return isAwaiting;
     }
 
-    /** Returns true while log application has fallen behind the sequencer. */
-    public boolean isLagging() {
-        return isLagging;
-    }
-
     /** Progress is empty until this is called. */
     public void startAdvertising() {
         isAdvertising = true;
@@ -66,10 +64,25 @@ public final class ReplicaSet {
     public ReaderProgress getProgress() {
         return ReaderProgress.newBuilder()
                 .addAllOverloadedPartitions(overloadedPartitions)
-                .addAllFloodedPartitions(floodedPartitions)
+                .setBulkCreditDelayMs(bulkCreditDelayMs.getAsInt())
                 .addAllPartitions(groupPartitions(PartitionIndex::getAppliedTs))
-                .addAllCollectionLags(CollectionLags.listLags(replicas.values()))
+                .addAllCollectionLags(listCollectionLags())
                 .build();
+    }
+
+    /** Call it after reading the partitions' applied timestamps, so that no collection is reported too far ahead. */
+    private List<CollectionLag> listCollectionLags() {
+        List<CollectionLag> lags = new ArrayList<>();
+        for (Replica replica : replicas.values()) {
+            for (CollectionBacklog backlog : replica.getIndex().getBacklogs()) {
+                lags.add(CollectionLag.newBuilder()
+                        .setPartition(replica.getPartition())
+                        .setCollectionId(backlog.getCollectionId())
+                        .setAppliedTs(backlog.getAppliedTs())
+                        .build());
+            }
+        }
+        return lags;
     }
 
     private List<PartitionProgress> groupPartitions(ToLongFunction<PartitionIndex> appliedTs) {
@@ -102,6 +115,10 @@ public final class ReplicaSet {
         }
     }
 
+    void setBulkCreditDelay(BulkCreditDelay delay) {
+        bulkCreditDelayMs = () -> delay.getDelayMs(System.nanoTime());
+    }
+
     Collection<Replica> getReplicas() {
         return replicas.values();
     }
@@ -119,12 +136,10 @@ public final class ReplicaSet {
     }
 
     /** Recomputes what is too costly to compute after each cut. */
-    void updateLoad(LogFeeds feeds) {
-        floodedPartitions = feeds.listFloodedPartitions();
+    void updateOverloadedPartitions() {
         overloadedPartitions = replicas.values().stream()
                 .filter(replica -> replica.isServing() && replica.getIndex().countDeltaOperations() >= maxDeltaRowCount)
                 .map(Replica::getPartition)
                 .toList();
-        isLagging = feeds.isLagging();
     }
 }

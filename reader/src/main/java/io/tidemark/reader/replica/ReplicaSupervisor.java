@@ -1,6 +1,7 @@
 package io.tidemark.reader.replica;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -17,8 +18,8 @@ import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.platform.BackgroundBudget;
 import io.tidemark.platform.BackgroundThreads;
-import io.tidemark.platform.CpuBudget;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -36,6 +37,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,13 +72,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final Path previousRunDirectory;
     private final PartitionOptions options;
     private final ExecutorService installExecutor = createBackgroundPool("reader-install-", INSTALL_THREAD_COUNT);
-    private final ExecutorService backlogExecutor = createBackgroundPool("reader-backlog-", 1);
     private final ScheduledExecutorService scrubExecutor =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("reader-scrub-"));
     private final ThreadPoolExecutor sealExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
             divideProcessors(2),
             Thread.ofPlatform().daemon().name("reader-seal-", 0).factory());
-    private final ForkJoinPool bulkPool = BackgroundThreads.createForkJoinPool(divideProcessors(1));
+    private final ForkJoinPool replayPool = BackgroundThreads.createForkJoinPool(divideProcessors(1));
     private final ExecutorService mergeExecutor = createBackgroundPool("reader-merge-", divideProcessors(4));
     /** A snapshot can outlive the supervisor, and then unmaps its files itself. */
     private final ExecutorService unmapExecutor = new ThreadPoolExecutor(
@@ -91,7 +92,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final ExecutorService largeWriteExecutor =
             Executors.newCachedThreadPool(BackgroundThreads.createSearchFactory("reader-large-write-"));
 
-    private final RestartPacer restartPacer;
+    private final BackgroundBudget budget;
     private final CacheErasureTracker erasureTracker;
     private final EventLoop erasureLoop = new EventLoop("reader-erasure");
     private final Stopwatch uptime = Stopwatch.createStarted();
@@ -103,7 +104,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private boolean hasPreviousRuns;
     private long replicaSequence;
 
-    /** @param progressListener called on a subscription's thread after each applied batch */
+    /**
+     * @param searchNanos returns the elapsed time of all searches so far; first called after {@link #start}
+     * @param progressListener called on a subscription's thread after each applied batch
+     */
     public ReplicaSupervisor(
             NodeConfig config,
             Role role,
@@ -112,6 +116,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             ControllerClient controller,
             LogClient log,
             ObjectStore store,
+            LongSupplier searchNanos,
             Runnable progressListener)
             throws IOException {
         this.nodeName = config.name();
@@ -121,8 +126,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.view = view;
         this.store = new VerifiedStore(store, controller);
         Path directory = config.dataDirectory().resolve(role.getWireName());
-        this.restartPacer = new RestartPacer(Files.exists(directory), new CpuBudget()::runStep);
-        this.feeds = new LogFeeds(log, view, bulkPool, restartPacer, progressListener);
+        SearchLoad searchLoad = new SearchLoad(searchNanos, Ticker.systemTicker());
+        this.budget = new BackgroundBudget(searchLoad::getReservedCoreCount);
+        BulkCreditDelay creditDelay = new BulkCreditDelay(searchLoad::getReservedCoreCount, System.nanoTime());
+        replicas.setBulkCreditDelay(creditDelay);
+        this.feeds = new LogFeeds(log, view, replayPool, creditDelay, progressListener);
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
         this.erasureTracker = new CacheErasureTracker(
                 directory, view, replicas, () -> Assignments.getPartitions(view, config.name(), role));
@@ -143,7 +151,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 components,
                 () -> new Retention(view.getGcHorizonTs(), view::isCollectionDropped),
                 this::submitSeal,
-                mergeExecutor,
+                task -> mergeExecutor.execute(() -> budget.runTask(task)),
                 unmapExecutor,
                 new CollectionExecutors(largeWriteExecutor, CollectionExecutors.computePermitCount())::getExecutor,
                 PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
@@ -159,12 +167,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     /** A seal has the priority of the mutations that made it necessary. */
     private void submitSeal(Runnable task) {
-        (bulkPool.equals(ForkJoinTask.getPool()) ? bulkPool : sealExecutor).execute(task);
-    }
-
-    /** For a reader whose partitions no other replica serves. */
-    public void stopRestartPacing() {
-        restartPacer.stopPacing();
+        (replayPool.equals(ForkJoinTask.getPool()) ? replayPool : sealExecutor).execute(task);
     }
 
     public void fillReport(NodeReport.Builder report) {
@@ -177,9 +180,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
         thread.start();
         erasureLoop.repeatTask(erasureTracker, TimeUnit.MICROSECONDS.convert(ERASURE_CHECK_INTERVAL));
         uploader.start();
+        Scrubber scrubber = new Scrubber(replicas);
         long pauseMillis = Scrubber.PAUSE.toMillis();
         var _ = scrubExecutor.scheduleWithFixedDelay(
-                new Scrubber(replicas), pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
+                () -> budget.runTask(scrubber), pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
     }
 
     private void runLoop() {
@@ -211,14 +215,14 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 replica.getIndex().close();
                 hasStaleDirectories = true;
             }
-            replica.refreshManifest(installExecutor, backlogExecutor, wakeups::release);
+            replica.refreshManifest(installExecutor, wakeups::release);
             replica.getIndex().allowLargeHeads(headOperationLimit);
             replica.getIndex().limitHeadHeap(partitionHeapBytes / HEAD_HEAP_DIVISOR);
             replica.updateBulkLoad();
             fullDiskReloader.reloadIfBlocked(replica);
         }
         feeds.updateFeeds(replicas.getReplicas());
-        replicas.updateLoad(feeds);
+        replicas.updateOverloadedPartitions();
         for (int partition : assigned.stream().toArray()) {
             if (!replicas.hasReplica(partition)) {
                 addReplica(partition);
@@ -242,12 +246,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 partition,
                 view,
                 store,
+                budget,
                 options,
                 segmentDirectory.resolve(Integer.toString(partition)),
                 runDirectory.resolve(partition + "-" + replicaSequence++),
                 findPreviousRuns(partition));
         replicas.addReplica(replica);
-        replica.refreshManifest(installExecutor, backlogExecutor, wakeups::release);
+        replica.refreshManifest(installExecutor, wakeups::release);
     }
 
     private @Nullable Path findPreviousRuns(int partition) throws IOException {
@@ -277,14 +282,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
         uploader.close();
         wakeups.release();
         Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
-        for (ExecutorService executor : List.of(
-                installExecutor,
-                backlogExecutor,
-                scrubExecutor,
-                sealExecutor,
-                bulkPool,
-                mergeExecutor,
-                largeWriteExecutor)) {
+        for (ExecutorService executor :
+                List.of(installExecutor, scrubExecutor, sealExecutor, replayPool, mergeExecutor, largeWriteExecutor)) {
             executor.shutdownNow();
             var _ = Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSE_TIMEOUT);
         }

@@ -3,6 +3,7 @@ package io.tidemark.reader.replica;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.platform.BackgroundBudget;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ final class Scrubber implements Runnable {
             for (Map.Entry<Path, SegmentFile> file :
                     replica.getIndex().listFiles().entrySet()) {
                 try {
-                    SegmentFiles.verifyFile(file.getKey(), file.getValue(), rateLimiter::acquire);
+                    SegmentFiles.verifyFile(file.getKey(), file.getValue(), this::throttleRead);
                 } catch (NoSuchFileException _) {
                     // A merge has replaced it. Deleting a file does not change its mapping.
                 } catch (ClosedByInterruptException _) {
@@ -46,6 +47,11 @@ final class Scrubber implements Runnable {
                 }
             }
         }
+    }
+
+    private void throttleRead(int byteCount) {
+        rateLimiter.acquire(byteCount);
+        BackgroundBudget.chargeCurrentTask();
     }
 
     private static void reloadReplica(Replica replica, Path damagedFile, IOException cause) {

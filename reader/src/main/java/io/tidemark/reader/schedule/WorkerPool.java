@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -25,6 +26,7 @@ public final class WorkerPool implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
 
     private final Consumer<List<Call>> batchExecutor;
+    private final LongAdder busyNanos = new LongAdder();
     private final ReentrantLock lock = new ReentrantLock();
 
     // Guarded by lock.
@@ -69,6 +71,11 @@ public final class WorkerPool implements AutoCloseable {
         }
     }
 
+    /** Returns the elapsed time of all finished batches. */
+    public long getBusyNanos() {
+        return busyNanos.sum();
+    }
+
     private void wakeWorker(long nowNanos) {
         long delayNanos = queue.getDelayNanos(nowNanos);
         if (!idleWorkers.isEmpty() && (delayNanos == 0 || (delayNanos != CallQueue.NO_WORK && !hasTimedWaiter))) {
@@ -80,7 +87,9 @@ public final class WorkerPool implements AutoCloseable {
         Condition wakeup = lock.newCondition();
         try {
             for (CallQueue.Batch batch = awaitBatch(wakeup, null); batch != null; batch = awaitBatch(wakeup, batch)) {
+                long startNanos = System.nanoTime();
                 executeBatch(batch.calls());
+                busyNanos.add(System.nanoTime() - startNanos);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -1,0 +1,121 @@
+package io.tidemark.broker.write;
+
+import io.tidemark.query.route.PartitionReplicas;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One broker's credits for one partition. A write holds credits from its admission until the readers have applied it. The
+ * limit is a small base plus the credits that returned in the last {@link #TARGET_DELAY_NANOS}, so by Little's law a write is
+ * applied within about that time, whatever the readers' speed and the number of brokers. Not thread-safe.
+ */
+final class PartitionCredits {
+    /** An eighth of the staleness limit. */
+    static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** The partitions of a reader share one log subscription, and so this much base credit. */
+    private static final long READER_BASE_BYTES = 2 << 20;
+
+    private static final long MIN_BASE_BYTES = 16 << 10;
+    private static final long MAX_BASE_BYTES = 256 << 10;
+
+    private record CommittedWrite(long bytes, long commitTs, long admissionNanos, long commitNanos) {}
+
+    private static final class Account {
+        final Deque<CommittedWrite> committedWrites = new ArrayDeque<>();
+        long heldBytes;
+        /** Readers apply such a collection on other threads, where it delays no other. */
+        boolean hasCollectionBacklog;
+    }
+
+    private final ApplyProgress progress;
+    private final Map<WriteFlow, Account> accounts = new HashMap<>();
+    private long heldBytes;
+    /** The returned credits, which decay with the time constant {@link #TARGET_DELAY_NANOS}. */
+    private double grantedBytes;
+
+    private long updateNanos;
+
+    PartitionCredits(ApplyProgress progress, long nowNanos) {
+        this.progress = progress;
+        updateNanos = nowNanos;
+    }
+
+    /**
+     * Shares the limit with max-min fairness: another flow counts only up to what {@code flow} would hold. The request's own
+     * size is added to the limit, so that a request of any size can commit while its predecessor is applied.
+     */
+    boolean canAdmit(WriteFlow flow, long bytes) {
+        long baseBytes =
+                Math.clamp(READER_BASE_BYTES / progress.countPartitionsPerReader(), MIN_BASE_BYTES, MAX_BASE_BYTES);
+        double limitBytes = baseBytes + grantedBytes + bytes;
+        if (heldBytes < limitBytes) {
+            return true;
+        }
+        Account ownAccount = accounts.get(flow);
+        long ownBytes = ownAccount == null ? 0 : ownAccount.heldBytes;
+        long countedBytes = ownBytes;
+        for (Account account : accounts.values()) {
+            if (!account.equals(ownAccount) && !account.hasCollectionBacklog) {
+                countedBytes += Math.min(account.heldBytes, ownBytes + bytes);
+            }
+        }
+        return countedBytes < limitBytes;
+    }
+
+    void takeCredits(WriteFlow flow, long bytes) {
+        accounts.computeIfAbsent(flow, _ -> new Account()).heldBytes += bytes;
+        heldBytes += bytes;
+    }
+
+    /** The credits return once the readers have applied {@code commitTs}. */
+    void recordCommit(WriteFlow flow, long bytes, long commitTs, long admissionNanos, long nowNanos) {
+        getAccount(flow).committedWrites.add(new CommittedWrite(bytes, commitTs, admissionNanos, nowNanos));
+    }
+
+    /** The credits return at once, and grant no new ones. */
+    void recordFailure(WriteFlow flow, long bytes) {
+        getAccount(flow).heldBytes -= bytes;
+        heldBytes -= bytes;
+    }
+
+    long getUpdateNanos() {
+        return updateNanos;
+    }
+
+    /** Returns the credits of the writes that the readers have applied. */
+    void updateCredits(long nowNanos) {
+        grantedBytes *= Math.exp((double) (updateNanos - nowNanos) / TARGET_DELAY_NANOS);
+        updateNanos = nowNanos;
+        long partitionTs = progress.getAppliedTs(PartitionReplicas.NO_COLLECTION, nowNanos);
+        accounts.forEach((flow, account) -> {
+            long appliedTs = progress.getAppliedTs(flow.collectionId(), nowNanos);
+            account.hasCollectionBacklog = appliedTs < partitionTs;
+            returnCredits(account, appliedTs, flow.isBulk() ? progress.getBulkCreditDelayNanos(nowNanos) : 0, nowNanos);
+        });
+        accounts.values().removeIf(account -> account.heldBytes == 0);
+    }
+
+    private void returnCredits(Account account, long appliedTs, long delayNanos, long nowNanos) {
+        Deque<CommittedWrite> writes = account.committedWrites;
+        while (!writes.isEmpty()
+                && writes.getFirst().commitTs() <= appliedTs
+                && nowNanos - writes.getFirst().commitNanos() >= delayNanos) {
+            CommittedWrite write = writes.removeFirst();
+            account.heldBytes -= write.bytes();
+            heldBytes -= write.bytes();
+            // Without this factor, the limit would never fall while slow writes return their credits all at once.
+            grantedBytes += (double) write.bytes()
+                    * TARGET_DELAY_NANOS
+                    / Math.max(TARGET_DELAY_NANOS, nowNanos - write.admissionNanos());
+        }
+    }
+
+    private Account getAccount(WriteFlow flow) {
+        return Objects.requireNonNull(accounts.get(flow));
+    }
+}

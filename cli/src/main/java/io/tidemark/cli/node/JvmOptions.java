@@ -86,13 +86,14 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
     }
 
     /**
-     * Readers need C2 for the Vector API. A log node runs much code rarely, so C2 takes minutes to pay off; and on a
+     * Readers and indexers need C2 for the Vector API. A log node runs much code rarely, so C2 takes minutes to pay off; and on a
      * small shared machine, compiling in every JVM leaves no CPU for requests.
      */
     private boolean needsOptimizingCompiler() {
         return !isMachineShared
                 || isReader()
-                || (coreCount >= 4 && (roles.contains(Role.BROKER) || roles.contains(Role.INDEXER)));
+                || roles.contains(Role.INDEXER)
+                || (coreCount >= 4 && roles.contains(Role.BROKER));
     }
 
     /**

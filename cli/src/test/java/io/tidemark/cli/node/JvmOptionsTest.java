@@ -32,6 +32,12 @@ final class JvmOptionsTest {
                 .contains("-Xmx1600m", "-XX:ActiveProcessorCount=4");
     }
 
+    @Test
+    void compilesTheVectorApiOfAnIndexerOnASmallMachine() {
+        assertThat(new JvmOptions(Set.of(Role.INDEXER), 2, 8000, true).listOptions(List.of()))
+                .doesNotContain("-XX:TieredStopAtLevel=1");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"-Xmx200m", "-Xms8g", "-XX:MaxHeapSize=200m", "-XX:MaxRAMPercentage=70"})
     void leavesTheHeapToAUserWhoSizesIt(String userOption) {

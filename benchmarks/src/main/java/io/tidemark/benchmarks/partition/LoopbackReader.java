@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.ReaderProgress;
@@ -34,9 +35,9 @@ import java.util.concurrent.TimeUnit;
 final class LoopbackReader implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
-    private static final int CALLS_PER_MESSAGE = 64;
 
     private final BatchScope scope;
+    private final int batchSize;
     private final int maxPendingCallCount;
     private final WorkerPool workers;
     private final Server server;
@@ -44,11 +45,12 @@ final class LoopbackReader implements AutoCloseable {
     private final SystemScheduler scheduler = new SystemScheduler();
     private final Peer reader;
 
-    LoopbackReader(ReaderLane lane, PartitionIndex index, int threadCount) throws IOException {
+    LoopbackReader(ReaderLane lane, PartitionIndex index, int threadCount, int batchSize) throws IOException {
+        this.batchSize = batchSize;
         scope = new BatchScope(
                 lane.lane(), PartitionBuilder.COLLECTION_ID, index.getAppliedTs(), BitSet.valueOf(new long[] {1}));
         // With a standing queue of slow calls, the reader would refuse some as overloaded.
-        maxPendingCallCount = threadCount * CALLS_PER_MESSAGE;
+        maxPendingCallCount = threadCount * batchSize;
         workers = new WorkerPool(
                 threadCount,
                 lane.maxBatchSize(),
@@ -64,17 +66,39 @@ final class LoopbackReader implements AutoCloseable {
         reader.getLink().openStream();
     }
 
-    /** Returns the responses in order. Each message fills one batch; a failed call throws. */
+    /** Returns the responses in order. A call that the reader sheds is sent again; any other failure throws. */
     List<ReaderResponse> executeCalls(List<ReaderRequest.Builder> requests) {
+        List<ReaderResponse> results = new ArrayList<>(sendBatches(requests));
+        List<Integer> shedIndexes = new ArrayList<>();
+        for (int i = 0; i < results.size(); i++) {
+            ReaderResponse result = results.get(i);
+            if (result.getFailure().getCode().equals(ErrorCode.OVERLOADED.getWireName())) {
+                shedIndexes.add(i);
+            } else {
+                Preconditions.checkState(!result.hasFailure(), "a call failed: %s", result.getFailure());
+            }
+        }
+        if (!shedIndexes.isEmpty()) {
+            Preconditions.checkState(
+                    shedIndexes.size() < requests.size(), "the reader shed all %s calls", requests.size());
+            List<ReaderResponse> repeated =
+                    executeCalls(shedIndexes.stream().map(requests::get).toList());
+            for (int i = 0; i < repeated.size(); i++) {
+                results.set(shedIndexes.get(i), repeated.get(i));
+            }
+        }
+        return results;
+    }
+
+    private List<ReaderResponse> sendBatches(List<ReaderRequest.Builder> requests) {
         List<CompletableFuture<ReaderResponse>> responses = new ArrayList<>();
-        for (int start = 0; start < requests.size(); start += CALLS_PER_MESSAGE) {
+        for (int start = 0; start < requests.size(); start += batchSize) {
             if (start >= maxPendingCallCount) {
                 responses.get(start - maxPendingCallCount).join();
             }
-            List<ReaderRequest> queries =
-                    requests.subList(start, Math.min(requests.size(), start + CALLS_PER_MESSAGE)).stream()
-                            .map(ReaderRequest.Builder::build)
-                            .toList();
+            List<ReaderRequest> queries = requests.subList(start, Math.min(requests.size(), start + batchSize)).stream()
+                    .map(ReaderRequest.Builder::build)
+                    .toList();
             List<CompletableFuture<ReaderResponse>> results = queries.stream()
                     .map(_ -> new CompletableFuture<ReaderResponse>()
                             .orTimeout(CALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS))
@@ -87,11 +111,7 @@ final class LoopbackReader implements AutoCloseable {
             });
             reader.flushBatches();
         }
-        List<ReaderResponse> results =
-                responses.stream().map(CompletableFuture::join).toList();
-        results.forEach(
-                result -> Preconditions.checkState(!result.hasFailure(), "a call failed: %s", result.getFailure()));
-        return results;
+        return responses.stream().map(CompletableFuture::join).toList();
     }
 
     @Override

@@ -1,11 +1,12 @@
 package io.tidemark.benchmarks.partition;
 
+import com.google.common.collect.Iterators;
 import io.tidemark.api.log.Mutation;
-import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.benchmarks.workload.Tenant;
 import io.tidemark.broker.json.WriteParser;
+import io.tidemark.client.Document;
 import io.tidemark.client.Json;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.index.partition.PartitionIndex;
@@ -17,16 +18,21 @@ import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 
 /** Builds a partition in steady state: segments of decreasing size, then a delta of edits that ends some of their rows. */
 public final class PartitionBuilder {
     public static final long COLLECTION_ID = 1;
 
+    private static final int WRITES_PER_BATCH = 100;
     private static final int FLUSH_DOCUMENT_COUNT = 50_000;
     /** The fraction of the flushes in each segment and all older ones. The merge policy keeps these sizes. */
     private static final double[] SEGMENT_END_FRACTIONS = {0.8, 0.95, 1};
@@ -34,48 +40,89 @@ public final class PartitionBuilder {
     private final Path directory;
     private final List<IndexComponent<?>> components;
     private final SegmentWriter writer;
-    private final Tenant tenant;
+    private final Collection collection;
 
-    PartitionBuilder(Path directory, List<IndexComponent<?>> components, Tenant tenant) {
+    PartitionBuilder(Path directory, List<IndexComponent<?>> components, Collection collection) {
         this.directory = directory;
         this.components = components;
         this.writer = new SegmentWriter(directory, components);
-        this.tenant = tenant;
+        this.collection = collection;
     }
 
-    /** Ticket {@code n} commits at timestamp {@code n + 1}. */
-    PartitionManifest writeSegments(int documentCount) {
-        PartitionManifest.Builder manifest = PartitionManifest.newBuilder().setFlushedTs(documentCount);
+    void writeSegments(int documentCount, IntFunction<Document> tickets) throws IOException {
+        writeSegments(documentCount, tickets, SEGMENT_END_FRACTIONS);
+    }
+
+    /** Does nothing if the directory holds a complete build. Ticket {@code n} commits at timestamp {@code n + 1}. */
+    void writeSegments(int documentCount, IntFunction<Document> tickets, double[] endFractions) throws IOException {
+        if (Files.exists(getManifestFile())) {
+            return;
+        }
+        IOUtils.rm(directory);
+        List<CompletableFuture<SegmentInfo>> merges = new ArrayList<>();
         int start = 0;
-        // One segment at a time, because a merge needs disk space for both its inputs and its output.
-        for (double fraction : SEGMENT_END_FRACTIONS) {
+        for (double fraction : endFractions) {
             int end = (int) (fraction * Math.ceilDiv(documentCount, FLUSH_DOCUMENT_COUNT));
-            if (end > start) {
-                manifest.addSegments(mergeFlushes(IntStream.range(start, end)
-                        .parallel()
-                        .mapToObj(flush -> flushTickets(
-                                flush * FLUSH_DOCUMENT_COUNT,
-                                Math.min(documentCount, (flush + 1) * FLUSH_DOCUMENT_COUNT)))
-                        .toList()));
+            List<SegmentInfo> flushes = IntStream.range(start, end)
+                    .parallel()
+                    .mapToObj(flush -> flushTickets(
+                            tickets,
+                            flush * FLUSH_DOCUMENT_COUNT,
+                            Math.min(documentCount, (flush + 1) * FLUSH_DOCUMENT_COUNT)))
+                    .toList();
+            if (!flushes.isEmpty()) {
+                // The later segments are built while the first one merges.
+                merges.add(CompletableFuture.supplyAsync(() -> mergeFlushes(flushes), Thread.ofPlatform()::start));
             }
             start = end;
         }
-        return manifest.build();
+        PartitionManifest.Builder manifest = PartitionManifest.newBuilder().setFlushedTs(documentCount);
+        merges.forEach(merge -> manifest.addSegments(merge.join()));
+        Files.write(getManifestFile(), manifest.build().toByteArray());
     }
 
-    /** Installs {@code manifest} and applies the edits. The caller closes the result. */
-    PartitionIndex openPartition(PartitionManifest manifest, int editCount, long seed) throws IOException {
-        PartitionIndex index = openIndex(directory, components, manifest);
-        applyEdits(index, editCount, new SplittableRandom(seed));
-        return index;
+    long countSegmentBytes() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+
+    /** Opens the written segments without changing them. The caller closes the result. */
+    PartitionIndex openPartition(Path runDirectory) throws IOException {
+        return openIndex(
+                directory,
+                runDirectory,
+                components,
+                PartitionManifest.parseFrom(Files.readAllBytes(getManifestFile())));
+    }
+
+    void applyWrites(PartitionIndex index, Stream<WriteRequest> writes) throws IOException {
+        for (var batches = Iterators.partition(writes.iterator(), WRITES_PER_BATCH); batches.hasNext(); ) {
+            List<Mutation> mutations = new ArrayList<>();
+            long commitTs = index.getAppliedTs();
+            for (WriteRequest write : batches.next()) {
+                mutations.addAll(convertWrite(write, ++commitTs, collection));
+            }
+            index.applyMutations(mutations, commitTs);
+        }
+    }
+
+    private Path getManifestFile() {
+        return directory.resolve("manifest");
     }
 
     /** Opens an index that keeps every version and does its background work on the calling thread. */
     public static PartitionIndex openIndex(
             Path directory, List<IndexComponent<?>> components, PartitionManifest manifest) throws IOException {
+        return openIndex(directory, directory.resolve("runs"), components, manifest);
+    }
+
+    private static PartitionIndex openIndex(
+            Path directory, Path runDirectory, List<IndexComponent<?>> components, PartitionManifest manifest)
+            throws IOException {
         PartitionIndex index = new PartitionIndex(
                 directory,
-                directory.resolve("runs"),
+                runDirectory,
                 new PartitionOptions(
                         components,
                         () -> Retention.KEEP_ALL,
@@ -86,11 +133,11 @@ public final class PartitionBuilder {
         return index;
     }
 
-    private SegmentInfo flushTickets(int firstTicket, int endTicket) {
+    private SegmentInfo flushTickets(IntFunction<Document> tickets, int firstTicket, int endTicket) {
         List<Mutation> mutations = new ArrayList<>();
         for (int ticket = firstTicket; ticket < endTicket; ticket++) {
             mutations.addAll(
-                    convertWrite(WriteRequest.ofUpserts(List.of(tenant.generateTicket(ticket, 0))), ticket + 1L));
+                    convertWrite(WriteRequest.ofUpserts(List.of(tickets.apply(ticket))), ticket + 1L, collection));
         }
         try {
             return writer.flushMutations("flush-" + firstTicket, mutations, firstTicket, endTicket, Retention.KEEP_ALL)
@@ -114,17 +161,17 @@ public final class PartitionBuilder {
         }
     }
 
-    private void applyEdits(PartitionIndex index, int editCount, SplittableRandom random) throws IOException {
-        for (int i = 0; i < editCount; i++) {
-            long commitTs = index.getAppliedTs() + 1;
-            index.applyMutations(convertWrite(tenant.generateWrite(random).toRequest(), commitTs), commitTs);
-        }
-    }
-
     /** Parses the request's JSON, so that the operations are those that a broker would log. */
     public static List<Mutation> convertWrite(WriteRequest request, long commitTs) {
+        return convertWrite(request, commitTs, Collection.getDefaultInstance());
+    }
+
+    private static List<Mutation> convertWrite(WriteRequest request, long commitTs, Collection collection) {
         return WriteParser.parseWrite(Json.MAPPER.writeValueAsBytes(request)).operations().stream()
-                .map(Operation.Builder::build)
+                .map(operation -> operation
+                        .setAnalyzer(collection.getAnalyzer())
+                        .setVectorDimensionCount(collection.getVectorDimensionCount())
+                        .build())
                 .map(operation -> new Mutation(commitTs, COLLECTION_ID, operation))
                 .toList();
     }

@@ -1,29 +1,34 @@
 package io.tidemark.benchmarks.partition;
 
-import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.AnalyzerKind;
-import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.benchmarks.DurationConverter;
+import io.tidemark.benchmarks.workload.RealText;
 import io.tidemark.benchmarks.workload.Tenant;
-import io.tidemark.broker.json.ReadParser;
+import io.tidemark.benchmarks.workload.TextModel;
+import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.broker.search.SearchRequest;
-import io.tidemark.client.Json;
+import io.tidemark.client.Document;
 import io.tidemark.index.partition.PartitionIndex;
-import io.tidemark.reader.ReaderLane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -32,22 +37,13 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "partition",
-        description = "Builds one full partition and measures each lane's CPU time a query.",
+        description =
+                "Builds one partition of a collection, and measures each lane's CPU time a query and the collection's recall.",
         mixinStandardHelpOptions = true,
         showDefaultValues = true)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class PartitionCommand implements Callable<Integer> {
-    private static final int REPETITION_COUNT = 3;
-    /** An exact search costs about a hundred approximate ones. */
-    private static final int MAX_RECALL_QUERY_COUNT = 1024;
-
-    private static final Map<String, Predicate<SearchRequest>> QUERY_CLASSES = new LinkedHashMap<>();
-
-    static {
-        QUERY_CLASSES.put("", _ -> true);
-        QUERY_CLASSES.put("unfiltered_", query -> query.filter() == null);
-        QUERY_CLASSES.put("filtered_", query -> query.filter() != null);
-    }
+    private static final int DOCUMENTS_PER_EDIT = 30;
 
     @Spec
     private CommandSpec spec;
@@ -56,30 +52,82 @@ public final class PartitionCommand implements Callable<Integer> {
             names = "--scratch-directory",
             paramLabel = "DIR",
             defaultValue = "${sys:java.io.tmpdir}",
-            description = "Needs about 2 KB a document.")
+            description = "Needs up to 2 KB a document.")
     private Path scratchDirectory;
 
-    @Option(names = "--documents", paramLabel = "N", defaultValue = "15000000", description = "Documents to build.")
-    private int documentCount;
-
-    @Option(names = "--edits", paramLabel = "N", defaultValue = "500000", description = "Write requests to apply.")
-    private int editCount;
+    @Option(
+            names = "--index-directory",
+            paramLabel = "DIR",
+            description = "Keeps the segments for later runs. Empty it after a change to a segment writer.")
+    private @Nullable Path indexDirectory;
 
     @Option(
-            names = "--partitions",
+            names = "--cache-directory",
+            paramLabel = "DIR",
+            defaultValue = "${sys:user.home}/.cache/tidemark/partition",
+            description = "Keeps the true neighbours and the probes' results, which depend on no index format.")
+    private Path cacheDirectory;
+
+    @Option(names = "--documents", paramLabel = "N", description = "The partition's documents.")
+    private int documentCount = 15_000_000;
+
+    @Option(names = "--partitions", paramLabel = "N", description = "The collection's partitions.")
+    private int partitionCount = 200;
+
+    @Option(
+            names = "--edits",
             paramLabel = "N",
-            defaultValue = "200",
-            description = "The collection's partitions.")
-    private int partitionCount;
+            description = "Write requests in the delta; by default one for 30 documents.")
+    private @Nullable Integer editCount;
 
-    @Option(names = "--queries", paramLabel = "N", defaultValue = "8192", description = "Queries in each measurement.")
-    private int queryCount;
+    @Option(names = "--data-set", paramLabel = "PATH", description = "Uses real text, as `bench generate` does.")
+    private List<Path> dataSets = new ArrayList<>();
 
-    @Option(names = "--threads", paramLabel = "N", defaultValue = "4", description = "The reader's search threads.")
-    private int threadCount;
+    @Option(
+            names = "--learned-vectors",
+            paramLabel = "DIR",
+            description = "Uses client vectors from a workload that benchmarks/learned-vectors/embed has embedded.")
+    private @Nullable Path learnedDirectory;
 
-    @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "The workload's seed.")
-    private long seed;
+    @Option(names = "--analyzer", paramLabel = "NAME", description = "The collection's analyzer.")
+    private String analyzerName = "standard";
+
+    @Option(names = "--seed", paramLabel = "N", description = "The workload's seed.")
+    private long seed = 1;
+
+    @Option(names = "--queries", paramLabel = "N", description = "Queries in each measurement of the whole mix.")
+    private int queryCount = 8192;
+
+    @Option(
+            names = "--class-queries",
+            paramLabel = "N",
+            description = "Queries in each measurement of one class or filter; 0 skips those.")
+    private int classQueryCount = 512;
+
+    @Option(names = "--recall-queries", paramLabel = "N", description = "Queries of each class for recall; 0 skips it.")
+    private int recallQueryCount = 192;
+
+    @Option(
+            names = "--check-own-rows",
+            description = "Also measures the recall of the partition's own rows, by exact search.")
+    private boolean checksOwnRows;
+
+    @Option(
+            names = "--batch-size",
+            paramLabel = "N",
+            description = "Queries in a batch. A replica at 12,500 queries/s gets 125 in 10 ms.")
+    private int batchSize = 128;
+
+    @Option(names = "--threads", paramLabel = "N", description = "The reader's search threads.")
+    private int threadCount = 4;
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "<duration>",
+            defaultValue = "15s",
+            converter = DurationConverter.class,
+            description = "The least unmeasured time for each lane.")
+    private Duration warmUp;
 
     @Option(
             names = "--role",
@@ -89,97 +137,167 @@ public final class PartitionCommand implements Callable<Integer> {
             description = "The readers to measure.")
     private List<String> roleNames;
 
-    private final Map<String, Double> results = new LinkedHashMap<>();
+    private PartitionWorkload workload;
+    private PartitionReport report;
+    private ReaderLoad load;
+    private Path temporaryDirectory;
 
     @Override
     public Integer call() throws IOException {
-        if (documentCount < 1 || editCount < 0 || partitionCount < 1 || queryCount < 1 || threadCount < 1) {
-            throw new ParameterException(
-                    spec.commandLine(),
-                    "--documents, --partitions, --queries and --threads must be positive, and --edits at least 0");
+        validateOptions();
+        workload = new PartitionWorkload(
+                dataSets.isEmpty() ? TextModel.createSynthetic(seed) : new RealText(seed, dataSets),
+                seed,
+                documentCount,
+                partitionCount,
+                AnalyzerKind.valueOf(analyzerName.toUpperCase(Locale.ROOT)),
+                learnedDirectory == null ? 0 : LearnedVectors.DIMENSION_COUNT);
+        report = new PartitionReport(spec.commandLine().getOut());
+        load = new ReaderLoad(threadCount, batchSize);
+        Files.createDirectories(cacheDirectory);
+        temporaryDirectory =
+                Files.createTempDirectory(Files.createDirectories(scratchDirectory), "tidemark-partition-");
+        try {
+            if (learnedDirectory != null) {
+                measureLearnedVectors(new Workload(learnedDirectory));
+            } else {
+                if (roleNames.contains("vector-reader")) {
+                    measureVectorLane();
+                    IOUtils.rm(temporaryDirectory);
+                }
+                if (roleNames.contains("keyword-reader")) {
+                    measureKeywordLane();
+                }
+            }
+        } finally {
+            IOUtils.rm(temporaryDirectory);
         }
-        List<Role> roles = Stream.of(Role.VECTOR_READER, Role.KEYWORD_READER)
-                .filter(role -> roleNames.contains(role.getWireName()))
-                .toList();
-        if (roles.size() != roleNames.size()) {
-            throw new ParameterException(
-                    spec.commandLine(), "--role must list vector-reader, keyword-reader or both, but is " + roleNames);
-        }
-        for (Role role : roles) {
-            measureLane(role);
-        }
-        spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(results));
+        report.printResults();
         return 0;
     }
 
-    /** Each lane gets its own build, as each reader holds only its lane's files. */
-    private void measureLane(Role role) throws IOException {
-        ReaderLane lane = ReaderLane.fromRoles(Set.of(role));
-        Tenant tenant = Tenant.createWholeCorpus(seed, documentCount);
-        Path directory = Files.createTempDirectory(Files.createDirectories(scratchDirectory), "tidemark-partition-");
-        long startNanos = System.nanoTime();
-        PartitionBuilder builder = new PartitionBuilder(directory, lane.components(), tenant);
-        try (PartitionIndex index = builder.openPartition(builder.writeSegments(documentCount), editCount, seed);
-                LoopbackReader reader = new LoopbackReader(lane, index, threadCount)) {
-            printLine("Built the %s's partition in %.0f s", role.getWireName(), (System.nanoTime() - startNanos) / 1e9);
-            LaneCalls calls = new LaneCalls(reader, partitionCount);
-            SplittableRandom random = new SplittableRandom(seed + 1);
-            QUERY_CLASSES.forEach((prefix, isMember) -> {
-                List<SearchRequest> queries = Stream.generate(() -> generateQuery(tenant, random))
-                        .filter(isMember)
-                        .limit((REPETITION_COUNT + 1L) * queryCount)
-                        .toList();
-                if (role == Role.KEYWORD_READER) {
-                    measureCpuTime("keyword_" + prefix + "core_ms", queries, calls::searchKeywords);
-                } else {
-                    measureCpuTime(
-                            "vector_" + prefix + "core_ms",
-                            queries,
-                            batch -> calls.searchVectors(batch, /* exact= */ false));
-                    int recallQueryCount = Math.min(queryCount, MAX_RECALL_QUERY_COUNT / (prefix.isEmpty() ? 1 : 2));
-                    double recall = calls.measureRecall(queries.subList(0, recallQueryCount));
-                    recordResult("vector_" + prefix + "recall", recall, "");
+    private void validateOptions() {
+        if (IntStream.of(documentCount, partitionCount, queryCount, batchSize, threadCount)
+                        .anyMatch(count -> count < 1)
+                || IntStream.of(getEditCount(), classQueryCount, recallQueryCount)
+                        .anyMatch(count -> count < 0)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--documents, --partitions, --queries, --batch-size and --threads must be positive, and other counts at least 0");
+        }
+        if (!Set.of("vector-reader", "keyword-reader").containsAll(roleNames)) {
+            throw new ParameterException(
+                    spec.commandLine(), "--role must list vector-reader, keyword-reader or both, but is " + roleNames);
+        }
+    }
+
+    private void measureVectorLane() throws IOException {
+        PartitionBuilder builder = buildSegments(Lane.VECTOR, workload.createTicketGenerator());
+        try (PartitionIndex index = openPartition(builder, getEditCount())) {
+            try (LoopbackReader reader = ReaderProtocol.openReader(Lane.VECTOR, index, load)) {
+                report.measureCpuTimes(
+                        "vector",
+                        generateQueries(workload::generateQueries),
+                        warmUp,
+                        new VectorCalls(reader, partitionCount)::prepareCalls);
+            }
+            if (recallQueryCount > 0) {
+                report.printProgress("Finding the true neighbours, unless they are in " + cacheDirectory);
+                TrueNeighbors truth = TrueNeighbors.findNeighbors(workload, recallQueryCount, cacheDirectory);
+                report.printProgress("Measuring recall");
+                PlantedRecall recall = new PlantedRecall(workload, truth, builder, index, load);
+                if (checksOwnRows) {
+                    report.printRecall("own_row_recall", recall.measureOwnRowRecall());
                 }
-            });
-        } finally {
-            IOUtils.rm(directory);
+                report.printRecall("vector_recall", recall.measureRecall());
+            }
         }
     }
 
-    static SearchRequest generateQuery(Tenant tenant, SplittableRandom random) {
-        return ReadParser.parseSearch(Json.MAPPER.writeValueAsBytes(
-                        tenant.generateQuery(random).toRequest()))
-                .bindCollection(Collection.newBuilder()
-                        .setAnalyzer(AnalyzerKind.STANDARD)
-                        .build());
-    }
-
-    /** Records the median CPU time of the whole process, client included. The first repetition is the warm-up. */
-    private void measureCpuTime(String name, List<SearchRequest> queries, Consumer<List<SearchRequest>> search) {
-        double[] millis = new double[REPETITION_COUNT + 1];
-        for (int i = 0; i < millis.length; i++) {
-            long startNanos = readCpuNanos();
-            search.accept(queries.subList(i * queryCount, (i + 1) * queryCount));
-            millis[i] = (readCpuNanos() - startNanos) / 1e6 / queryCount;
+    private void measureKeywordLane() throws IOException {
+        Map<String, List<SearchRequest>> queries = generateQueries(workload::generateQueries);
+        KeywordCalls calls = new KeywordCalls(workload);
+        report.printProgress("Preparing the keyword calls");
+        calls.probeOtherPartition(
+                queries.values().stream().flatMap(List::stream).toList(), cacheDirectory, temporaryDirectory);
+        try (PartitionIndex index =
+                        openPartition(buildSegments(Lane.KEYWORD, workload.createTicketGenerator()), getEditCount());
+                LoopbackReader reader = ReaderProtocol.openReader(Lane.KEYWORD, index, load)) {
+            report.measureCpuTimes("keyword", queries, warmUp, part -> calls.prepareCalls(reader, part));
         }
-        double[] measured = Arrays.stream(millis).skip(1).sorted().toArray();
-        recordResult(
-                name,
-                measured[REPETITION_COUNT / 2],
-                String.format(Locale.ROOT, " (%.3f to %.3f)", measured[0], measured[REPETITION_COUNT - 1]));
     }
 
-    private static long readCpuNanos() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    /** The vectors are too few for several partitions, so the truth is the reader's exact search. There is no delta. */
+    private void measureLearnedVectors(Workload embedded) throws IOException {
+        LearnedVectors documents = LearnedVectors.mapFile(embedded.directory().resolve("load.f32"));
+        LearnedVectors queryVectors =
+                LearnedVectors.mapFile(embedded.directory().resolve("queries.f32"));
+        if (documentCount > documents.getCount() || (partitionCount > 1 && recallQueryCount > 0)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--learned-vectors needs --documents of at most " + documents.getCount()
+                            + ", and --partitions 1 or --recall-queries 0");
+        }
+        IntFunction<Document> tickets = workload.createTicketGenerator();
+        PartitionBuilder builder =
+                buildSegments(Lane.VECTOR, ticket -> tickets.apply(ticket).withVector(documents.getVector(ticket)));
+        try (PartitionIndex index = openPartition(builder, 0);
+                LoopbackReader reader = ReaderProtocol.openReader(Lane.VECTOR, index, load)) {
+            VectorCalls calls = new VectorCalls(reader, partitionCount);
+            LearnedQueries queries = LearnedQueries.readQueries(workload, embedded, queryVectors);
+            report.measureCpuTimes("vector", generateQueries(queries::generateQueries), warmUp, calls::prepareCalls);
+            report.printRecall("vector_recall", queries.measureRecall(calls, recallQueryCount));
+        }
     }
 
-    private void recordResult(String name, double value, String range) {
-        results.put(name, Math.round(value * 1000) / 1000.0);
-        printLine("%s %.3f%s", name, value, range);
+    /** Each lane gets its own build, as each reader holds only its lane's files. */
+    private PartitionBuilder buildSegments(Lane lane, IntFunction<Document> tickets) throws IOException {
+        String name = String.join(
+                "-",
+                lane.name(),
+                workload.formatCorpusName(),
+                analyzerName,
+                Integer.toString(workload.vectorDimensionCount()));
+        PartitionBuilder builder = new PartitionBuilder(
+                Objects.requireNonNullElse(indexDirectory, temporaryDirectory).resolve(name),
+                ReaderProtocol.getLane(lane).components(),
+                workload.getCollection());
+        builder.writeSegments(documentCount, tickets);
+        String laneName = lane.name().toLowerCase(Locale.ROOT);
+        report.recordResult(
+                laneName + "_bytes_per_document", Math.rint((double) builder.countSegmentBytes() / documentCount));
+        report.printProgress("The " + laneName + " lane's segments are ready");
+        return builder;
     }
 
-    @SuppressWarnings("AnnotateFormatMethod")
-    private void printLine(String format, Object... arguments) {
-        spec.commandLine().getOut().println(String.format(Locale.ROOT, format, arguments));
+    private PartitionIndex openPartition(PartitionBuilder builder, int writeCount) throws IOException {
+        PartitionIndex index = builder.openPartition(temporaryDirectory.resolve("runs"));
+        Tenant tenant = workload.createTenant();
+        SplittableRandom random = new SplittableRandom(seed);
+        builder.applyWrites(
+                index,
+                Stream.generate(() -> tenant.generateWrite(random).toRequest()).limit(writeCount));
+        report.printProgress("Applied " + writeCount + " edits");
+        return index;
+    }
+
+    private Map<String, List<SearchRequest>> generateQueries(Function<String, Stream<SearchRequest>> generator) {
+        Map<String, List<SearchRequest>> queriesByGroup = new LinkedHashMap<>();
+        for (String group : PartitionWorkload.QUERY_GROUPS) {
+            int count = group.equals(PartitionWorkload.ALL_QUERIES) ? queryCount : classQueryCount;
+            if (count > 0) {
+                queriesByGroup.put(
+                        group,
+                        generator
+                                .apply(group)
+                                .limit((PartitionReport.REPETITION_COUNT + 1L) * count)
+                                .toList());
+            }
+        }
+        return queriesByGroup;
+    }
+
+    private int getEditCount() {
+        return Objects.requireNonNullElse(editCount, documentCount / DOCUMENTS_PER_EDIT);
     }
 }

@@ -1,8 +1,11 @@
 /**
- * Measures the CPU time of both lanes on one partition of a large collection.
+ * Measures the CPU time of both lanes on one partition of a large collection, and the recall of that collection.
  *
  * <p>The partition is written with the indexer's segment writer, without a log or an object store. It is queried over
  * loopback gRPC through the reader's stream, queue and executor, which run in the benchmark's process.
+ *
+ * <p>{@code benchmarks/release-0.3.0/install} compiles this package and {@code workload} against that release, so only {@code
+ * LoopbackReader}, {@code ReaderProtocol} and {@code KeywordCalls} may use what it lacks.
  */
 @NullMarked
 package io.tidemark.benchmarks.partition;

@@ -11,7 +11,7 @@ public final class EqualWeights {
     /** Returns {@code request} unchanged if it has weights or only one lane. */
     public static SearchRequest addWeights(SearchRequest request) {
         return request.mode() == SearchMode.HYBRID && request.weights() == null
-                ? request.withWeights(LaneWeights.EQUAL)
+                ? request.withWeights(new LaneWeights(1, 1))
                 : request;
     }
 }

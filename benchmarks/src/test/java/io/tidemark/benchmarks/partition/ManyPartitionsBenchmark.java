@@ -6,12 +6,14 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.benchmarks.workload.Tenant;
+import io.tidemark.benchmarks.workload.TextModel;
 import io.tidemark.broker.search.SearchRequest;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.index.keyword.KeywordComponent;
@@ -146,7 +148,10 @@ final class ManyPartitionsBenchmark {
     }
 
     private List<SearchRequest> generateQueries(int count) {
-        return Stream.generate(() -> PartitionCommand.generateQuery(tenant, random))
+        PartitionWorkload parser =
+                new PartitionWorkload(TextModel.createSynthetic(0), 0, 1, 1, AnalyzerKind.STANDARD, 0);
+        return Stream.generate(
+                        () -> parser.parseQuery(tenant.generateQuery(random).toRequest()))
                 .limit(count)
                 .toList();
     }

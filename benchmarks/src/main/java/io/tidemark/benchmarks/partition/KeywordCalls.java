@@ -1,0 +1,160 @@
+package io.tidemark.benchmarks.partition;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.tidemark.api.proto.FetchRequest;
+import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.ReaderRequest;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.benchmarks.workload.Tenant;
+import io.tidemark.broker.search.SearchRequest;
+import io.tidemark.client.Document;
+import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.query.proof.KeywordProbe;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.apache.lucene.util.IOUtils;
+
+/** The calls that one partition receives in the keyword lane, with the floors that probes of another partition give. */
+final class KeywordCalls {
+    /** Small merges run concurrently, and need little disk space for their inputs. */
+    private static final double[] PROBED_SEGMENT_END_FRACTIONS = {0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 0.875, 1};
+
+    private final PartitionWorkload workload;
+    private final SplittableRandom random;
+    private final Map<Long, Hits> probeResultsByFingerprint = new HashMap<>();
+
+    KeywordCalls(PartitionWorkload workload) {
+        this.workload = workload;
+        random = new SplittableRandom(workload.seed());
+    }
+
+    /** Builds the other partition only if the cache lacks a result. Results are exact, so they suit every index format. */
+    void probeOtherPartition(List<SearchRequest> queries, Path cacheDirectory, Path scratchDirectory)
+            throws IOException {
+        Path cacheFile =
+                cacheDirectory.resolve("probes-" + workload.formatCorpusName() + "-" + workload.analyzer() + ".bin");
+        readCache(cacheFile);
+        List<ReaderRequest> missingProbes = queries.stream()
+                .map(this::createProbe)
+                .filter(probe -> !probeResultsByFingerprint.containsKey(computeFingerprint(probe)))
+                .distinct()
+                .toList();
+        if (workload.partitionCount() > 1 && !missingProbes.isEmpty()) {
+            List<ReaderResponse> results = executeProbes(missingProbes, scratchDirectory.resolve("probed"));
+            for (int i = 0; i < results.size(); i++) {
+                probeResultsByFingerprint.put(
+                        computeFingerprint(missingProbes.get(i)), results.get(i).getHits());
+            }
+            writeCache(cacheFile);
+        }
+    }
+
+    /** Returns a task that sends each query's search above its floor, and this partition's share of the probes and fetches. */
+    Runnable prepareCalls(LoopbackReader reader, List<SearchRequest> queries) {
+        int partitionCount = workload.partitionCount();
+        List<ReaderRequest.Builder> probes = new ArrayList<>();
+        List<ReaderRequest.Builder> searches = new ArrayList<>();
+        List<ReaderRequest.Builder> fetches = new ArrayList<>();
+        for (SearchRequest query : queries) {
+            KeywordRequest request = createRequest(query);
+            if (partitionCount > 1) {
+                ReaderRequest probe = createProbe(query);
+                Hits probeResult = Objects.requireNonNull(probeResultsByFingerprint.get(computeFingerprint(probe)));
+                request = KeywordProbe.createCandidateRequest(request, probeResult, partitionCount);
+                if (random.nextInt(partitionCount) == 0) {
+                    probes.add(probe.toBuilder());
+                }
+            }
+            searches.add(
+                    ReaderRequest.newBuilder().setPartitionCount(partitionCount).setKeyword(request));
+            FetchRequest.Builder fetch = sampleFetch(query.limit());
+            if (fetch.getIdsCount() > 0) {
+                fetches.add(ReaderRequest.newBuilder().setFetch(fetch));
+            }
+        }
+        return () -> List.of(probes, searches, fetches).forEach(reader::executeCalls);
+    }
+
+    private FetchRequest.Builder sampleFetch(int hitCount) {
+        FetchRequest.Builder fetch = FetchRequest.newBuilder();
+        for (int hit = 0; hit < hitCount; hit++) {
+            if (random.nextInt(workload.partitionCount()) == 0) {
+                String id = Tenant.formatId(random.nextInt(workload.documentCount()));
+                fetch.addIds(ByteString.copyFromUtf8(id)).addPartitions(0);
+            }
+        }
+        return fetch;
+    }
+
+    /** The other partition has the collection's next texts, and attributes over the same range of times. */
+    private List<ReaderResponse> executeProbes(List<ReaderRequest> probes, Path directory) throws IOException {
+        Tenant tenant = workload.createTenant();
+        PartitionBuilder builder = new PartitionBuilder(
+                directory, ReaderProtocol.getLane(Lane.KEYWORD).components().subList(0, 1), workload.getCollection());
+        builder.writeSegments(
+                workload.documentCount(),
+                ticket -> new Document(
+                        Tenant.formatId(ticket),
+                        tenant.generateText((long) workload.documentCount() + ticket),
+                        tenant.generateTicket(ticket, 0).attributes()),
+                PROBED_SEGMENT_END_FRACTIONS);
+        ReaderLoad load = new ReaderLoad(Runtime.getRuntime().availableProcessors(), 16);
+        try (PartitionIndex index = builder.openPartition(directory.resolve("runs"));
+                LoopbackReader reader = ReaderProtocol.openReader(Lane.KEYWORD, index, load)) {
+            return reader.executeCalls(
+                    probes.stream().map(ReaderRequest::toBuilder).toList());
+        } finally {
+            IOUtils.rm(directory);
+        }
+    }
+
+    private ReaderRequest createProbe(SearchRequest query) {
+        return KeywordProbe.createProbe(createRequest(query), workload.partitionCount());
+    }
+
+    private static KeywordRequest createRequest(SearchRequest query) {
+        KeywordRequest.Builder request = KeywordRequest.newBuilder()
+                .addAllTerms(query.terms())
+                .setHitCount(query.rankWindow())
+                .setReturnsStatistics(true);
+        return (query.filter() == null ? request : request.setFilter(query.filter())).build();
+    }
+
+    private static long computeFingerprint(ReaderRequest probe) {
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(probe.getKeyword().toByteArray())
+                .asLong();
+    }
+
+    private void readCache(Path file) throws IOException {
+        CodedInputStream input =
+                CodedInputStream.newInstance(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+        while (!input.isAtEnd()) {
+            probeResultsByFingerprint.put(input.readFixed64(), Hits.parseFrom(input.readBytes()));
+        }
+    }
+
+    private void writeCache(Path file) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        for (Map.Entry<Long, Hits> entry : probeResultsByFingerprint.entrySet()) {
+            output.writeFixed64NoTag(entry.getKey());
+            output.writeMessageNoTag(entry.getValue());
+        }
+        output.flush();
+        TrueNeighbors.writeAtomically(file, bytes.toByteArray());
+    }
+}

@@ -54,7 +54,15 @@ public final class ReaderServer implements AutoCloseable {
         lane = ReaderLane.fromRoles(config.roles());
         replicas = new ReplicaSet(lane.lane(), config.settings().maxDeltaRowCount());
         supervisor = new ReplicaSupervisor(
-                config, lane.role(), lane.components(), replicas, controller, log, store, this::publishProgress);
+                config,
+                lane.role(),
+                lane.components(),
+                replicas,
+                controller,
+                log,
+                store,
+                this::getSearchNanos,
+                this::publishProgress);
         CallSplitter splitter = new CallSplitter(Runtime.getRuntime().availableProcessors());
         workers = new WorkerPool(
                 Runtime.getRuntime().availableProcessors(),
@@ -95,6 +103,10 @@ public final class ReaderServer implements AutoCloseable {
         return server;
     }
 
+    private long getSearchNanos() {
+        return workers.getBusyNanos();
+    }
+
     private void acceptCalls(List<Call> calls) {
         calls.forEach(_ -> warmingCalls.countDown());
         gate.submitCalls(calls);
@@ -122,8 +134,6 @@ public final class ReaderServer implements AutoCloseable {
                 if (Uninterruptibles.awaitUninterruptibly(warmingCalls, TRAFFIC_TIMEOUT) || isClosed) {
                     return;
                 }
-            } else {
-                supervisor.stopRestartPacing();
             }
             new WarmUp(lane).run(directory, duration);
         } catch (IOException | RuntimeException e) {

@@ -143,10 +143,8 @@ class ReaderFaultTest extends BrokerFixture {
     void namesThePartitionThatMissesTheDeadline() {
         vectorReaders.forEach(reader -> reader.interceptor = (request, response) -> null);
 
-        AWAIT.until(() -> sendSearch(Map.of("timeout_ms", 200))
-                .raw()
-                .body()
-                .matches("(?s).*deadline_exceeded.*partition 0 \\(vector lane\\).*"));
+        assertThat(sendSearch(Map.of("mode", "vector", "timeout_ms", 1_000)).requireError(504, "deadline_exceeded"))
+                .contains("partition 0 (vector lane)");
     }
 
     @Test

@@ -48,7 +48,6 @@ final class ReadQueue {
 
     /** Change it only while it is not in {@link #readyCollections}. */
     private static final class CollectionReads {
-        final long id;
         final CongestionWindow window;
         final SequencedSet<ReadTicket> recent = new LinkedHashSet<>();
         final SequencedSet<ReadTicket> deferred = new LinkedHashSet<>();
@@ -58,8 +57,7 @@ final class ReadQueue {
         /** When a read last found a window full. */
         long lastCongestionNanos;
 
-        CollectionReads(long id, long nowNanos) {
-            this.id = id;
+        CollectionReads(long nowNanos) {
             lastCongestionNanos = nowNanos - IDLE_TIMEOUT_NANOS;
             window = new CongestionWindow(MIN_COLLECTION_WINDOW, nowNanos);
         }
@@ -98,8 +96,7 @@ final class ReadQueue {
 
     /** Starts, queues or refuses the read. */
     void offerRead(ReadTicket ticket, long nowNanos) {
-        CollectionReads reads =
-                collections.computeIfAbsent(ticket.collectionId, id -> new CollectionReads(id, nowNanos));
+        CollectionReads reads = collections.computeIfAbsent(ticket.collectionId, _ -> new CollectionReads(nowNanos));
         readyCollections.remove(reads);
         reads.lastReadNanos = nowNanos;
         removeIdleCollections(nowNanos);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The readers that are assigned one partition in one lane. */
 public final class PartitionReplicas {
     /** A healthy replica can miss a shorter timeout. */
-    public static final long MIN_OUTAGE_NANOS = 100_000_000;
+    private static final long MIN_OUTAGE_NANOS = 100_000_000;
 
     /** In place of a collection id, selects the state of the partition itself. */
     public static final long NO_COLLECTION = -1;

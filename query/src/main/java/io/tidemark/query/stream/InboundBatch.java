@@ -1,5 +1,6 @@
 package io.tidemark.query.stream;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.BatchRequest;
 import io.tidemark.api.proto.BatchResponse;
@@ -53,6 +54,11 @@ public final class InboundBatch implements BatchSink {
     @Override
     public void addResult(int queryIndex, ReaderResponse result) {
         stream.addResult(this, queryIndex, result);
+    }
+
+    @Override
+    public void reportMissingPartitions(ByteString partitions) {
+        stream.reportMissingPartitions(this, partitions);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.query.stream;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.BatchResponse;
 import io.tidemark.api.proto.ExchangeRequest;
 import io.tidemark.api.proto.ExchangeResponse;
@@ -110,15 +111,26 @@ public abstract class InboundStream {
             if (--batch.pendingQueryCount == 0) {
                 pendingBatches.remove(batch.getBatchId());
             }
-            if (batch.unsentResponse == null) {
-                batch.unsentResponse = BatchResponse.newBuilder().setBatchId(batch.getBatchId());
-                answeredBatches.add(batch);
-            }
-            batch.unsentResponse.addQueryIndexes(queryIndex).addResults(result);
+            openResponse(batch).addQueryIndexes(queryIndex).addResults(result);
             bufferedBytes += sizeBytes;
             bufferedBytesByCollection.merge(batch.getBatch().scope().collectionId(), sizeBytes, Long::sum);
             isCongested = bufferedBytes > MAX_BUFFERED_BYTES;
         }
+    }
+
+    /** The report leaves with the next message. */
+    synchronized void reportMissingPartitions(InboundBatch batch, ByteString partitions) {
+        if (pendingBatches.containsKey(batch.getBatchId())) {
+            openResponse(batch).setMissingPartitions(partitions);
+        }
+    }
+
+    private BatchResponse.Builder openResponse(InboundBatch batch) {
+        if (batch.unsentResponse == null) {
+            batch.unsentResponse = BatchResponse.newBuilder().setBatchId(batch.getBatchId());
+            answeredBatches.add(batch);
+        }
+        return batch.unsentResponse;
     }
 
     public void flushMessages() {

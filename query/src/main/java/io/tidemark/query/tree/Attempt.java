@@ -18,6 +18,9 @@ final class Attempt {
     boolean isHedged;
     long failureNanos;
 
+    /** The route's partitions without those that a merger has reported as answered. */
+    BitSet unansweredPartitions;
+
     /** Null if the attempt has the leading queries, as every first attempt has. */
     private final int @Nullable [] queriesBySentIndex;
 
@@ -25,6 +28,7 @@ final class Attempt {
 
     Attempt(Route route, BitSet queries, long startNanos) {
         this.route = route;
+        unansweredPartitions = route.partitions();
         this.startNanos = startNanos;
         pendingQueries = (BitSet) queries.clone();
         queriesBySentIndex = queries.cardinality() == queries.length()

@@ -1,5 +1,6 @@
 package io.tidemark.query.tree;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.BatchResponse;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
@@ -11,6 +12,7 @@ import io.tidemark.query.stream.BatchSink;
 import io.tidemark.query.stream.BatchTarget;
 import io.tidemark.query.stream.InboundBatch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -61,6 +63,13 @@ final class Merger implements BatchTarget {
                 listener.accept(BatchResponse.newBuilder()
                         .addQueryIndexes(queryIndex)
                         .addResults(result)
+                        .build());
+            }
+
+            @Override
+            public void reportMissingPartitions(ByteString partitions) {
+                listener.accept(BatchResponse.newBuilder()
+                        .setMissingPartitions(partitions)
                         .build());
             }
 
@@ -134,6 +143,11 @@ final class Merger implements BatchTarget {
                 sink.addResult(queryIndex, ResultMerger.mergeResults(parts));
                 sink.flushResults();
             });
+        }
+
+        @Override
+        public void reportMissingPartitions(BitSet partitions) {
+            sink.reportMissingPartitions(ByteString.copyFrom(partitions.toByteArray()));
         }
 
         @Override

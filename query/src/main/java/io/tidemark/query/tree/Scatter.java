@@ -44,6 +44,9 @@ final class Scatter {
 
         /** Called after an event has completed queries. */
         default void flushResults() {}
+
+        /** Called once, after half of the timeout, with the partitions that any open query lacks. */
+        default void reportMissingPartitions(BitSet partitions) {}
     }
 
     private final QueryBatch batch;
@@ -61,6 +64,7 @@ final class Scatter {
     private final List<BitSet> missingPartitions = new ArrayList<>();
     private final List<List<ReaderResponse>> parts = new ArrayList<>();
     private boolean hasUnflushedResults;
+    private boolean hasReportedMissingPartitions;
 
     private volatile long nextReviewNanos;
     private volatile boolean isFinished;
@@ -119,6 +123,7 @@ final class Scatter {
                 expireQueries(nowNanos);
                 List.copyOf(attempts).forEach(attempt -> hedgeAttempt(attempt, nowNanos));
                 retryQueries(nowNanos);
+                reportMissingPartitions(nowNanos);
             });
         }
     }
@@ -162,6 +167,10 @@ final class Scatter {
 
     private void receiveResponse(Attempt attempt, BatchResponse response) {
         long nowNanos = scheduler.readNanos();
+        if (!response.getMissingPartitions().isEmpty()) {
+            attempt.unansweredPartitions =
+                    BitSet.valueOf(response.getMissingPartitions().asReadOnlyByteBuffer());
+        }
         for (int i = 0; i < response.getResultsCount(); i++) {
             int query = attempt.markAnswered(response.getQueryIndexes(i));
             ReaderResponse result = response.getResults(i);
@@ -220,10 +229,34 @@ final class Scatter {
             if (nowNanos - deadline.getExpiryNanos() >= 0) {
                 Gap gap = findGap(query);
                 TidemarkException timeout = diagnosis.describeTimeout(
-                        batch.scope().withPartitions(missingPartitions.get(query)), deadline, startNanos, nowNanos);
+                        batch.scope().withPartitions(findUnansweredPartitions(query)), deadline, startNanos, nowNanos);
                 boolean wasRefused = gap.isRefused() && timeout.getCode() != ErrorCode.UNAVAILABLE;
                 failQuery(query, wasRefused ? describeFailure(gap.failed.getLast(), query) : timeout);
             }
+        }
+    }
+
+    /** Narrows the query's missing partitions to those that its mergers lack. */
+    private BitSet findUnansweredPartitions(int query) {
+        BitSet unanswered = (BitSet) missingPartitions.get(query).clone();
+        for (Attempt attempt : attempts) {
+            if (attempt.pendingQueries.get(query)) {
+                BitSet answered = (BitSet) attempt.route.partitions().clone();
+                answered.andNot(attempt.unansweredPartitions);
+                unanswered.andNot(answered);
+            }
+        }
+        return unanswered.isEmpty() ? missingPartitions.get(query) : unanswered;
+    }
+
+    private void reportMissingPartitions(long nowNanos) {
+        if (!hasReportedMissingPartitions
+                && !openQueries.isEmpty()
+                && nowNanos - latestDeadline.arrivalNanos() >= latestDeadline.getTimeoutNanos() / 2) {
+            hasReportedMissingPartitions = true;
+            BitSet partitions = new BitSet();
+            openQueries.stream().forEach(query -> partitions.or(missingPartitions.get(query)));
+            listener.reportMissingPartitions(partitions);
         }
     }
 

@@ -85,6 +85,25 @@ class QueryTreeFaultTest {
         }
     }
 
+    @Test
+    void namesThePartitionThatMissesTheDeadline() {
+        SimulatedCluster cluster = new SimulatedCluster(SEED);
+        // These hold the vector lane's partition 50. They still report their progress.
+        cluster.listReaders()
+                .subList(249, 251)
+                .forEach(reader -> reader.extraDelayNanos = SimulatedClock.toNanos(60_000));
+        cluster.listBrokers().forEach(root -> root.startRead(Lane.VECTOR));
+        cluster.drainAndCheckIdle();
+
+        for (SimulatedBroker root : cluster.listBrokers()) {
+            assertThat(root.failureCodes).containsExactly("deadline_exceeded");
+            assertThat(root.failures)
+                    .singleElement()
+                    .asString()
+                    .contains("partition 50 (vector lane)", "timeout_ms 1000");
+        }
+    }
+
     /** A hedge splits its attempt's partitions between two readers, so their answers overlap only in part. */
     @Test
     void answersThatRaceWithTheirHedgesCountOnce() {

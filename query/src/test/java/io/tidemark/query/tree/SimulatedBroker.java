@@ -31,6 +31,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
 
     final QueryTree tree;
     final List<String> failures = new ArrayList<>();
+    final List<String> failureCodes = new ArrayList<>();
     final List<Double> latenciesMs = new ArrayList<>();
     /** A read that was open while its own root was paused cannot meet its deadline. */
     long lastResumeNanos;
@@ -171,6 +172,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
                     }
                     ReaderResponse result = ResultMerger.mergeResults(parts);
                     if (result.hasFailure()) {
+                        failureCodes.add(result.getFailure().getCode());
                         failRead(round + ": " + result.getFailure().getMessage());
                     } else {
                         assertThat(result.getStatistics()).isEqualTo(SimulatedReader.computeChecksum(scope, request));

@@ -3,16 +3,12 @@ package io.tidemark.index.filter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import io.tidemark.api.AttributeTypes;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Value;
 import java.io.IOException;
 
 /** Iterates over a serialized {@code Attributes} message, and decodes a value only on request. Not thread-safe. */
 final class AttributeIterator {
-    /** The tag of {@code string_list} and its length of 0. */
-    private static final int EMPTY_ARRAY_BYTES = 2;
-
     private final ByteString attributes;
     private final CodedInputStream input;
     private int nameStart;
@@ -26,7 +22,7 @@ final class AttributeIterator {
     }
 
     /** Returns false at the end. */
-    boolean advanceAttribute() {
+    private boolean advanceAttribute() {
         try {
             if (input.readTag() == 0) {
                 return false;
@@ -63,17 +59,8 @@ final class AttributeIterator {
         return false;
     }
 
-    ByteString getName() {
+    private ByteString getName() {
         return attributes.substring(nameStart, nameEnd);
-    }
-
-    /** Returns one of the {@link AttributeTypes}. */
-    int getType() {
-        return AttributeTypes.getType(getKind());
-    }
-
-    boolean isEmptyArray() {
-        return valueEnd - valueStart == EMPTY_ARRAY_BYTES && getKind() == Value.KindCase.STRING_LIST;
     }
 
     Value decodeValue() {
@@ -82,12 +69,6 @@ final class AttributeIterator {
         } catch (IOException exception) {
             throw createFailure(exception);
         }
-    }
-
-    private Value.KindCase getKind() {
-        return valueStart == valueEnd
-                ? Value.KindCase.KIND_NOT_SET
-                : Value.KindCase.forNumber(WireFormat.getTagFieldNumber(attributes.byteAt(valueStart)));
     }
 
     private static IllegalStateException createFailure(IOException cause) {

@@ -4,14 +4,12 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import io.tidemark.api.AttributeTypes;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
-import io.tidemark.index.io.Columns;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -19,19 +17,26 @@ import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes an attribute value as a term: field, type, value. Unsigned byte order keeps the terms of one field and type
- * adjacent and orders integers numerically. Every merge encodes every row, so this reads the wire format directly
- * instead of building messages and strings.
+ * Encodes an attribute value as a <i>term</i>: a <i>prefix</i> of field and type, and then a <i>key</i>. Unsigned byte order keeps
+ * the terms of one prefix adjacent, and orders their keys by value. Every write encodes its rows, so this reads the wire format
+ * directly instead of building messages and strings.
  */
 public final class AttributeTerms {
-    /** A string of this many bytes or more is replaced by its SHA-256 digest. */
-    static final int DIGEST_THRESHOLD = 64;
+    /** The key of a longer string is this many of its bytes and its SHA-256 digest, and is ordered only by the former. */
+    static final int MAX_STRING_BYTES = 64;
+
+    static final byte STRING = 0;
+    static final byte INTEGER = 1;
+    static final byte BOOLEAN = 2;
+
+    /** Has an empty key. It matches no value, but shows that the row has the field. */
+    static final byte EMPTY_ARRAY = 3;
+
+    /** A field name of this many bytes or more is replaced by its SHA-256 digest. */
+    private static final int DIGEST_THRESHOLD = 64;
 
     private static final int DIGEST_BYTES = 32;
-    private static final int MAX_TERM_BYTES = 2 * DIGEST_THRESHOLD + 1;
-    private static final byte STRING = 0;
-    private static final byte INTEGER = 1;
-    private static final byte BOOLEAN = 2;
+    private static final int MAX_TERM_BYTES = DIGEST_THRESHOLD + 1 + MAX_STRING_BYTES + DIGEST_BYTES;
 
     private static final byte ENTRY_TAG = (Attributes.ENTRIES_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
@@ -74,66 +79,55 @@ public final class AttributeTerms {
                 : limit;
     }
 
-    static boolean isScalar(Value value) {
-        return value.hasStringValue() || value.hasIntegerValue() || value.hasBooleanValue();
+    static byte[] encodePrefix(String field, byte type) {
+        byte[] name = field.getBytes(StandardCharsets.UTF_8);
+        byte[] prefix = new byte[2 + (name.length < DIGEST_THRESHOLD ? name.length : DIGEST_BYTES)];
+        writePrefix(name, 0, name.length, type, prefix, 0);
+        return prefix;
     }
 
-    static byte[] encodeTerm(String field, Value scalar) {
-        byte[] sizedTerm = encodeTerms(Attributes.newBuilder()
-                .addEntries(Attribute.newBuilder().setName(field).setValue(scalar))
-                .build()
-                .toByteString());
-        return Arrays.copyOfRange(sizedTerm, 1, sizedTerm.length);
+    static boolean isIntegerPrefix(BytesRef prefix) {
+        return prefix.bytes[prefix.offset + prefix.length - 1] == INTEGER;
     }
 
-    static byte[] encodeInteger(String field, long value) {
-        return encodeTerm(field, Value.newBuilder().setIntegerValue(value).build());
+    /** Returns the type of a string, an integer or a boolean, and otherwise -1. */
+    static byte getScalarType(Value value) {
+        return switch (value.getKindCase()) {
+            case STRING_VALUE -> STRING;
+            case INTEGER_VALUE -> INTEGER;
+            case BOOLEAN_VALUE -> BOOLEAN;
+            case STRING_LIST, KIND_NOT_SET -> -1;
+        };
     }
 
-    /** Returns the value of the integer term that ends at {@code termEnd}. */
-    static long decodeInteger(MemorySegment terms, long termEnd) {
-        return Long.reverseBytes(terms.get(Columns.LONG, termEnd - Long.BYTES)) ^ Long.MIN_VALUE;
+    static byte[] encodeKey(Value scalar) {
+        if (scalar.hasBooleanValue()) {
+            return new byte[] {(byte) (scalar.getBooleanValue() ? 1 : 0)};
+        }
+        if (scalar.hasIntegerValue()) {
+            byte[] key = new byte[Long.BYTES];
+            NumericUtils.longToSortableBytes(scalar.getIntegerValue(), key, 0);
+            return key;
+        }
+        byte[] string = scalar.getStringValueBytes().toByteArray();
+        byte[] key = new byte[string.length <= MAX_STRING_BYTES ? string.length : MAX_STRING_BYTES + DIGEST_BYTES];
+        writeStringKey(string, 0, string.length, key, 0);
+        return key;
     }
 
-    /** Returns the bytes that start every term of {@code field} and no other. */
-    static byte[] encodeField(String field) {
-        byte[] term = encodeInteger(field, 0);
-        return Arrays.copyOf(term, term.length - 1 - Long.BYTES);
-    }
-
-    /** Returns the bytes that start the terms of one field and one of the {@link AttributeTypes}. */
-    static byte[] appendType(byte[] fieldPrefix, int type) {
-        return appendByte(
-                fieldPrefix,
-                type == AttributeTypes.STRING ? STRING : type == AttributeTypes.INTEGER ? INTEGER : BOOLEAN);
-    }
-
-    static byte[] appendByte(byte[] prefix, int value) {
-        byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1);
-        bytes[prefix.length] = (byte) value;
-        return bytes;
-    }
-
-    /** Returns bytes between the terms with {@code prefix}, which ends in a type or a string length, and all later terms. */
-    static byte[] encodePrefixEnd(byte[] prefix) {
-        byte[] end = prefix.clone();
-        end[end.length - 1]++;
-        return end;
-    }
-
-    /** Returns null for a string that the term holds only as a digest. */
+    /** Returns null for a string of more than {@link #MAX_STRING_BYTES}. */
     static @Nullable Value decodeValue(byte[] term) {
         int start = getPrefixLength(new BytesRef(term));
         Value.Builder value = Value.newBuilder();
         return switch (term[start - 1]) {
             case INTEGER ->
-                value.setIntegerValue(decodeInteger(MemorySegment.ofArray(term), term.length))
+                value.setIntegerValue(NumericUtils.sortableBytesToLong(term, start))
                         .build();
             case BOOLEAN -> value.setBooleanValue(term[start] != 0).build();
             default ->
-                term[start] == DIGEST_THRESHOLD
+                term.length - start > MAX_STRING_BYTES
                         ? null
-                        : value.setStringValueBytes(ByteString.copyFrom(term, start + 1, term[start]))
+                        : value.setStringValueBytes(ByteString.copyFrom(term, start, term.length - start))
                                 .build();
         };
     }
@@ -213,6 +207,9 @@ public final class AttributeTerms {
 
     private void readStringList(CodedInputStream input) throws IOException {
         int limit = input.pushLimit(input.readRawVarint32());
+        if (input.isAtEnd()) {
+            finishTerm(startTerm(EMPTY_ARRAY));
+        }
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             if (WireFormat.getTagFieldNumber(tag) == StringList.VALUES_FIELD_NUMBER) {
                 readString(input);
@@ -228,7 +225,7 @@ public final class AttributeTerms {
         int stringStart = sourceStart + input.getTotalBytesRead();
         input.skipRawBytes(stringLength);
         int start = startTerm(STRING);
-        appendString(stringStart, stringLength);
+        length = writeStringKey(source, stringStart, stringLength, terms, length);
         finishTerm(start);
     }
 
@@ -236,8 +233,7 @@ public final class AttributeTerms {
     private int startTerm(byte type) {
         terms = ArrayUtil.grow(terms, length + MAX_TERM_BYTES + 1);
         int start = length++;
-        appendString(fieldStart, fieldLength);
-        terms[length++] = type;
+        length = writePrefix(source, fieldStart, fieldLength, type, terms, length);
         return start;
     }
 
@@ -245,13 +241,30 @@ public final class AttributeTerms {
         terms[start] = (byte) (length - start - 1);
     }
 
-    private void appendString(int start, int stringLength) {
-        terms[length++] = (byte) Math.min(stringLength, DIGEST_THRESHOLD);
-        if (stringLength < DIGEST_THRESHOLD) {
-            System.arraycopy(source, start, terms, length, stringLength);
-            length += stringLength;
+    /** Returns the end of the prefix in {@code destination}. */
+    private static int writePrefix(byte[] name, int start, int nameLength, byte type, byte[] destination, int offset) {
+        int end = offset;
+        destination[end++] = (byte) Math.min(nameLength, DIGEST_THRESHOLD);
+        if (nameLength < DIGEST_THRESHOLD) {
+            System.arraycopy(name, start, destination, end, nameLength);
+            end += nameLength;
         } else {
-            length += Hashing.sha256().hashBytes(source, start, stringLength).writeBytesTo(terms, length, DIGEST_BYTES);
+            end = writeDigest(name, start, nameLength, destination, end);
         }
+        destination[end] = type;
+        return end + 1;
+    }
+
+    /** Returns the end of the key in {@code destination}. */
+    private static int writeStringKey(byte[] string, int start, int stringLength, byte[] destination, int offset) {
+        System.arraycopy(string, start, destination, offset, Math.min(stringLength, MAX_STRING_BYTES));
+        return stringLength <= MAX_STRING_BYTES
+                ? offset + stringLength
+                : writeDigest(string, start, stringLength, destination, offset + MAX_STRING_BYTES);
+    }
+
+    private static int writeDigest(byte[] bytes, int start, int byteCount, byte[] destination, int offset) {
+        return offset
+                + Hashing.sha256().hashBytes(bytes, start, byteCount).writeBytesTo(destination, offset, DIGEST_BYTES);
     }
 }

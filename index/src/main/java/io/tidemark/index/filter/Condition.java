@@ -2,9 +2,15 @@ package io.tidemark.index.filter;
 
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.lucene.util.BytesRef;
 
 /** A filter compiled to {@link AttributeTerms}. */
 public sealed interface Condition {
@@ -13,10 +19,10 @@ public sealed interface Condition {
 
     static Condition compileFilter(Filter filter) {
         return switch (filter.getKindCase()) {
-            case IN -> compileIn(filter.getIn());
+            case IN -> compileIn(filter.getIn().getField(), filter.getIn().getValuesList());
             case RANGE -> compileRange(filter.getRange());
             case AND -> new And(compileChildren(filter.getAnd()));
-            case OR -> new Or(compileChildren(filter.getOr()));
+            case OR -> compileOr(filter.getOr());
             case NOT -> new Not(compileFilter(filter.getNot()));
             case KIND_NOT_SET -> new And(List.of());
         };
@@ -26,49 +32,72 @@ public sealed interface Condition {
         return children.getFiltersList().stream().map(Condition::compileFilter).toList();
     }
 
-    private static Condition compileIn(Filter.In in) {
-        byte[][] terms = new byte[in.getValuesCount()][];
-        int count = 0;
-        for (Value value : in.getValuesList()) {
-            if (AttributeTerms.isScalar(value)) {
-                terms[count++] = AttributeTerms.encodeTerm(in.getField(), value);
+    /** Joins the {@code in} lists of each field, so that a candidate is tested once for all of them. */
+    private static Condition compileOr(Filter.Children filters) {
+        List<Condition> children = new ArrayList<>();
+        Map<String, List<Value>> valuesByField = new TreeMap<>();
+        for (Filter child : filters.getFiltersList()) {
+            if (child.hasIn()) {
+                valuesByField
+                        .computeIfAbsent(child.getIn().getField(), _ -> new ArrayList<>())
+                        .addAll(child.getIn().getValuesList());
+            } else {
+                children.add(compileFilter(child));
             }
         }
-        Arrays.sort(terms, 0, count, Arrays::compareUnsigned);
-        return new AnyTerm(Arrays.copyOf(terms, count));
+        valuesByField.forEach((field, values) -> children.add(compileIn(field, values)));
+        return new Or(children);
+    }
+
+    private static Condition compileIn(String field, List<Value> values) {
+        List<Condition> children = new ArrayList<>();
+        for (byte type = AttributeTerms.STRING; type <= AttributeTerms.BOOLEAN; type++) {
+            Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+            for (Value value : values) {
+                if (AttributeTerms.getScalarType(value) == type) {
+                    keys.add(AttributeTerms.encodeKey(value));
+                }
+            }
+            if (!keys.isEmpty()) {
+                byte[][] sortedKeys = keys.toArray(byte[][]::new);
+                int[] hashes = new int[sortedKeys.length];
+                Arrays.setAll(hashes, i -> KeyDictionary.hashKey(new BytesRef(sortedKeys[i])));
+                children.add(new AnyKey(AttributeTerms.encodePrefix(field, type), sortedKeys, hashes));
+            }
+        }
+        return children.size() == 1 ? children.getFirst() : new Or(children);
     }
 
     private static Condition compileRange(Filter.Range range) {
         return range.getMinimum() > range.getMaximum()
                 ? new Or(List.of())
                 : new IntegerRange(
-                        range.getField(),
-                        IntegerField.encodePrefix(range.getField()),
+                        AttributeTerms.encodePrefix(range.getField(), AttributeTerms.INTEGER),
                         range.getMinimum(),
                         range.getMaximum());
     }
 
-    /** Matches a row with any of the ascending {@code values}, which are terms. */
+    /** Matches a row with a term of {@code prefix} and one of the distinct, ascending {@code keys}, of which there is at least one. */
     @SuppressWarnings("ArrayRecordComponent")
-    record AnyTerm(byte[][] values) implements Condition {
+    record AnyKey(byte[] prefix, byte[][] keys, int[] hashes) implements Condition {
         @Override
         public boolean matchesTerms(byte[] terms) {
-            for (int start = 0; start < terms.length; ) {
+            for (int start = AttributeTerms.findTerm(terms, 0, prefix); start >= 0; ) {
                 int end = AttributeTerms.findTermEnd(terms, start);
-                if (containsTerm(terms, start + 1, end)) {
+                if (containsKey(terms, start + 1 + prefix.length, end)) {
                     return true;
                 }
-                start = end;
+                start = AttributeTerms.findTerm(terms, end, prefix);
             }
             return false;
         }
 
-        private boolean containsTerm(byte[] terms, int start, int end) {
+        private boolean containsKey(byte[] terms, int start, int end) {
             int low = 0;
-            int high = values.length;
+            int high = keys.length;
             while (low < high) {
                 int middle = (low + high) >>> 1;
-                int order = Arrays.compareUnsigned(terms, start, end, values[middle], 0, values[middle].length);
+                int order = Arrays.compareUnsigned(terms, start, end, keys[middle], 0, keys[middle].length);
                 if (order == 0) {
                     return true;
                 } else if (order < 0) {
@@ -81,12 +110,12 @@ public sealed interface Condition {
         }
     }
 
-    /** The bounds are inclusive. {@code termPrefix} starts the field's integer terms. */
+    /** The bounds are inclusive. {@code prefix} starts the field's integer terms. */
     @SuppressWarnings("ArrayRecordComponent")
-    record IntegerRange(String field, byte[] termPrefix, long minimum, long maximum) implements Condition {
+    record IntegerRange(byte[] prefix, long minimum, long maximum) implements Condition {
         @Override
         public boolean matchesTerms(byte[] terms) {
-            OptionalLong value = IntegerField.findValue(terms, termPrefix);
+            OptionalLong value = IntegerField.findValue(terms, prefix);
             return value.isPresent() && value.getAsLong() >= minimum && value.getAsLong() <= maximum;
         }
     }

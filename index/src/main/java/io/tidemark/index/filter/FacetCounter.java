@@ -7,7 +7,7 @@ import io.tidemark.api.FacetLimits;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Value;
 import io.tidemark.index.spi.Rows;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +15,7 @@ import java.util.Map;
 /** Counts the rows that have each value of one field. The rows must stay open until {@link #toFacet}. Not thread-safe. */
 public final class FacetCounter {
     private final String field;
-    private final byte[] fieldPrefix;
-    private final byte[] maximumTerm;
+    private final List<byte[]> prefixes = new ArrayList<>();
     private final Map<ByteString, ValueCount> countsByTerm = new HashMap<>();
     private final Facet.Builder facet = Facet.newBuilder();
     private long stringBytes;
@@ -24,29 +23,37 @@ public final class FacetCounter {
     public FacetCounter(String field) {
         this.field = field;
         facet.setField(field);
-        fieldPrefix = AttributeTerms.encodeField(field);
-        maximumTerm = Arrays.copyOf(fieldPrefix, fieldPrefix.length + 1);
-        maximumTerm[fieldPrefix.length] = Byte.MAX_VALUE; // Above every type.
+        for (byte type = AttributeTerms.STRING; type <= AttributeTerms.BOOLEAN; type++) {
+            prefixes.add(AttributeTerms.encodePrefix(field, type));
+        }
     }
 
     /** Throws {@code invalid_request} once the field has too many distinct values. */
     public void countRows(RowSet rowSet) {
-        AttributeIndex index = rowSet.selectIndex();
-        if (index != null) {
-            index.countRows(
-                    fieldPrefix,
-                    maximumTerm,
-                    rowSet.getSourceRow(0),
-                    rowSet.bits(),
-                    (block, term, rowCount, sampleRow) ->
-                            findCount(block.getTerm(term), rowSet.rows(), rowSet.getSourceRow(sampleRow)).rowCount +=
-                                    rowCount);
-        } else {
-            RowSet.visitBits(rowSet.bits(), bit -> {
-                countRow(rowSet.rows(), rowSet.getSourceRow(bit));
-                return true;
-            });
+        AttributeIndex index = rowSet.rows().getAttributeIndex();
+        for (byte[] prefix : prefixes) {
+            if (index == null) {
+                RowSet.visitBits(rowSet.bits(), bit -> {
+                    countRow(rowSet.rows(), rowSet.getSourceRow(bit), prefix);
+                    return true;
+                });
+            } else {
+                countColumn(index, prefix, rowSet);
+            }
         }
+    }
+
+    private void countColumn(AttributeIndex index, byte[] prefix, RowSet rowSet) {
+        FieldIndex fieldIndex = index.findField(prefix);
+        if (fieldIndex == null) {
+            return;
+        }
+        OrdinalCounter.countOrdinals(
+                fieldIndex,
+                rowSet,
+                (ordinal, rowCount, sampleRow) ->
+                        findCount(ByteString.copyFrom(fieldIndex.readTerm(prefix, ordinal)), rowSet.rows(), sampleRow)
+                                .rowCount += rowCount);
     }
 
     /**
@@ -76,9 +83,9 @@ public final class FacetCounter {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void countRow(Rows rows, int row) {
+    private void countRow(Rows rows, int row, byte[] prefix) {
         byte[] terms = rows.getAttributeTerms(row);
-        for (int start = AttributeTerms.findTerm(terms, 0, fieldPrefix); start >= 0; ) {
+        for (int start = AttributeTerms.findTerm(terms, 0, prefix); start >= 0; ) {
             int end = AttributeTerms.findTermEnd(terms, start);
             ValueCount count = findCount(ByteString.copyFrom(terms, start + 1, end - start - 1), rows, row);
             // An array can repeat an element.
@@ -87,7 +94,7 @@ public final class FacetCounter {
                 count.rows = rows;
                 count.row = row;
             }
-            start = AttributeTerms.findTerm(terms, end, fieldPrefix);
+            start = AttributeTerms.findTerm(terms, end, prefix);
         }
     }
 
@@ -97,7 +104,7 @@ public final class FacetCounter {
         return count;
     }
 
-    /** A long string is indexed as a digest, so it is read from a row that has it, together with all its others. */
+    /** A long string is not indexed whole, so it is read from a row that has it, together with all its others. */
     private void addLongStrings(Rows rows, int row) {
         AttributeIterator attributes = new AttributeIterator(rows.getAttributes(row));
         checkState(attributes.advanceToName(ByteString.copyFromUtf8(field)), "Row %s lacks the field %s", row, field);
@@ -105,8 +112,9 @@ public final class FacetCounter {
         for (String string :
                 stored.hasStringList() ? stored.getStringList().getValuesList() : List.of(stored.getStringValue())) {
             Value value = Value.newBuilder().setStringValue(string).build();
-            if (value.getStringValueBytes().size() >= AttributeTerms.DIGEST_THRESHOLD) {
-                ValueCount count = countsByTerm.get(ByteString.copyFrom(AttributeTerms.encodeTerm(field, value)));
+            if (value.getStringValueBytes().size() > AttributeTerms.MAX_STRING_BYTES) {
+                ValueCount count = countsByTerm.get(ByteString.copyFrom(prefixes.get(AttributeTerms.STRING))
+                        .concat(ByteString.copyFrom(AttributeTerms.encodeKey(value))));
                 if (count != null && !count.isAdded) {
                     addValue(value, count);
                 }

@@ -1,11 +1,9 @@
 package io.tidemark.index.filter;
 
-import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.tidemark.api.AttributeTypes;
 import io.tidemark.api.proto.FieldProbe;
 import io.tidemark.index.spi.Rows;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 
 /**
  * Finds a type that a field has in a collection's live documents. It stops at the first document with an expected type,
@@ -24,27 +22,22 @@ public record FieldTypeFinder(Iterable<Rows> sources, long collectionId, long sn
     }
 
     private int findAnyType(String field, int types) {
-        byte[] fieldPrefix = AttributeTerms.encodeField(field);
-        for (int remainingTypes = types; remainingTypes != 0; remainingTypes &= remainingTypes - 1) {
-            int type = Integer.lowestOneBit(remainingTypes);
-            if (hasIndexedRow(AttributeTerms.appendType(fieldPrefix, type))) {
+        for (byte termType = AttributeTerms.STRING; termType <= AttributeTerms.EMPTY_ARRAY; termType++) {
+            int type = switch (termType) {
+                case AttributeTerms.INTEGER -> AttributeTypes.INTEGER;
+                case AttributeTerms.BOOLEAN -> AttributeTypes.BOOLEAN;
+                default -> AttributeTypes.STRING;
+            };
+            if ((types & type) != 0 && hasLiveRow(AttributeTerms.encodePrefix(field, termType))) {
                 return type;
             }
         }
-        ByteString name = ByteString.copyFromUtf8(field);
-        // Heads go first, because the first scan of a segment reads all of its rows.
-        int type = findUnindexedType(name, types, rows -> rows.getAttributeIndex() == null);
-        return type != AttributeTypes.NONE || (types & AttributeTypes.STRING) == 0
-                ? type
-                : findUnindexedType(name, AttributeTypes.STRING, rows -> rows.getAttributeIndex() != null);
+        return AttributeTypes.NONE;
     }
 
-    private boolean hasIndexedRow(byte[] typePrefix) {
+    private boolean hasLiveRow(byte[] prefix) {
         for (Rows rows : sources) {
-            AttributeIndex index = rows.getAttributeIndex();
-            if (index != null
-                    && index.hasMatchingRow(
-                            typePrefix, rows.getRange(collectionId), row -> rows.isVisible(row, snapshotTs))) {
+            if (hasLiveRow(rows, prefix)) {
                 return true;
             }
         }
@@ -52,19 +45,14 @@ public record FieldTypeFinder(Iterable<Rows> sources, long collectionId, long sn
         return false;
     }
 
-    private int findUnindexedType(ByteString name, int types, Predicate<Rows> isSelected) {
-        for (Rows rows : Iterables.filter(sources, isSelected::test)) {
-            int type = UnindexedAttributes.findAnyType(
-                    rows,
-                    rows.getRange(collectionId),
-                    name,
-                    types,
-                    row -> rows.isVisible(row, snapshotTs) && rows.getCollectionId(row) == collectionId,
-                    deadlineCheck);
-            if (type != AttributeTypes.NONE) {
-                return type;
-            }
+    private boolean hasLiveRow(Rows rows, byte[] prefix) {
+        IntPredicate isVisible = row -> rows.isVisible(row, snapshotTs);
+        AttributeIndex index = rows.getAttributeIndex();
+        if (index == null) {
+            return HeadFieldFinder.hasMatchingRow(
+                    rows, prefix, isVisible.and(row -> rows.getCollectionId(row) == collectionId), deadlineCheck);
         }
-        return AttributeTypes.NONE;
+        FieldIndex field = index.findField(prefix);
+        return field != null && field.column().hasMatchingRow(rows.getRange(collectionId), isVisible);
     }
 }

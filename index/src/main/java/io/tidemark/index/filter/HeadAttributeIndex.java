@@ -1,9 +1,9 @@
 package io.tidemark.index.filter;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
@@ -18,8 +18,8 @@ public final class HeadAttributeIndex {
     private static final int MAX_FIELD_COUNT = 32;
 
     private final IntFunction<byte[]> rowTerms;
-    private final Map<BytesRef, HeadPostings> postingsByPrefix = new HashMap<>();
-    private final Map<String, HeadIntegers> integersByField = new HashMap<>();
+    private final Map<BytesRef, HeadFieldPostings> postingsByPrefix = new HashMap<>();
+    private final Map<BytesRef, HeadIntegers> integersByPrefix = new HashMap<>();
     private int rowCount;
 
     /** @param rowTerms returns a row's {@link AttributeTerms#encodeTerms encoded terms} */
@@ -36,7 +36,7 @@ public final class HeadAttributeIndex {
 
     private boolean addMatches(Condition condition, FixedBitSet bits) {
         return switch (condition) {
-            case Condition.AnyTerm anyTerm -> addTermMatches(anyTerm.values(), bits);
+            case Condition.AnyKey anyKey -> addKeyMatches(anyKey, bits);
             case Condition.IntegerRange range -> addRangeMatches(range, bits);
             case Condition.Or or -> or.children().stream().allMatch(child -> addMatches(child, bits));
             case Condition.And and -> addIntersection(and.children(), /* isNegated= */ false, bits);
@@ -61,29 +61,31 @@ public final class HeadAttributeIndex {
         return true;
     }
 
-    private boolean addTermMatches(byte[][] terms, FixedBitSet bits) {
-        for (byte[] term : terms) {
-            BytesRef prefix = new BytesRef(term, 0, AttributeTerms.getPrefixLength(new BytesRef(term)));
-            HeadPostings postings = postingsByPrefix.get(prefix);
-            if (postings == null) {
-                if (postingsByPrefix.size() == MAX_FIELD_COUNT) {
-                    return false;
-                }
-                postings = new HeadPostings(Arrays.copyOf(term, prefix.length));
-                postingsByPrefix.put(prefix, postings);
-            }
-            postings.indexRows(rowTerms, rowCount);
-            postings.addMatches(term, bits);
+    /** Returns null if the field is new and {@code fields} is full. */
+    private static <T> @Nullable T findField(Map<BytesRef, T> fields, byte[] prefix, Function<byte[], T> factory) {
+        BytesRef key = new BytesRef(prefix);
+        return fields.size() == MAX_FIELD_COUNT
+                ? fields.get(key)
+                : fields.computeIfAbsent(key, _ -> factory.apply(prefix));
+    }
+
+    private boolean addKeyMatches(Condition.AnyKey condition, FixedBitSet bits) {
+        HeadFieldPostings postings = findField(postingsByPrefix, condition.prefix(), HeadFieldPostings::new);
+        if (postings == null) {
+            return false;
+        }
+        postings.indexRows(rowTerms, rowCount);
+        for (byte[] key : condition.keys()) {
+            postings.addMatches(key, bits);
         }
         return true;
     }
 
     private boolean addRangeMatches(Condition.IntegerRange range, FixedBitSet bits) {
-        if (integersByField.size() == MAX_FIELD_COUNT && !integersByField.containsKey(range.field())) {
+        HeadIntegers integers = findField(integersByPrefix, range.prefix(), HeadIntegers::new);
+        if (integers == null) {
             return false;
         }
-        HeadIntegers integers =
-                integersByField.computeIfAbsent(range.field(), _ -> new HeadIntegers(range.termPrefix()));
         integers.indexRows(rowTerms, rowCount);
         integers.addMatches(range.minimum(), range.maximum(), bits);
         return true;

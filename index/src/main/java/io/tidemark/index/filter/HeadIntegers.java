@@ -3,15 +3,10 @@ package io.tidemark.index.filter;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.FixedBitSet;
 
 /** The integer of one field in each row of a head. Not thread-safe. */
 final class HeadIntegers {
-    private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-
     private final byte[] termPrefix;
     private long[] values = new long[Long.SIZE];
     /** A bit for each row that has a value. */
@@ -39,17 +34,7 @@ final class HeadIntegers {
 
     /** The bounds are inclusive, and {@code bits} covers every indexed row. */
     void addMatches(long minimum, long maximum, FixedBitSet bits) {
-        long[] words = bits.getBits();
-        for (int word = 0; word < Math.ceilDiv(rowCount, Long.SIZE); word++) {
-            long matches = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
-                LongVector group = LongVector.fromArray(LONGS, values, Long.SIZE * word + lane);
-                matches |= group.compare(VectorOperators.GE, minimum)
-                                .and(group.compare(VectorOperators.LE, maximum))
-                                .toLong()
-                        << lane;
-            }
-            words[word] |= matches & presentWords[word];
-        }
+        RangeKernels.addLongs(
+                values, presentWords, minimum, maximum, bits.getBits(), Math.ceilDiv(rowCount, Long.SIZE));
     }
 }

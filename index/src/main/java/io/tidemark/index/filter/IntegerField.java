@@ -1,12 +1,10 @@
 package io.tidemark.index.filter;
 
-import java.util.Arrays;
 import java.util.OptionalLong;
 import org.apache.lucene.util.NumericUtils;
 
 /** Reads one field's integer values for a sort. */
 public final class IntegerField {
-    private final String field;
     private final boolean isAscending;
     private final byte[] termPrefix;
 
@@ -17,15 +15,8 @@ public final class IntegerField {
     }
 
     public IntegerField(String field, boolean isAscending) {
-        this.field = field;
         this.isAscending = isAscending;
-        termPrefix = encodePrefix(field);
-    }
-
-    /** Returns the bytes that start each integer term of {@code field}. */
-    static byte[] encodePrefix(String field) {
-        byte[] term = AttributeTerms.encodeInteger(field, 0);
-        return Arrays.copyOf(term, term.length - Long.BYTES);
+        termPrefix = AttributeTerms.encodePrefix(field, AttributeTerms.INTEGER);
     }
 
     /** Searches one row's {@code terms}. */
@@ -38,15 +29,18 @@ public final class IntegerField {
 
     /** Visits the rows of one collection whose value is in [minimum, maximum], in no particular order. */
     public void visitValues(RowSet rowSet, long minimum, long maximum, ValueVisitor visitor) {
-        AttributeIndex index = rowSet.selectIndex();
+        AttributeIndex index = rowSet.rows().getAttributeIndex();
         if (index != null) {
-            index.visitPostings(
-                    AttributeTerms.encodeInteger(field, minimum),
-                    AttributeTerms.encodeInteger(field, maximum),
-                    isAscending,
-                    rowSet.getSourceRow(0),
-                    rowSet.bits(),
-                    block -> (term, bit) -> visitor.visitValue(bit, block.getInteger(term)));
+            FieldIndex field = index.findField(termPrefix);
+            if (field != null && field.dictionary() instanceof KeyDictionary.Integers integers) {
+                new SortedRowScan(
+                                field,
+                                rowSet,
+                                isAscending,
+                                (bit, ordinal) -> visitor.visitValue(
+                                        bit, integers.values().getLong(ordinal)))
+                        .visitRows(integers.countBelow(minimum), integers.countThrough(maximum));
+            }
             return;
         }
         RowSet.visitBits(rowSet.bits(), bit -> {

@@ -1,22 +1,18 @@
 package io.tidemark.index.filter;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.AttributeTypes;
 import io.tidemark.api.SortKey;
-import java.util.ArrayList;
+import io.tidemark.api.proto.Value;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one field's strings, arrays and booleans for a sort. */
 public final class NonIntegerField {
     private final ByteString name;
     private final boolean isAscending;
 
-    /** A string's term starts with its length, so only the terms of one length are in value order. Booleans are last. */
-    private final List<byte[]> orderedPrefixes = new ArrayList<>();
-
-    private final byte[] digestPrefix;
+    /** In sort order. */
+    private final List<byte[]> prefixes;
 
     /** Receives the rows of one {@link RowSet}. */
     public interface KeyCollector {
@@ -29,13 +25,9 @@ public final class NonIntegerField {
     public NonIntegerField(String field, boolean isAscending) {
         this.name = ByteString.copyFromUtf8(field);
         this.isAscending = isAscending;
-        byte[] fieldPrefix = AttributeTerms.encodeField(field);
-        byte[] stringPrefix = AttributeTerms.appendType(fieldPrefix, AttributeTypes.STRING);
-        for (int length = 0; length < AttributeTerms.DIGEST_THRESHOLD; length++) {
-            orderedPrefixes.add(AttributeTerms.appendByte(stringPrefix, length));
-        }
-        orderedPrefixes.add(AttributeTerms.appendType(fieldPrefix, AttributeTypes.BOOLEAN));
-        digestPrefix = AttributeTerms.appendByte(stringPrefix, AttributeTerms.DIGEST_THRESHOLD);
+        prefixes = List.of(
+                AttributeTerms.encodePrefix(field, AttributeTerms.STRING),
+                AttributeTerms.encodePrefix(field, AttributeTerms.BOOLEAN));
     }
 
     /**
@@ -43,7 +35,7 @@ public final class NonIntegerField {
      * the page, only the rows without a value remain in {@code rowSet}, which must have no row with an integer.
      */
     public void drainRows(RowSet rowSet, KeyCollector collector) {
-        AttributeIndex index = rowSet.selectIndex();
+        AttributeIndex index = rowSet.rows().getAttributeIndex();
         if (index == null) {
             RowSet.visitBits(rowSet.bits(), bit -> {
                 drainRow(rowSet, bit, collector);
@@ -51,27 +43,16 @@ public final class NonIntegerField {
             });
             return;
         }
-        for (byte[] prefix : orderedPrefixes) {
-            visitPostings(index, prefix, rowSet, block -> new OrderedVisitor(block, rowSet, collector));
+        for (byte[] prefix : prefixes) {
+            FieldIndex field = index.findField(prefix);
+            if (field != null) {
+                new SortedRowScan(field, rowSet, isAscending, new KeyVisitor(field, prefix, rowSet, collector))
+                        .visitRows(0, field.dictionary().size());
+            }
         }
-        visitPostings(index, digestPrefix, rowSet, _ -> (_, bit) -> {
-            drainRow(rowSet, bit, collector);
-            return true;
-        });
     }
 
-    private void visitPostings(
-            AttributeIndex index, byte[] prefix, RowSet rowSet, Function<AttributeBlock, PostingVisitor> visitors) {
-        index.visitPostings(
-                prefix,
-                AttributeTerms.encodePrefixEnd(prefix),
-                isAscending,
-                rowSet.getSourceRow(0),
-                rowSet.bits(),
-                visitors);
-    }
-
-    /** The key comes from the row, because a term may be a digest, or an array element that does not sort first. */
+    /** Reads the key from the row's stored attributes. */
     private void drainRow(RowSet rowSet, int bit, KeyCollector collector) {
         AttributeIterator attributes = new AttributeIterator(rowSet.rows().getAttributes(rowSet.getSourceRow(bit)));
         SortKey key = attributes.advanceToName(name)
@@ -83,37 +64,59 @@ public final class NonIntegerField {
         }
     }
 
-    /** Stops at the first posting that follows the page. */
-    private final class OrderedVisitor implements PostingVisitor {
-        private final AttributeBlock block;
+    /** Takes the keys from a segment's dictionary, which has only the start of a long string. */
+    private final class KeyVisitor implements SortedRowScan.OrdinalVisitor {
+        /** Above every byte of UTF-8. */
+        private static final ByteString MAX_BYTE = ByteString.copyFrom(new byte[] {-1});
+
+        private final FieldIndex field;
+        private final byte[] prefix;
         private final RowSet rowSet;
         private final KeyCollector collector;
-        private int currentTerm = -1;
-        private SortKey termKey = SortKey.MISSING;
+        private int currentOrdinal = -1;
 
-        OrderedVisitor(AttributeBlock block, RowSet rowSet, KeyCollector collector) {
-            this.block = block;
+        /** The ordinal's key, or for a long string a key that precedes all strings with its start. */
+        private SortKey firstKey = SortKey.MISSING;
+
+        /** For a long string, a key that follows all strings with its start. */
+        private @Nullable SortKey lastKey;
+
+        KeyVisitor(FieldIndex field, byte[] prefix, RowSet rowSet, KeyCollector collector) {
+            this.field = field;
+            this.prefix = prefix;
             this.rowSet = rowSet;
             this.collector = collector;
         }
 
         @Override
-        public boolean visitPosting(int term, int bit) {
-            if (term != currentTerm) {
-                currentTerm = term;
-                termKey = SortKey.fromValue(
-                        Objects.requireNonNull(
-                                AttributeTerms.decodeValue(block.getTerm(term).toByteArray())),
-                        isAscending);
+        public boolean visitRow(int bit, int ordinal) {
+            if (ordinal != currentOrdinal) {
+                currentOrdinal = ordinal;
+                decodeKeys(field.readTerm(prefix, ordinal));
             }
-            int position = collector.compareWithPage(bit, termKey);
-            if (position < 0) {
-                // The row's key is the term's or an earlier one.
-                rowSet.bits().clear(bit);
-            } else if (position == 0) {
+            int position = collector.compareWithPage(bit, firstKey);
+            if (position > 0) {
+                return false;
+            }
+            rowSet.bits().clear(bit);
+            if (lastKey == null && position == 0) {
+                collector.collectRow(bit, firstKey);
+            } else if (lastKey != null && collector.compareWithPage(bit, lastKey) >= 0) {
                 drainRow(rowSet, bit, collector);
             }
-            return position <= 0;
+            return true;
+        }
+
+        private void decodeKeys(byte[] term) {
+            Value value = AttributeTerms.decodeValue(term);
+            if (value != null) {
+                firstKey = SortKey.fromValue(value, isAscending);
+                lastKey = null;
+                return;
+            }
+            ByteString start = ByteString.copyFrom(term, prefix.length, AttributeTerms.MAX_STRING_BYTES);
+            firstKey = SortKey.ofString(isAscending ? start : start.concat(MAX_BYTE));
+            lastKey = SortKey.ofString(isAscending ? start.concat(MAX_BYTE) : start);
         }
     }
 }

@@ -4,7 +4,6 @@ import io.tidemark.index.spi.Rows;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Some rows of one head or segment.
@@ -12,13 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param toSourceRow maps a bit to its row in {@code rows}; consecutive bits are consecutive rows in a segment
  */
 public record RowSet(Rows rows, FixedBitSet bits, IntUnaryOperator toSourceRow) {
-    /** Returns null if reading each row's attributes is the only way or the faster one. */
-    @Nullable
-    AttributeIndex selectIndex() {
-        AttributeIndex index = rows.getAttributeIndex();
-        return index != null && index.isFasterThanRows(getSourceRow(0), bits) ? index : null;
-    }
-
     int getSourceRow(int bit) {
         return toSourceRow.applyAsInt(bit);
     }

@@ -1,7 +1,14 @@
 /**
- * Attribute filters. An attribute value is a term, and a filter is a tree over term ranges. A head tests each row's
- * terms; a segment evaluates postings and ordinal columns into a bitmap, which is immutable and thread-safe.
- * Facets, sorts and type checks read the same terms, for one query on one thread.
+ * Attribute filters, sorts, facets and type checks.
+ *
+ * <p>An attribute value is a term: a prefix of field and type, and a key. For each prefix, a segment has a sorted dictionary of
+ * keys, a column from rows to their ordinals, and postings from ordinals to their rows. The column tests a lane's candidates, and the
+ * postings list the matches of a selective filter, so neither costs a pass over the segment. A head has each row's terms, and indexes
+ * a field when a filter first names it.
+ *
+ * <p>Matches ignore visibility, so those of a segment never change and can be cached. Estimates and caches only choose between plans
+ * that give the same rows. Indexes and position sets are thread-safe. Everything that is bound to a query belongs to one thread, and
+ * must not be used after the query's snapshot closes, because columns are read without liveness checks.
  */
 @NullMarked
 package io.tidemark.index.filter;

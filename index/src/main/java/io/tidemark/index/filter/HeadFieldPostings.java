@@ -9,7 +9,7 @@ import org.apache.lucene.util.BytesRefHash;
 import org.apache.lucene.util.FixedBitSet;
 
 /** The rows of a head for each value of one field and type. Not thread-safe. */
-final class HeadPostings {
+final class HeadFieldPostings {
     /** A value's further rows are in a bitmap. */
     private static final int MAX_LIST_LENGTH = 64;
 
@@ -24,7 +24,7 @@ final class HeadPostings {
     private final Map<Integer, FixedBitSet> bitmapsByValue = new HashMap<>();
     private int rowCount;
 
-    HeadPostings(byte[] termPrefix) {
+    HeadFieldPostings(byte[] termPrefix) {
         this.termPrefix = termPrefix;
     }
 
@@ -62,8 +62,8 @@ final class HeadPostings {
     }
 
     /** {@code bits} covers every indexed row. */
-    void addMatches(byte[] term, FixedBitSet bits) {
-        int value = values.find(sliceValue(term, 0, term.length));
+    void addMatches(byte[] key, FixedBitSet bits) {
+        int value = values.find(new BytesRef(key));
         if (value < 0) {
             return;
         }

@@ -1,0 +1,75 @@
+package io.tidemark.index.filter;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRef;
+
+/** Writes a {@link FieldIndex}: first its keys in ascending order, and then its rows' ordinals. */
+final class FieldIndexWriter {
+    private static final int MAX_BATCH_SIZE = 1 << 10;
+
+    private final PartWriter writer;
+    private final FieldShape shape;
+    private final boolean isInteger;
+    private final Arena arena;
+    private final KeyDictionaryWriter dictionary;
+    private final UnsignedColumn rowCounts;
+
+    FieldIndexWriter(IndexOutput output, BytesRef prefix, FieldShape shape, long maxKeyCount, Arena arena)
+            throws IOException {
+        writer = new PartWriter(output);
+        this.shape = shape;
+        isInteger = AttributeTerms.isIntegerPrefix(prefix);
+        this.arena = arena;
+        shape.writeShape(writer);
+        dictionary = new KeyDictionaryWriter(writer, isInteger, maxKeyCount, arena);
+        rowCounts = UnsignedColumn.allocateColumn(arena, maxKeyCount, Long.BYTES);
+    }
+
+    /** Returns the ordinal of {@code key}, which {@code rowCount} rows have. */
+    int appendKey(BytesRef key, long rowCount) throws IOException {
+        int ordinal = dictionary.getKeyCount();
+        dictionary.appendKey(key);
+        rowCounts.setValue(ordinal, rowCount);
+        return ordinal;
+    }
+
+    ValueWriter finishKeys() throws IOException {
+        dictionary.finishDictionary();
+        return new ValueWriter();
+    }
+
+    /** Takes distinct pairs, by ascending row and then ordinal. */
+    final class ValueWriter {
+        private final FieldColumnWriter column =
+                new FieldColumnWriter(writer, shape, dictionary.getKeyCount(), isInteger, arena);
+        private final FieldPostingsWriter postings =
+                new FieldPostingsWriter(shape, dictionary.getKeyCount(), rowCounts, arena);
+        private final int firstRow = shape.firstRow();
+        private final int[] offsets = new int[(int) Math.min(MAX_BATCH_SIZE, shape.valueCount())];
+        private final int[] ordinals = new int[offsets.length];
+        private int count;
+
+        void appendValue(int row, int ordinal) throws IOException {
+            offsets[count] = row - firstRow;
+            ordinals[count++] = ordinal;
+            if (count == offsets.length) {
+                flushBatch();
+            }
+        }
+
+        private void flushBatch() throws IOException {
+            column.appendValues(offsets, ordinals, count);
+            postings.appendValues(offsets, ordinals, count);
+            count = 0;
+        }
+
+        void finishField() throws IOException {
+            flushBatch();
+            column.finishColumn();
+            postings.writePostings(writer);
+            writer.writeTrailer();
+        }
+    }
+}

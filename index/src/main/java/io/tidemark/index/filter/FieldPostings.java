@@ -1,0 +1,118 @@
+package io.tidemark.index.filter;
+
+import io.tidemark.index.io.PackedColumn;
+import org.apache.lucene.util.FixedBitSet;
+
+/**
+ * The rows of each ordinal of one field: an ascending list of offsets, or a bitmap if that is smaller. Lists and bitmaps are each
+ * stored by ordinal, so a range of ordinals is a range of both. Immutable.
+ */
+final class FieldPostings {
+    private final FieldShape shape;
+
+    /** By ordinal, the index of its list in {@link #lists}. */
+    private final PackedColumn listStarts;
+
+    private final UnsignedColumn lists;
+    private final UnsignedColumn bitmapOrdinals;
+
+    /** By bitmap, the number of bits in the earlier ones. */
+    private final UnsignedColumn bitmapStarts;
+
+    private final UnsignedColumn bitmaps;
+    private final int bitmapWordCount;
+
+    /**
+     * The postings of consecutive ordinals.
+     *
+     * @param isAscending true for one ordinal
+     */
+    record Slice(long listStart, long listEnd, int firstBitmap, int endBitmap, boolean isAscending) {}
+
+    FieldPostings(FieldShape shape, PartReader reader) {
+        this.shape = shape;
+        listStarts = reader.readPackedColumn();
+        lists = reader.readColumn(shape.getOffsetWidthBytes());
+        bitmapOrdinals = reader.readColumn(Integer.BYTES);
+        bitmapStarts = reader.readColumn(Long.BYTES);
+        bitmaps = reader.readColumn(Long.BYTES);
+        bitmapWordCount = FixedBitSet.bits2words(shape.spanRowCount());
+    }
+
+    Slice slicePostings(int firstOrdinal, int endOrdinal) {
+        long listStart = listStarts.getLong(firstOrdinal);
+        long listEnd = listStarts.getLong(endOrdinal);
+        boolean isAscending = endOrdinal == firstOrdinal + 1;
+        return isAscending && listEnd > listStart
+                ? new Slice(listStart, listEnd, 0, 0, true)
+                : new Slice(listStart, listEnd, findBitmap(firstOrdinal), findBitmap(endOrdinal), isAscending);
+    }
+
+    private int findBitmap(int ordinal) {
+        return (int) bitmapOrdinals.findLowerBound(0, bitmapOrdinals.size(), ordinal);
+    }
+
+    /** Removes the listed rows outside [startRow, endRow) if the slice is ascending. */
+    Slice narrowSlice(Slice slice, int startRow, int endRow) {
+        int startOffset = shape.clampOffset(startRow);
+        int endOffset = shape.clampOffset(endRow);
+        if (!slice.isAscending() || endOffset - startOffset == shape.spanRowCount()) {
+            return slice;
+        }
+        long start = lists.findLowerBound(slice.listStart(), slice.listEnd(), startOffset);
+        long end = lists.findLowerBound(start, Math.min(slice.listEnd(), start + endOffset - startOffset), endOffset);
+        return new Slice(start, end, slice.firstBitmap(), slice.endBitmap(), true);
+    }
+
+    long countBitmapPostings(Slice slice) {
+        return bitmapStarts.getLong(slice.endBitmap()) - bitmapStarts.getLong(slice.firstBitmap());
+    }
+
+    /** Sets the bit of each of the slice's rows that {@code bits} covers. Bit 0 is {@code startRow}. */
+    void addRows(Slice slice, int startRow, FixedBitSet bits) {
+        long[] words = bits.getBits();
+        int bitCount = bits.length();
+        int firstBit = shape.firstRow() - startRow;
+        for (long index = slice.listStart(); index < slice.listEnd(); index++) {
+            int bit = firstBit + lists.getInt(index);
+            if (Integer.compareUnsigned(bit, bitCount) < 0) {
+                words[bit >>> 6] |= 1L << bit;
+            }
+        }
+        int startOffset = shape.clampOffset(startRow);
+        int endOffset = shape.clampOffset(startRow + bitCount);
+        for (int bitmap = slice.firstBitmap(); bitmap < slice.endBitmap() && startOffset < endOffset; bitmap++) {
+            for (int index = startOffset >>> 6, end = FixedBitSet.bits2words(endOffset); index < end; index++) {
+                BitWords.orWord(words, firstBit + Long.SIZE * index, readWord(bitmap, index, startOffset, endOffset));
+            }
+        }
+    }
+
+    /** Adds the slice's rows in [startRow, endRow) to {@code batch}, until its consumer stops. */
+    void listRows(Slice slice, int startRow, int endRow, RowBatch batch) {
+        int firstRow = shape.firstRow();
+        for (long index = slice.listStart(); index < slice.listEnd() && batch.reserveSpace(); ) {
+            int length = (int) Math.min(slice.listEnd() - index, RowBatch.CAPACITY - batch.count);
+            int count = batch.count;
+            for (int i = 0; i < length; i++) {
+                int row = firstRow + lists.getInt(index + i);
+                batch.rows[count] = row;
+                count += (~(row - startRow) & (row - endRow)) >>> 31;
+            }
+            batch.count = count;
+            index += length;
+        }
+        int startOffset = shape.clampOffset(startRow);
+        int endOffset = shape.clampOffset(endRow);
+        for (int bitmap = slice.firstBitmap(); bitmap < slice.endBitmap() && startOffset < endOffset; bitmap++) {
+            for (int index = startOffset >>> 6; Long.SIZE * index < endOffset && batch.reserveSpace(); index++) {
+                batch.addWord(firstRow + Long.SIZE * index, readWord(bitmap, index, startOffset, endOffset));
+            }
+        }
+    }
+
+    private long readWord(int bitmap, int wordIndex, int startOffset, int endOffset) {
+        return bitmaps.getLong((long) bitmap * bitmapWordCount + wordIndex)
+                & BitWords.computeRangeMask(wordIndex, startOffset, endOffset);
+    }
+}

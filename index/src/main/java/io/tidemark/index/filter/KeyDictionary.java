@@ -1,0 +1,108 @@
+package io.tidemark.index.filter;
+
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.PackedColumn;
+import java.lang.foreign.MemorySegment;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.StringHelper;
+
+/** Distinct byte strings in unsigned order. The index of a key is its <i>ordinal</i>. Immutable. */
+sealed interface KeyDictionary {
+    int size();
+
+    /** Returns the ordinal of {@code key}, whose {@link #hashKey hash} is {@code hash}, or -1. */
+    int findOrdinal(byte[] key, int hash);
+
+    /** Replaces the content of {@code destination}. */
+    void copyKey(int ordinal, BytesRefBuilder destination);
+
+    /** Part of the file format. */
+    static int hashKey(BytesRef key) {
+        return StringHelper.murmurhash3_x86_32(key, 0);
+    }
+
+    /** The keys of integers, stored as numbers. */
+    record Integers(PackedColumn values) implements KeyDictionary {
+        @Override
+        public int size() {
+            return values.size();
+        }
+
+        @Override
+        public int findOrdinal(byte[] key, int hash) {
+            long value = NumericUtils.sortableBytesToLong(key, 0);
+            int ordinal = countBelow(value);
+            return ordinal < size() && values.getLong(ordinal) == value ? ordinal : -1;
+        }
+
+        int countBelow(long value) {
+            return value == Long.MIN_VALUE ? 0 : countThrough(value - 1);
+        }
+
+        int countThrough(long value) {
+            // One bound of most ranges is beyond all values.
+            if (value < values.getLong(0)) {
+                return 0;
+            }
+            return value >= values.getLong(size() - 1)
+                    ? size()
+                    : Columns.findFirst(0, size(), ordinal -> values.getLong(ordinal) > value);
+        }
+
+        @Override
+        public void copyKey(int ordinal, BytesRefBuilder destination) {
+            destination.growNoCopy(Long.BYTES);
+            destination.setLength(Long.BYTES);
+            NumericUtils.longToSortableBytes(values.getLong(ordinal), destination.bytes(), 0);
+        }
+    }
+
+    /** @param buckets a linear-probing table of ordinals plus one, in which 0 is an empty bucket */
+    record Strings(MemorySegment bytes, PackedColumn offsets, UnsignedColumn buckets) implements KeyDictionary {
+        /** A key that finds this many buckets occupied is left to a binary search, so colliding keys cannot slow a merge. */
+        static final int MAX_PROBE_COUNT = 16;
+
+        static Strings readDictionary(PartReader reader) {
+            MemorySegment bytes = reader.readPart();
+            PackedColumn offsets = reader.readPackedColumn();
+            return new Strings(bytes, offsets, reader.readColumn(UnsignedColumn.computeWidthBytes(offsets.size() - 1)));
+        }
+
+        static long computeFirstBucket(int hash, UnsignedColumn buckets) {
+            return (Integer.toUnsignedLong(hash) * buckets.size()) >>> Integer.SIZE;
+        }
+
+        static long computeNextBucket(long bucket, UnsignedColumn buckets) {
+            return bucket + 1 == buckets.size() ? 0 : bucket + 1;
+        }
+
+        @Override
+        public int size() {
+            return offsets.size() - 1;
+        }
+
+        @Override
+        public int findOrdinal(byte[] key, int hash) {
+            long bucket = computeFirstBucket(hash, buckets);
+            for (int probe = 0; probe < MAX_PROBE_COUNT; probe++, bucket = computeNextBucket(bucket, buckets)) {
+                int ordinal = buckets.getInt(bucket) - 1;
+                if (ordinal < 0 || compareKey(ordinal, key) == 0) {
+                    return ordinal;
+                }
+            }
+            int ordinal = Columns.findFirst(0, size(), index -> compareKey(index, key) >= 0);
+            return ordinal < size() && compareKey(ordinal, key) == 0 ? ordinal : -1;
+        }
+
+        private int compareKey(int ordinal, byte[] key) {
+            return Columns.compareBytes(bytes, offsets.getLong(ordinal), offsets.getLong(ordinal + 1), key);
+        }
+
+        @Override
+        public void copyKey(int ordinal, BytesRefBuilder destination) {
+            Columns.copyBytes(bytes, offsets.getLong(ordinal), offsets.getLong(ordinal + 1), destination);
+        }
+    }
+}

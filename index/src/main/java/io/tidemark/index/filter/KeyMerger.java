@@ -1,0 +1,78 @@
+package io.tidemark.index.filter;
+
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.PriorityQueue;
+
+/** Iterates over the union of several {@link KeyDictionary dictionaries} in key order. Not thread-safe. */
+final class KeyMerger {
+    private final PriorityQueue<Cursor> queue;
+    private BytesRefBuilder key = new BytesRefBuilder();
+
+    /** For each of the first {@link #matchCount} dictionaries that have the current key, its index and the key's ordinal. */
+    final int[] inputs;
+
+    final int[] ordinals;
+    int matchCount;
+
+    private static final class Cursor {
+        final int input;
+        final KeyDictionary dictionary;
+        BytesRefBuilder key = new BytesRefBuilder();
+        int ordinal = -1;
+
+        Cursor(int input, KeyDictionary dictionary) {
+            this.input = input;
+            this.dictionary = dictionary;
+        }
+
+        boolean advanceKey() {
+            if (++ordinal >= dictionary.size()) {
+                return false;
+            }
+            dictionary.copyKey(ordinal, key);
+            return true;
+        }
+    }
+
+    KeyMerger(List<KeyDictionary> dictionaries) {
+        inputs = new int[dictionaries.size()];
+        ordinals = new int[inputs.length];
+        queue = new PriorityQueue<>(inputs.length) {
+            @Override
+            protected boolean lessThan(Cursor left, Cursor right) {
+                return left.key.get().compareTo(right.key.get()) < 0;
+            }
+        };
+        for (int input = 0; input < inputs.length; input++) {
+            Cursor cursor = new Cursor(input, dictionaries.get(input));
+            if (cursor.advanceKey()) {
+                queue.add(cursor);
+            }
+        }
+    }
+
+    /** Returns false at the end. */
+    boolean advanceKey() {
+        matchCount = 0;
+        while (queue.size() > 0 && (matchCount == 0 || queue.top().key.get().bytesEquals(key.get()))) {
+            Cursor cursor = queue.top();
+            inputs[matchCount] = cursor.input;
+            ordinals[matchCount++] = cursor.ordinal;
+            BytesRefBuilder spare = key;
+            key = cursor.key;
+            cursor.key = spare;
+            if (cursor.advanceKey()) {
+                queue.updateTop();
+            } else {
+                queue.pop();
+            }
+        }
+        return matchCount > 0;
+    }
+
+    BytesRef getKey() {
+        return key.get();
+    }
+}

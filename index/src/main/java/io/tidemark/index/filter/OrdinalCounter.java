@@ -1,0 +1,81 @@
+package io.tidemark.index.filter;
+
+import org.apache.lucene.util.BitUtil;
+
+/** Counts the rows of a set that have each ordinal of a field. Not thread-safe. */
+final class OrdinalCounter {
+    /** Bounds the heap. With more ordinals than counters, those with equal low bits take turns in one counter. */
+    private static final int MAX_COUNTER_COUNT = 1 << 17;
+
+    private final FieldColumn column;
+    private final CountVisitor visitor;
+    private final int[] counts;
+
+    /** For each counter, its ordinal plus one, or 0. */
+    private final int[] owners;
+
+    private final int[] sampleSlots;
+
+    @FunctionalInterface
+    interface CountVisitor {
+        /** Can be called several times for an ordinal, with counts that add up. {@code sampleRow} has the ordinal. */
+        void visitCount(int ordinal, int rowCount, int sampleRow);
+    }
+
+    private OrdinalCounter(FieldColumn column, long maxOrdinalCount, CountVisitor visitor) {
+        this.column = column;
+        this.visitor = visitor;
+        counts = new int[BitUtil.nextHighestPowerOfTwo(Math.clamp(maxOrdinalCount, 1, MAX_COUNTER_COUNT))];
+        owners = new int[counts.length];
+        sampleSlots = new int[counts.length];
+    }
+
+    static void countOrdinals(FieldIndex field, RowSet rowSet, CountVisitor visitor) {
+        FieldColumn column = field.column();
+        int startRow = rowSet.getSourceRow(0);
+        int startSlot = column.countSlotsBelow(startRow);
+        int endSlot = column.countSlotsBelow(startRow + rowSet.bits().length());
+        long valueCount = column.getValueStart(endSlot) - column.getValueStart(startSlot);
+        OrdinalCounter counter = new OrdinalCounter(column, Math.min(column.missingOrdinal + 1L, valueCount), visitor);
+        RowBatch batch = new RowBatch(column.shape.isMultiValued() ? counter::countArrays : counter::countScalars);
+        column.listSlots(startSlot, endSlot, startRow, rowSet.bits(), batch);
+        batch.flush();
+        for (int index = 0; index < counter.counts.length; index++) {
+            counter.flushCounter(index);
+        }
+    }
+
+    private boolean countScalars(int[] slots, int count) {
+        for (int i = 0; i < count; i++) {
+            countOrdinal(column.ordinals.getInt(slots[i]), slots[i]);
+        }
+        return true;
+    }
+
+    private boolean countArrays(int[] slots, int count) {
+        for (int i = 0; i < count; i++) {
+            int slot = slots[i];
+            for (long index = column.getValueStart(slot), end = column.getValueStart(slot + 1); index != end; index++) {
+                countOrdinal(column.ordinals.getInt(index), slot);
+            }
+        }
+        return true;
+    }
+
+    private void countOrdinal(int ordinal, int slot) {
+        int index = ordinal & (counts.length - 1);
+        if (owners[index] != ordinal + 1) {
+            flushCounter(index);
+            owners[index] = ordinal + 1;
+            sampleSlots[index] = slot;
+        }
+        counts[index]++;
+    }
+
+    private void flushCounter(int index) {
+        if (counts[index] > 0 && owners[index] - 1 != column.missingOrdinal) {
+            visitor.visitCount(owners[index] - 1, counts[index], column.getRow(sampleSlots[index]));
+        }
+        counts[index] = 0;
+    }
+}

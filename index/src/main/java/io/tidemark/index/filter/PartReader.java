@@ -1,0 +1,44 @@
+package io.tidemark.index.filter;
+
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.PackedColumn;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.apache.lucene.store.ByteArrayDataInput;
+
+/** Reads the numbers and parts of a {@link PartWriter}, in the order in which they were written. */
+final class PartReader {
+    private final MemorySegment data;
+    private final ByteArrayDataInput trailer;
+    private long partStart;
+
+    PartReader(MemorySegment data) {
+        this.data = data;
+        long end = data.byteSize() - 1;
+        int length = Byte.toUnsignedInt(data.get(ValueLayout.JAVA_BYTE, end));
+        trailer = new ByteArrayDataInput(Columns.copyBytes(data, end - length, end));
+    }
+
+    long readLong() {
+        return trailer.readVLong();
+    }
+
+    int readInt() {
+        return Math.toIntExact(readLong());
+    }
+
+    MemorySegment readPart() {
+        MemorySegment part = data.asSlice(partStart, readLong());
+        partStart += part.byteSize();
+        return part;
+    }
+
+    UnsignedColumn readColumn(int widthBytes) {
+        MemorySegment remainder = data.asSlice(partStart);
+        return new UnsignedColumn(remainder, readPart().byteSize() / widthBytes, widthBytes);
+    }
+
+    PackedColumn readPackedColumn() {
+        return PackedColumn.openColumn(readPart());
+    }
+}

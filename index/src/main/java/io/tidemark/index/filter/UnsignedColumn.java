@@ -1,0 +1,115 @@
+package io.tidemark.index.filter;
+
+import io.tidemark.index.io.Columns;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Objects;
+import org.apache.lucene.store.IndexOutput;
+
+/**
+ * Unsigned numbers of 1 to 4 or of 8 bytes in native memory. An access checks only its index, and not that the memory is still
+ * open, which would double the cost of a candidate test. A query's snapshot or a writer's arena keeps it open.
+ */
+final class UnsignedColumn {
+    /** Every number is read as a long, so this many bytes must follow the column. */
+    static final int PADDING_BYTES = Long.BYTES - 1;
+
+    /** A constant, so that its checks are removed for an address that is ANDed with {@link #ADDRESS_MASK}. */
+    @SuppressWarnings("restricted")
+    static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    static final long ADDRESS_MASK = -1L >>> 2;
+
+    private static final int COPY_BUFFER_BYTES = 1 << 14;
+
+    private final MemorySegment data;
+    private final long address;
+    private final long size;
+    private final int widthBytes;
+    private final long mask;
+
+    /** Opens the column at the start of {@code memory}. */
+    UnsignedColumn(MemorySegment memory, long size, int widthBytes) {
+        if (!memory.isNative() || size < 0) {
+            throw new IllegalArgumentException("Cannot open a column of " + size + " numbers in " + memory);
+        }
+        data = memory.asSlice(0, Math.multiplyExact(size, widthBytes) + PADDING_BYTES);
+        address = data.address();
+        this.size = size;
+        this.widthBytes = widthBytes;
+        mask = -1L >>> (Long.SIZE - Byte.SIZE * widthBytes);
+    }
+
+    /** Returns a column of zeros. */
+    static UnsignedColumn allocateColumn(Arena arena, long size, int widthBytes) {
+        return new UnsignedColumn(arena.allocate(size * widthBytes + PADDING_BYTES), size, widthBytes);
+    }
+
+    static int computeWidthBytes(int maxValue) {
+        return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(maxValue | 1), Byte.SIZE);
+    }
+
+    long size() {
+        return size;
+    }
+
+    long getLong(long index) {
+        return MEMORY.get(Columns.LONG, getAddress(index)) & mask;
+    }
+
+    int getInt(long index) {
+        return (int) getLong(index);
+    }
+
+    void setValue(long index, long value) {
+        long target = getAddress(index);
+        if (widthBytes == Long.BYTES) {
+            MEMORY.set(Columns.LONG, target, value);
+        } else if (widthBytes == 1) {
+            MEMORY.set(ValueLayout.JAVA_BYTE, target, (byte) value);
+        } else {
+            // The two stores overlap unless the width is 4.
+            int offset = widthBytes - Short.BYTES;
+            MEMORY.set(Columns.SHORT, target, (short) value);
+            MEMORY.set(Columns.SHORT, (target + offset) & ADDRESS_MASK, (short) (value >>> (Byte.SIZE * offset)));
+        }
+    }
+
+    /** Adds {@code increment} to a number of 8 bytes, and returns its previous value. */
+    long getAndAdd(long index, long increment) {
+        long target = getAddress(index);
+        long value = MEMORY.get(Columns.LONG, target);
+        MEMORY.set(Columns.LONG, target, value + increment);
+        return value;
+    }
+
+    private long getAddress(long index) {
+        return (address + Objects.checkIndex(index, size) * widthBytes) & ADDRESS_MASK;
+    }
+
+    /** Returns the address in {@link #MEMORY} of {@code count} numbers from {@code index}. */
+    long getRangeAddress(long index, long count) {
+        return address + Objects.checkFromIndexSize(index, count, size) * widthBytes;
+    }
+
+    /** Returns the index of the first number that is at least {@code value} in the ascending [start, end), or {@code end}. */
+    long findLowerBound(long start, long end, long value) {
+        long low = start;
+        for (long count = end - start; count > 0; count >>>= 1) {
+            low += ((getLong(low + (count >>> 1)) - value) >> 63) & ((count + 1) >>> 1);
+        }
+        return low;
+    }
+
+    void writeTo(IndexOutput output) throws IOException {
+        long sizeBytes = size * widthBytes;
+        byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, sizeBytes)];
+        for (long offset = 0; offset < sizeBytes; offset += buffer.length) {
+            int length = (int) Math.min(buffer.length, sizeBytes - offset);
+            MemorySegment.copy(data, ValueLayout.JAVA_BYTE, offset, buffer, 0, length);
+            output.writeBytes(buffer, length);
+        }
+    }
+}

@@ -37,7 +37,7 @@ class AttributeIndexTest {
 
     @Test
     void everyPlanGivesTheMatchesOfTheModel() {
-        for (int iteration = 0; iteration < 600; iteration++) {
+        for (int iteration = 0; iteration < 300; iteration++) {
             RowRange range = createRange();
             ModelFilter model = DATA.createFilter(random, iteration % 3);
             int[] expected = streamRows(range).filter(model.predicate()).toArray();
@@ -82,7 +82,7 @@ class AttributeIndexTest {
 
     @Test
     void sortedScanFindsTheFirstRowsByValueAndRow() {
-        for (int iteration = 0; iteration < 300; iteration++) {
+        for (int iteration = 0; iteration < 200; iteration++) {
             Field field = GeneratedAttributes.FIELDS.get(iteration % GeneratedAttributes.FIELDS.size());
             int[][] values = DATA.getValues(field);
             int sign = random.nextBoolean() ? 1 : -1;

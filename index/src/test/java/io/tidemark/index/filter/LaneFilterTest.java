@@ -2,10 +2,8 @@ package io.tidemark.index.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Ints;
 import io.tidemark.api.proto.Filter;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
@@ -19,7 +17,7 @@ class LaneFilterTest {
 
     private final Random random = new Random(1);
     private final FixedBitSet bits = new FixedBitSet(ROW_COUNT);
-    private final ShuffledOrder order = new ShuffledOrder(random);
+    private final ShuffledOrder order = createOrder();
 
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.0002, 0.008, 0.3, 1})
@@ -58,8 +56,7 @@ class LaneFilterTest {
         assertThat(createFilter(order, true).findPositions(0))
                 .isNotNull()
                 .isSameAs(createFilter(order, true).findPositions(0));
-        assertThat(createFilter(new ShuffledOrder(random), true).findPositions(0))
-                .isNull();
+        assertThat(createFilter(createOrder(), true).findPositions(0)).isNull();
     }
 
     private void selectRows(double share) {
@@ -74,30 +71,9 @@ class LaneFilterTest {
                 .toLaneFilter(rowOrder);
     }
 
-    /** Has a position without a row and the rows of an earlier collection, and lacks the last 10 rows. */
-    private static final class ShuffledOrder extends RowOrder {
-        final int[] rows = IntStream.range(-1, START_ROW + ROW_COUNT - 10).toArray();
-        final int[] positions = new int[START_ROW + ROW_COUNT];
-
-        ShuffledOrder(Random random) {
-            Collections.shuffle(Ints.asList(rows), random);
-            Arrays.fill(positions, -1);
-            IntStream.range(0, rows.length).filter(i -> rows[i] >= 0).forEach(i -> positions[rows[i]] = i);
-        }
-
-        @Override
-        public int getPositionCount() {
-            return rows.length;
-        }
-
-        @Override
-        public void convertToRows(int[] values, int count) {
-            IntStream.range(0, count).forEach(i -> values[i] = rows[values[i]]);
-        }
-
-        @Override
-        public void convertToPositions(int[] values, int count) {
-            IntStream.range(0, count).forEach(i -> values[i] = positions[values[i]]);
-        }
+    /** The order has a position without a row and the rows of an earlier collection, and lacks the last 10 rows. */
+    private ShuffledOrder createOrder() {
+        return new ShuffledOrder(
+                IntStream.range(-1, START_ROW + ROW_COUNT - 10).toArray(), START_ROW + ROW_COUNT, random);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -28,14 +29,27 @@ public final class AttributeIndexWriter {
 
     /** @param rowMap for each row of {@code index}, its row in the output, or -1 */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Input(AttributeIndex index, int[] rowMap) {}
+    record Input(AttributeIndex index, int[] rowMap) {}
 
-    public static void writeIndex(int rowCount, AttributeReader reader, IndexOutput output) throws IOException {
-        writeIndex(rowCount, List.of(), reader, output);
+    /**
+     * @param rowMaps for each of the {@code sources}, as in {@link Input}
+     * @param reader is called only for the rows of heads
+     */
+    public static void writeIndex(
+            int rowCount, List<Rows> sources, int[][] rowMaps, AttributeReader reader, IndexOutput output)
+            throws IOException {
+        List<Input> segments = new ArrayList<>();
+        for (int source = 0; source < rowMaps.length; source++) {
+            AttributeIndex index = sources.get(source).getAttributeIndex();
+            if (index != null) {
+                segments.add(new Input(index, rowMaps[source]));
+            }
+        }
+        writeIndex(rowCount, segments, reader, output);
     }
 
     /** @param reader is called for the rows that are in none of {@code segments}, in ascending order */
-    public static void writeIndex(int rowCount, List<Input> segments, AttributeReader reader, IndexOutput output)
+    static void writeIndex(int rowCount, List<Input> segments, AttributeReader reader, IndexOutput output)
             throws IOException {
         List<Input> inputs = new ArrayList<>(segments);
         inputs.removeIf(input -> Arrays.stream(input.rowMap()).allMatch(row -> row < 0));

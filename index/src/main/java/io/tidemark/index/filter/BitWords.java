@@ -10,14 +10,15 @@ final class BitWords {
         return (-1L << Math.max(0, startBit - firstBit)) & (-1L >>> Math.max(0, firstBit + Long.SIZE - endBit));
     }
 
-    /** ORs {@code word} into {@code words} at {@code firstBit}, which can be negative. Its set bits must land in the array. */
-    static void orWord(long[] words, int firstBit, long word) {
-        int index = firstBit >> 6;
-        if (index >= 0) {
-            words[index] |= word << firstBit;
+    /** ORs {@code source[0, count)} into {@code words} at {@code firstBit}, which can be negative. No set bit may fall outside. */
+    static void orWords(long[] words, int firstBit, long[] source, int count) {
+        int first = firstBit >> 6;
+        int shift = firstBit & (Long.SIZE - 1);
+        for (int i = Math.max(0, -first); i < count; i++) {
+            words[first + i] |= source[i] << shift;
         }
-        if ((firstBit & (Long.SIZE - 1)) != 0 && index + 1 < words.length) {
-            words[index + 1] |= word >>> -firstBit;
+        for (int i = 0, end = shift == 0 ? 0 : Math.min(count, words.length - 1 - first); i < end; i++) {
+            words[first + 1 + i] |= source[i] >>> (Long.SIZE - shift);
         }
     }
 }

@@ -5,20 +5,18 @@ import static io.tidemark.index.filter.RowMatcher.RANDOM_READ_COST;
 import static io.tidemark.index.filter.RowMatcher.ROW_COST;
 
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Tests whether rows have one of some ordinals by reading a {@link FieldColumn}. Not thread-safe. */
 final class ColumnPredicate {
-    /** This many values of an array are tested without a branch on its length, which would be mispredicted. */
-    private static final int UNROLLED_VALUE_COUNT = 4;
-
     private static final double SKETCH_ROW_COST = 0.06;
     private static final int ZONE_WORD_COUNT = ZONE_SLOT_COUNT / Long.SIZE;
 
     private final FieldColumn column;
     private final OrdinalSet ordinals;
 
-    /** The start and the end of each candidate's values. */
-    private long[] valueBounds = {};
+    /** Most filters on a small source test no candidate. */
+    private @Nullable OrdinalReader reader;
 
     ColumnPredicate(FieldColumn column, OrdinalSet ordinals) {
         this.column = column;
@@ -43,80 +41,36 @@ final class ColumnPredicate {
 
     /** See {@link RowMatcher#testRows}. */
     long testRows(int[] rows, int start, long candidates) {
-        return column.shape.isMultiValued()
-                ? testArrays(rows, start, candidates)
-                : testScalars(rows, start, candidates);
-    }
-
-    private long testScalars(int[] rows, int start, long candidates) {
-        long matches = 0;
+        long[] slots = getReader().slots;
+        long withSlot = candidates;
+        int count = 0;
         for (long remaining = candidates; remaining != 0; remaining &= remaining - 1) {
-            int index = Long.numberOfTrailingZeros(remaining);
-            int slot = column.findSlot(rows[start + index]);
+            int slot = column.findSlot(rows[start + Long.numberOfTrailingZeros(remaining)]);
             if (slot >= 0) {
-                matches |= ordinals.mayContain(column.ordinals.getInt(slot)) << index;
+                slots[count++] = slot;
+            } else {
+                withSlot ^= Long.lowestOneBit(remaining);
             }
         }
-        return ordinals.isTableExact ? matches : verifyRows(rows, start, matches);
+        return Long.expand(testSlots(count), withSlot);
     }
 
-    /** Each loop has at most one cache miss for a candidate, and no branch on its result, so that the misses overlap. */
-    private long testArrays(int[] rows, int start, long candidates) {
+    private OrdinalReader getReader() {
+        if (reader == null) {
+            reader = new OrdinalReader(column, Long.SIZE);
+        }
+        return reader;
+    }
+
+    /** Returns a bit for each of the reader's first {@code slotCount} slots. */
+    private long testSlots(int slotCount) {
+        OrdinalReader batch = getReader();
+        batch.startBatch(slotCount);
         long matches = 0;
-        long longArrays = 0;
-        for (long remaining = readValueBounds(rows, start, candidates); remaining != 0; remaining &= remaining - 1) {
-            int index = Long.numberOfTrailingZeros(remaining);
-            long first = valueBounds[2 * index];
-            int lastStep = (int) (valueBounds[2 * index + 1] - 1 - first);
-            long match = 0;
-            for (int step = 0; step < UNROLLED_VALUE_COUNT; step++) {
-                match |= ordinals.mayContain(column.ordinals.getInt(first + Math.min(step, lastStep)));
-            }
-            matches |= match << index;
-            longArrays |= (long) ((UNROLLED_VALUE_COUNT - 1 - lastStep) >>> 31) << index;
-        }
-        long certain = ordinals.isTableExact ? matches : 0;
-        return certain | verifyRows(rows, start, (matches | longArrays) & ~certain);
-    }
-
-    /** Fills {@link #valueBounds}, and returns the candidates that have a value. */
-    private long readValueBounds(int[] rows, int start, long candidates) {
-        if (valueBounds.length == 0) {
-            valueBounds = new long[2 * Long.SIZE];
-        }
-        long nonEmpty = 0;
-        for (long remaining = candidates; remaining != 0; remaining &= remaining - 1) {
-            int index = Long.numberOfTrailingZeros(remaining);
-            int slot = column.findSlot(rows[start + index]);
-            if (slot >= 0) {
-                long first = column.getValueStart(slot);
-                long end = column.getValueStart(slot + 1);
-                valueBounds[2 * index] = first;
-                valueBounds[2 * index + 1] = end;
-                nonEmpty |= ((first - end) >>> 63) << index;
-            }
-        }
-        return nonEmpty;
-    }
-
-    /** Each of the {@code candidates} has a slot. */
-    private long verifyRows(int[] rows, int start, long candidates) {
-        long matches = 0;
-        for (long remaining = candidates; remaining != 0; remaining &= remaining - 1) {
-            if (testSlot(column.findSlot(rows[start + Long.numberOfTrailingZeros(remaining)]))) {
-                matches |= Long.lowestOneBit(remaining);
-            }
+        for (int count = batch.readOrdinals(); count > 0; count = batch.readOrdinals()) {
+            matches |= ordinals.findMembers(batch.ordinals, batch.slotIndexes, count);
         }
         return matches;
-    }
-
-    private boolean testSlot(int slot) {
-        for (long index = column.getValueStart(slot), end = column.getValueStart(slot + 1); index != end; index++) {
-            if (ordinals.contains(column.ordinals.getInt(index))) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** See {@link RowMatcher#addMatches}. */
@@ -124,6 +78,7 @@ final class ColumnPredicate {
         UnsignedColumn sketch = ordinals.members == null ? column.sketch : null;
         long[] possibleWords = new long[ZONE_WORD_COUNT];
         long[] certainWords = column.sketchShift == 0 ? possibleWords : new long[ZONE_WORD_COUNT];
+        RowBatch undecided = new RowBatch((slots, count) -> addMatchingSlots(slots, count, startRow, bits));
         int endSlot = column.countSlotsBelow(startRow + bits.length());
         for (int start = column.countSlotsBelow(startRow), end; start < endSlot; start = end) {
             int zone = start / ZONE_SLOT_COUNT;
@@ -136,17 +91,16 @@ final class ColumnPredicate {
             if (sketch != null) {
                 int wordCount = (end - start) / Long.SIZE;
                 scanSketch(sketch.getRangeAddress(start, end - start), wordCount, possibleWords, certainWords);
-                for (int index = 0; index < wordCount; index++, slot += Long.SIZE) {
-                    long word = certainWords[index] | testWord(slot, possibleWords[index] & ~certainWords[index]);
-                    BitWords.orWord(bits.getBits(), column.shape.firstRow() + slot - startRow, word);
+                BitWords.orWords(bits.getBits(), column.shape.firstRow() + slot - startRow, certainWords, wordCount);
+                for (int index = 0; index < wordCount && undecided.reserveSpace(); index++, slot += Long.SIZE) {
+                    undecided.addWord(slot, possibleWords[index] & ~certainWords[index]);
                 }
             }
-            for (; slot < end; slot++) {
-                if (testSlot(slot)) {
-                    bits.set(column.getRow(slot) - startRow);
-                }
+            for (; slot < end && undecided.reserveSpace(); slot += Long.SIZE) {
+                undecided.addWord(slot, BitWords.computeRangeMask(0, 0, end - slot));
             }
         }
+        undecided.flush();
     }
 
     /** A byte of the sketch stands for several ordinals, of which the range can have all, some or none. */
@@ -163,13 +117,17 @@ final class ColumnPredicate {
         }
     }
 
-    /** Tests slot {@code firstSlot + i} of a single-valued field against a range, for each bit {@code i} of {@code slots}. */
-    private long testWord(int firstSlot, long slots) {
-        long matches = 0;
-        for (long remaining = slots; remaining != 0; remaining &= remaining - 1) {
-            int index = Long.numberOfTrailingZeros(remaining);
-            matches |= ordinals.mayContain(column.ordinals.getInt((long) firstSlot + index)) << index;
+    private boolean addMatchingSlots(int[] slots, int count, int startRow, FixedBitSet bits) {
+        long[] group = getReader().slots;
+        for (int start = 0; start < count; start += Long.SIZE) {
+            int groupSize = Math.min(Long.SIZE, count - start);
+            for (int i = 0; i < groupSize; i++) {
+                group[i] = slots[start + i];
+            }
+            for (long matches = testSlots(groupSize); matches != 0; matches &= matches - 1) {
+                bits.set(column.getRow(slots[start + Long.numberOfTrailingZeros(matches)]) - startRow);
+            }
         }
-        return matches;
+        return true;
     }
 }

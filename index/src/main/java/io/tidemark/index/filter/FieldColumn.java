@@ -1,6 +1,5 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.spi.Rows.RowRange;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -30,8 +29,11 @@ final class FieldColumn {
     /** The number of ordinals. */
     final int missingOrdinal;
 
+    /** Null unless a row has several values. */
+    final @Nullable ValueStarts valueStarts;
+
+    /** Null unless the field is sparse. */
     private final @Nullable UnsignedColumn slotOffsets;
-    private final @Nullable PackedColumn valueStarts;
 
     /** For each zone, its lowest ordinal and then its highest plus one. Both are 0 in a zone without values. */
     private final UnsignedColumn zones;
@@ -43,7 +45,7 @@ final class FieldColumn {
         ordinals = reader.readColumn(widthBytes);
         zones = reader.readColumn(widthBytes);
         slotOffsets = shape.isSparse() ? reader.readColumn(shape.getOffsetWidthBytes()) : null;
-        valueStarts = shape.isMultiValued() ? reader.readPackedColumn() : null;
+        valueStarts = shape.isMultiValued() ? ValueStarts.readStarts(reader) : null;
         sketchShift = computeSketchShift(shape, ordinalCount, isInteger);
         if (sketchShift > 0) {
             sketch = reader.readColumn(1);
@@ -84,7 +86,7 @@ final class FieldColumn {
 
     /** Returns the slot's first index in {@link #ordinals}, which is also the end of the previous slot's. */
     long getValueStart(int slot) {
-        return valueStarts == null ? slot : valueStarts.getLong(slot);
+        return valueStarts == null ? slot : valueStarts.getStart(slot);
     }
 
     /** Returns the slot's lowest or highest ordinal, or {@link #missingOrdinal}. */

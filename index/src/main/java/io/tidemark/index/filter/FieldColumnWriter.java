@@ -12,12 +12,13 @@ final class FieldColumnWriter {
 
     private final PartWriter writer;
     private final FieldShape shape;
+    private final Arena arena;
     private final int missingOrdinal;
     private final int widthBytes;
     private final int sketchShift;
     private final int[] zones;
     private final UnsignedColumn slotOffsets;
-    private final UnsignedColumn valueStarts;
+    private final UnsignedColumn valueCounts;
     private final UnsignedColumn sketch;
     private final byte[] buffer;
     private int bufferLength;
@@ -28,13 +29,14 @@ final class FieldColumnWriter {
     FieldColumnWriter(PartWriter writer, FieldShape shape, int ordinalCount, boolean isInteger, Arena arena) {
         this.writer = writer;
         this.shape = shape;
+        this.arena = arena;
         missingOrdinal = ordinalCount;
         widthBytes = UnsignedColumn.computeWidthBytes(ordinalCount);
         sketchShift = FieldColumn.computeSketchShift(shape, ordinalCount, isInteger);
         int size = shape.getSlotCount();
         zones = new int[2 * Math.ceilDiv(size, ZONE_SLOT_COUNT)];
         slotOffsets = UnsignedColumn.allocateColumn(arena, shape.isSparse() ? size : 0, shape.getOffsetWidthBytes());
-        valueStarts = UnsignedColumn.allocateColumn(arena, shape.isMultiValued() ? size + 1 : 0, Long.BYTES);
+        valueCounts = UnsignedColumn.allocateColumn(arena, shape.isMultiValued() ? size + 1 : 0, Long.BYTES);
         sketch = UnsignedColumn.allocateColumn(arena, sketchShift > 0 ? size : 0, 1);
         buffer = new byte[(int) Math.min(MAX_BUFFER_BYTES, Long.BYTES * (shape.valueCount() + 1))];
     }
@@ -46,7 +48,7 @@ final class FieldColumnWriter {
         for (int i = 0; i < count; i++) {
             int slot = isSparse ? assignSparseSlot(offsets[i]) : offsets[i];
             if (isMultiValued) {
-                valueStarts.getAndAdd(slot + 1L, 1);
+                valueCounts.getAndAdd(slot, 1);
             } else if (slot > slotCount) {
                 appendEmptySlots(slot);
             }
@@ -110,10 +112,7 @@ final class FieldColumnWriter {
             writer.writeColumn(slotOffsets);
         }
         if (shape.isMultiValued()) {
-            for (int slot = 0; slot < slotCount; slot++) {
-                valueStarts.getAndAdd(slot + 1L, valueStarts.getLong(slot));
-            }
-            writer.writePackedColumn(valueStarts, slotCount + 1);
+            ValueStarts.writeStarts(valueCounts, writer, arena);
         }
         if (sketchShift > 0) {
             writer.writeColumn(sketch);

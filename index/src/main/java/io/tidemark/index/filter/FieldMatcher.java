@@ -2,6 +2,7 @@ package io.tidemark.index.filter;
 
 import io.tidemark.index.filter.RowBatch.RowConsumer;
 import io.tidemark.index.spi.Rows.RowRange;
+import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 
 /** Matches the rows that have one of some ordinals in a field, through its postings or its column. */
@@ -32,13 +33,12 @@ final class FieldMatcher extends RowMatcher {
         postings = field.postings();
         shape = field.column().shape;
         predicate = new ColumnPredicate(field.column(), ordinals);
-        int[] members = ordinals.members;
-        slices = new FieldPostings.Slice[members == null ? 1 : members.length];
-        for (int i = 0; i < slices.length; i++) {
-            FieldPostings.Slice slice = members == null
-                    ? postings.slicePostings(ordinals.firstOrdinal, ordinals.endOrdinal)
-                    : postings.slicePostings(members[i], members[i] + 1);
-            slices[i] = postings.narrowSlice(slice, range.startRow(), range.endRow());
+        slices = ordinals.members == null
+                ? new FieldPostings.Slice[] {postings.slicePostings(ordinals.firstOrdinal, ordinals.endOrdinal)}
+                : postings.slicePostings(ordinals.members);
+        if (countSpanRows(range.startRow(), range.endRow()) < shape.spanRowCount()) {
+            postings.prefetchLists(slices);
+            Arrays.setAll(slices, i -> postings.narrowSlice(slices[i], range.startRow(), range.endRow()));
         }
         countPostings();
     }
@@ -112,6 +112,7 @@ final class FieldMatcher extends RowMatcher {
             predicate.addMatches(startRow, bits);
             return;
         }
+        postings.prefetchLists(slices);
         boolean isWholeRange = bits.length() == range.getRowCount();
         for (FieldPostings.Slice slice : slices) {
             postings.addRows(isWholeRange ? slice : postings.narrowSlice(slice, startRow, endRow), startRow, bits);
@@ -140,6 +141,7 @@ final class FieldMatcher extends RowMatcher {
         if (super.estimateListCost() < estimatePostingListCost()) {
             return super.listMatches(consumer);
         }
+        postings.prefetchLists(slices);
         RowBatch batch = new RowBatch(consumer);
         for (FieldPostings.Slice slice : slices) {
             postings.listRows(slice, range.startRow(), range.endRow(), batch);

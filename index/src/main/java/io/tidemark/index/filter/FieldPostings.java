@@ -1,6 +1,7 @@
 package io.tidemark.index.filter;
 
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.memory.Prefetcher;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -8,6 +9,9 @@ import org.apache.lucene.util.FixedBitSet;
  * stored by ordinal, so a range of ordinals is a range of both. Immutable.
  */
 final class FieldPostings {
+    private static final int MAX_BUFFER_WORD_COUNT = 512;
+    private static final int MAX_PREFETCHED_POSTING_COUNT = 128;
+
     private final FieldShape shape;
 
     /** By ordinal, the index of its list in {@link #lists}. */
@@ -48,6 +52,33 @@ final class FieldPostings {
                 : new Slice(listStart, listEnd, findBitmap(firstOrdinal), findBitmap(endOrdinal), isAscending);
     }
 
+    /** Returns the slice of each ordinal. */
+    Slice[] slicePostings(int[] ordinals) {
+        // This loop has no branch on what it loads, so its cache misses overlap.
+        long sum = 0;
+        for (int ordinal : ordinals) {
+            sum += listStarts.getLong(ordinal);
+        }
+        Prefetcher.getForThread().keepResult((int) sum);
+        Slice[] slices = new Slice[ordinals.length];
+        for (int i = 0; i < slices.length; i++) {
+            slices[i] = slicePostings(ordinals[i], ordinals[i] + 1);
+        }
+        return slices;
+    }
+
+    /** Loads the starts of the lists together. Each short list would otherwise wait for its own cache misses. */
+    void prefetchLists(Slice[] slices) {
+        Prefetcher prefetcher = Prefetcher.getForThread();
+        for (Slice slice : slices) {
+            lists.prefetchRange(
+                    slice.listStart(),
+                    (int) Math.min(MAX_PREFETCHED_POSTING_COUNT, slice.listEnd() - slice.listStart()),
+                    prefetcher);
+        }
+        prefetcher.loadLines();
+    }
+
     private int findBitmap(int ordinal) {
         return (int) bitmapOrdinals.findLowerBound(0, bitmapOrdinals.size(), ordinal);
     }
@@ -81,9 +112,21 @@ final class FieldPostings {
         }
         int startOffset = shape.clampOffset(startRow);
         int endOffset = shape.clampOffset(startRow + bitCount);
-        for (int bitmap = slice.firstBitmap(); bitmap < slice.endBitmap() && startOffset < endOffset; bitmap++) {
-            for (int index = startOffset >>> 6, end = FixedBitSet.bits2words(endOffset); index < end; index++) {
-                BitWords.orWord(words, firstBit + Long.SIZE * index, readWord(bitmap, index, startOffset, endOffset));
+        if (slice.firstBitmap() < slice.endBitmap() && startOffset < endOffset) {
+            addBitmaps(slice, startOffset, endOffset, words, firstBit);
+        }
+    }
+
+    private void addBitmaps(Slice slice, int startOffset, int endOffset, long[] words, int firstBit) {
+        int endIndex = FixedBitSet.bits2words(endOffset);
+        long[] buffer = new long[Math.min(MAX_BUFFER_WORD_COUNT, endIndex - (startOffset >>> 6))];
+        for (int index = startOffset >>> 6; index < endIndex; index += buffer.length) {
+            int count = Math.min(buffer.length, endIndex - index);
+            for (int bitmap = slice.firstBitmap(); bitmap < slice.endBitmap(); bitmap++) {
+                bitmaps.copyLongs((long) bitmap * bitmapWordCount + index, buffer, count);
+                buffer[0] &= BitWords.computeRangeMask(index, startOffset, endOffset);
+                buffer[count - 1] &= BitWords.computeRangeMask(index + count - 1, startOffset, endOffset);
+                BitWords.orWords(words, firstBit + Long.SIZE * index, buffer, count);
             }
         }
     }

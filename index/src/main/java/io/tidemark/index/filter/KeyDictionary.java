@@ -2,6 +2,7 @@ package io.tidemark.index.filter;
 
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -14,6 +15,15 @@ sealed interface KeyDictionary {
 
     /** Returns the ordinal of {@code key}, whose {@link #hashKey hash} is {@code hash}, or -1. */
     int findOrdinal(byte[] key, int hash);
+
+    /** Calls {@link #findOrdinal} for each key. */
+    default int[] findOrdinals(byte[][] keys, int[] hashes) {
+        int[] ordinals = new int[keys.length];
+        for (int i = 0; i < keys.length; i++) {
+            ordinals[i] = findOrdinal(keys[i], hashes[i]);
+        }
+        return ordinals;
+    }
 
     /** Replaces the content of {@code destination}. */
     void copyKey(int ordinal, BytesRefBuilder destination);
@@ -94,6 +104,27 @@ sealed interface KeyDictionary {
             }
             int ordinal = Columns.findFirst(0, size(), index -> compareKey(index, key) >= 0);
             return ordinal < size() && compareKey(ordinal, key) == 0 ? ordinal : -1;
+        }
+
+        /** First loads the buckets, then the offsets and then the bytes of all keys, so that the cache misses overlap. */
+        @Override
+        public int[] findOrdinals(byte[][] keys, int[] hashes) {
+            // Most keys are in one of their first two buckets.
+            long[] values = new long[2 * keys.length];
+            for (int i = 0; i < keys.length; i++) {
+                values[2 * i] = computeFirstBucket(hashes[i], buckets);
+                values[2 * i + 1] = computeNextBucket(values[2 * i], buckets);
+            }
+            buckets.gatherValues(values, values, values.length);
+            for (int i = 0; i < values.length; i++) {
+                values[i] = offsets.getLong(Math.max(0, (int) values[i] - 1));
+            }
+            Prefetcher prefetcher = Prefetcher.getForThread();
+            for (long offset : values) {
+                prefetcher.addLine(bytes, offset);
+            }
+            prefetcher.loadLines();
+            return KeyDictionary.super.findOrdinals(keys, hashes);
         }
 
         private int compareKey(int ordinal, byte[] key) {

@@ -4,9 +4,9 @@ import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 
-/** The ordinals that a condition selects in one dictionary: a range, or a list within a range. Immutable. */
+/** The ordinals that a condition selects in one dictionary: a range, or a list within a range. Not thread-safe. */
 final class OrdinalSet {
-    /** With this many bits for each member, {@link #mayContain} is wrong for at most 0.2% of the other ordinals. */
+    /** With this many bits for each member, {@link #table} has at most 0.2% of the other ordinals. */
     private static final int TABLE_BITS_PER_MEMBER = 512;
 
     final int firstOrdinal;
@@ -15,64 +15,80 @@ final class OrdinalSet {
     /** Ascending; null if the set is the whole range. */
     final int @Nullable [] members;
 
-    /** True if {@link #mayContain} has no false positives. */
-    final boolean isTableExact;
+    private final int missingOrdinal;
 
-    /** Has the bit of each of the {@link #members}, modulo its size. */
-    private final long[] table;
+    /** Has the bit of each of the {@link #members}, modulo its size. Empty until the first test. */
+    private long[] table = {};
 
-    private OrdinalSet(int firstOrdinal, int endOrdinal) {
+    private OrdinalSet(int firstOrdinal, int endOrdinal, int @Nullable [] members, KeyDictionary dictionary) {
         this.firstOrdinal = firstOrdinal;
         this.endOrdinal = endOrdinal;
-        members = null;
-        isTableExact = true;
-        table = new long[0];
-    }
-
-    private OrdinalSet(int[] members, int missingOrdinal) {
-        firstOrdinal = members[0];
-        endOrdinal = members[members.length - 1] + 1;
         this.members = members;
-        long bitCount = Math.min(missingOrdinal + 1L, (long) TABLE_BITS_PER_MEMBER * members.length);
-        table = new long[BitUtil.nextHighestPowerOfTwo((int) Math.ceilDiv(bitCount, Long.SIZE))];
-        isTableExact = missingOrdinal / Long.SIZE < table.length;
-        for (int ordinal : members) {
-            table[(ordinal >>> 6) & (table.length - 1)] |= 1L << ordinal;
-        }
+        missingOrdinal = dictionary.size();
     }
 
     static OrdinalSet findKeys(KeyDictionary dictionary, Condition.AnyKey condition) {
-        int[] ordinals = new int[condition.keys().length];
+        int[] ordinals = dictionary.findOrdinals(condition.keys(), condition.hashes());
         int count = 0;
-        for (int i = 0; i < ordinals.length; i++) {
-            ordinals[count] =
-                    dictionary.findOrdinal(condition.keys()[i], condition.hashes()[i]);
-            count += ~ordinals[count] >>> 31;
+        for (int ordinal : ordinals) {
+            ordinals[count] = ordinal;
+            count += ~ordinal >>> 31;
         }
         return count <= 1
-                ? new OrdinalSet(ordinals[0], ordinals[0] + count)
-                : new OrdinalSet(Arrays.copyOf(ordinals, count), dictionary.size());
+                ? new OrdinalSet(ordinals[0], ordinals[0] + count, null, dictionary)
+                : new OrdinalSet(ordinals[0], ordinals[count - 1] + 1, Arrays.copyOf(ordinals, count), dictionary);
     }
 
     /** Selects the integers in [minimum, maximum] from the dictionary of an integer field. */
     static OrdinalSet findRange(KeyDictionary dictionary, long minimum, long maximum) {
         KeyDictionary.Integers integers = (KeyDictionary.Integers) dictionary;
-        return new OrdinalSet(integers.countBelow(minimum), integers.countThrough(maximum));
+        return new OrdinalSet(integers.countBelow(minimum), integers.countThrough(maximum), null, dictionary);
     }
 
     boolean isEmpty() {
         return firstOrdinal >= endOrdinal;
     }
 
-    /** Returns 1 for a member, and usually 0 otherwise, without a branch that depends on {@code ordinal}. */
-    long mayContain(int ordinal) {
-        return members == null
-                ? (~(ordinal - firstOrdinal) & (ordinal - endOrdinal)) >>> 31
-                : (table[(ordinal >>> 6) & (table.length - 1)] >>> ordinal) & 1;
+    /** Sets bit {@code bitIndexes[i]} of the result for each member in {@code ordinals[0, count)}. */
+    long findMembers(long[] ordinals, int[] bitIndexes, int count) {
+        if (members != null) {
+            return findListed(members, ordinals, bitIndexes, count);
+        }
+        long matches = 0;
+        for (int i = 0; i < count; i++) {
+            matches |= ((~(ordinals[i] - firstOrdinal) & (ordinals[i] - endOrdinal)) >>> 63) << bitIndexes[i];
+        }
+        return matches;
     }
 
-    boolean contains(int ordinal) {
-        return mayContain(ordinal) != 0
-                && (members == null || isTableExact || Arrays.binarySearch(members, ordinal) >= 0);
+    private long findListed(int[] list, long[] ordinals, int[] bitIndexes, int count) {
+        if (table.length == 0) {
+            fillTable(list);
+        }
+        long matches = 0;
+        if (missingOrdinal / Long.SIZE < table.length) {
+            for (int i = 0; i < count; i++) {
+                matches |= getTableBit((int) ordinals[i]) << bitIndexes[i];
+            }
+            return matches;
+        }
+        for (int i = 0; i < count; i++) {
+            if (getTableBit((int) ordinals[i]) != 0 && Arrays.binarySearch(list, (int) ordinals[i]) >= 0) {
+                matches |= 1L << bitIndexes[i];
+            }
+        }
+        return matches;
+    }
+
+    private void fillTable(int[] list) {
+        long bitCount = Math.min(missingOrdinal + 1L, (long) TABLE_BITS_PER_MEMBER * list.length);
+        table = new long[BitUtil.nextHighestPowerOfTwo((int) Math.ceilDiv(bitCount, Long.SIZE))];
+        for (int ordinal : list) {
+            table[(ordinal >>> 6) & (table.length - 1)] |= 1L << ordinal;
+        }
+    }
+
+    private long getTableBit(int ordinal) {
+        return (table[(ordinal >>> 6) & (table.length - 1)] >>> ordinal) & 1;
     }
 }

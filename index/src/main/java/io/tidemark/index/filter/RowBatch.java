@@ -29,10 +29,17 @@ final class RowBatch {
 
     /** Adds row {@code firstRow + i} for each bit {@code i} of {@code word}. Requires {@link #reserveSpace}. */
     void addWord(int firstRow, long word) {
-        int end = count;
-        for (long remaining = word; remaining != 0; remaining &= remaining - 1) {
-            rows[end++] = firstRow + Long.numberOfTrailingZeros(remaining);
-        }
+        int end = count + Long.bitCount(word);
+        // Writing four rows at a time, whether or not there are as many, saves a mispredicted branch for most sparse
+        // words.
+        int index = count;
+        long remaining = word;
+        do {
+            for (int i = 0; i < 4; i++, remaining &= remaining - 1) {
+                rows[index + i] = firstRow + Long.numberOfTrailingZeros(remaining);
+            }
+            index += 4;
+        } while (index < end);
         count = end;
     }
 
@@ -40,11 +47,13 @@ final class RowBatch {
     void addBits(FixedBitSet bits, int startBit, int endBit, int firstRow) {
         long[] words = bits.getBits();
         int endIndex = startBit < endBit ? FixedBitSet.bits2words(endBit) : 0;
-        for (int index = startBit >>> 6; index < endIndex; index++) {
-            if (words[index] != 0) {
-                if (!reserveSpace()) {
-                    return;
-                }
+        for (int start = startBit >>> 6; start < endIndex && !isStopped; start += Long.SIZE) {
+            long nonzeroWords = 0;
+            for (int index = Math.min(endIndex, start + Long.SIZE) - 1; index >= start; index--) {
+                nonzeroWords = 2 * nonzeroWords + ((words[index] | -words[index]) >>> 63);
+            }
+            for (; nonzeroWords != 0 && reserveSpace(); nonzeroWords &= nonzeroWords - 1) {
+                int index = start + Long.numberOfTrailingZeros(nonzeroWords);
                 addWord(
                         firstRow + Long.SIZE * index,
                         words[index] & BitWords.computeRangeMask(index, startBit, endBit));

@@ -1,6 +1,7 @@
 package io.tidemark.index.filter;
 
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.memory.Prefetcher;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -47,8 +48,10 @@ final class UnsignedColumn {
         return new UnsignedColumn(arena.allocate(size * widthBytes + PADDING_BYTES), size, widthBytes);
     }
 
-    static int computeWidthBytes(int maxValue) {
-        return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(maxValue | 1), Byte.SIZE);
+    /** {@code maxValue} must have at most 32 bits. */
+    static int computeWidthBytes(long maxValue) {
+        Objects.checkIndex(maxValue, 1L << Integer.SIZE);
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(maxValue | 1), Byte.SIZE);
     }
 
     long size() {
@@ -61,6 +64,27 @@ final class UnsignedColumn {
 
     int getInt(long index) {
         return (int) getLong(index);
+    }
+
+    /** Reads the numbers at {@code indexes[0, count)}. The loop is short, so that many cache misses overlap. */
+    void gatherValues(long[] indexes, long[] values, int count) {
+        gatherWords(indexes, values, count, mask);
+    }
+
+    /** As {@link #gatherValues}, with the following bytes above each number. */
+    void gatherWords(long[] indexes, long[] words, int count) {
+        gatherWords(indexes, words, count, -1L);
+    }
+
+    private void gatherWords(long[] indexes, long[] words, int count, long wordMask) {
+        // The compiler reloads fields after each native access.
+        long start = address;
+        long length = size;
+        long width = widthBytes;
+        for (int i = 0; i < count; i++) {
+            words[i] = MEMORY.get(Columns.LONG, (start + Objects.checkIndex(indexes[i], length) * width) & ADDRESS_MASK)
+                    & wordMask;
+        }
     }
 
     void setValue(long index, long value) {
@@ -101,6 +125,15 @@ final class UnsignedColumn {
             low += ((getLong(low + (count >>> 1)) - value) >> 63) & ((count + 1) >>> 1);
         }
         return low;
+    }
+
+    void prefetchRange(long index, int count, Prefetcher prefetcher) {
+        prefetcher.addRange(data, index * widthBytes, count * widthBytes);
+    }
+
+    /** Copies {@code count} numbers of 8 bytes from {@code index}. */
+    void copyLongs(long index, long[] destination, int count) {
+        MemorySegment.copy(data, Columns.LONG, index * Long.BYTES, destination, 0, count);
     }
 
     void writeTo(IndexOutput output) throws IOException {

@@ -214,7 +214,12 @@ final class RowsFileWriter {
         writeColumn(RowsSection.ATTRIBUTE_OFFSETS, offsets, /* isAscending= */ true);
         writeSection(
                 RowsSection.ATTRIBUTE_INDEX,
-                () -> AttributeIndexWriter.writeIndex(getRowCount(), this::copyAttributes, output));
+                () -> AttributeIndexWriter.writeIndex(
+                        getRowCount(),
+                        inputs.stream().map(RowSource::getRows).toList(),
+                        rowMaps,
+                        this::copyAttributes,
+                        output));
     }
 
     private int getFirstRow(int collection) {

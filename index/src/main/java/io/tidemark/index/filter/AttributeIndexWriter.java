@@ -1,5 +1,7 @@
 package io.tidemark.index.filter;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -11,7 +13,6 @@ import java.util.List;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -21,46 +22,43 @@ import org.apache.lucene.util.FixedBitSet;
 public final class AttributeIndexWriter {
     private AttributeIndexWriter() {}
 
-    @FunctionalInterface
-    public interface AttributeReader {
-        /** Replaces the content of {@code destination} with the row's serialized {@code Attributes} message. */
-        void copyAttributes(int row, BytesRefBuilder destination);
-    }
-
-    /** @param rowMap for each row of {@code index}, its row in the output, or -1 */
+    /** @param rowMap for each row of {@code index}, its row in the output or -1; the retained rows keep their order */
     @SuppressWarnings("ArrayRecordComponent")
     record Input(AttributeIndex index, int[] rowMap) {}
 
-    /**
-     * @param rowMaps for each of the {@code sources}, as in {@link Input}
-     * @param reader is called only for the rows of heads
-     */
-    public static void writeIndex(
-            int rowCount, List<Rows> sources, int[][] rowMaps, AttributeReader reader, IndexOutput output)
+    /** @param rowMaps for each row of each of the {@code sources}, its row in the output or -1 */
+    public static void writeIndex(int rowCount, List<Rows> sources, int[][] rowMaps, IndexOutput output)
             throws IOException {
         List<Input> segments = new ArrayList<>();
+        byte[][] headTerms = {};
         for (int source = 0; source < rowMaps.length; source++) {
-            AttributeIndex index = sources.get(source).getAttributeIndex();
+            Rows rows = sources.get(source);
+            int[] rowMap = rowMaps[source];
+            AttributeIndex index = rows.getAttributeIndex();
             if (index != null) {
-                segments.add(new Input(index, rowMaps[source]));
+                segments.add(new Input(index, rowMap));
+                continue;
+            }
+            headTerms = headTerms.length == 0 ? new byte[rowCount][] : headTerms;
+            for (int row = 0; row < rowMap.length; row++) {
+                if (rowMap[row] >= 0) {
+                    headTerms[rowMap[row]] = rows.getAttributeTerms(row);
+                }
             }
         }
-        writeIndex(rowCount, segments, reader, output);
+        writeIndex(rowCount, segments, headTerms, output);
     }
 
-    /** @param reader is called for the rows that are in none of {@code segments}, in ascending order */
-    static void writeIndex(int rowCount, List<Input> segments, AttributeReader reader, IndexOutput output)
-            throws IOException {
+    /** @param terms by output row, the terms of each row that is in none of {@code segments} */
+    static void writeIndex(int rowCount, List<Input> segments, byte[][] terms, IndexOutput output) throws IOException {
         List<Input> inputs = new ArrayList<>(segments);
         inputs.removeIf(input -> Arrays.stream(input.rowMap()).allMatch(row -> row < 0));
         int[] rows = listUnindexedRows(rowCount, inputs);
-        BytesRefBuilder attributes = new BytesRefBuilder();
         try (Arena arena = Arena.ofConfined()) {
             for (int start = 0, end = 0; start < rows.length; start = end) {
-                AttributeInverter chunk = new AttributeInverter(rows.length - start);
+                AttributeInverter chunk = new AttributeInverter();
                 while (end < rows.length && !chunk.isFull()) {
-                    reader.copyAttributes(rows[end++], attributes);
-                    chunk.appendRow(attributes);
+                    chunk.appendRow(terms[rows[end++]]);
                 }
                 if (end - start == rowCount) {
                     chunk.writeIndex(output);
@@ -70,7 +68,7 @@ public final class AttributeIndexWriter {
                         new AttributeIndex(writeToMemory(chunk, arena), end - start),
                         Arrays.copyOfRange(rows, start, end)));
             }
-            mergeIndexes(inputs, findOrigins(rowCount, inputs, arena), output);
+            mergeIndexes(inputs, output);
         }
     }
 
@@ -80,8 +78,12 @@ public final class AttributeIndexWriter {
             rows.set(0, rowCount);
         }
         for (Input input : inputs) {
+            int previousRow = -1;
             for (int row : input.rowMap()) {
                 if (row >= 0) {
+                    checkArgument(
+                            row > previousRow, "A segment's rowMap must ascend, but has %s after %s", row, previousRow);
+                    previousRow = row;
                     rows.clear(row);
                 }
             }
@@ -97,34 +99,20 @@ public final class AttributeIndexWriter {
         return arena.allocateFrom(ValueLayout.JAVA_BYTE, bytes.toArrayCopy());
     }
 
-    private static UnsignedColumn findOrigins(int rowCount, List<Input> inputs, Arena arena) {
-        UnsignedColumn origins = UnsignedColumn.allocateColumn(arena, rowCount, Long.BYTES);
-        for (int input = 0; input < inputs.size(); input++) {
-            int[] rowMap = inputs.get(input).rowMap();
-            for (int row = 0; row < rowMap.length; row++) {
-                if (rowMap[row] >= 0) {
-                    origins.setValue(rowMap[row], ((long) input << Integer.SIZE) | row);
-                }
-            }
-        }
-        return origins;
-    }
-
-    private static void mergeIndexes(List<Input> inputs, UnsignedColumn origins, IndexOutput output)
-            throws IOException {
+    private static void mergeIndexes(List<Input> inputs, IndexOutput output) throws IOException {
         List<KeyDictionary> prefixes =
                 inputs.stream().map(input -> input.index().getPrefixes()).toList();
         long maxFieldCount = prefixes.stream().mapToLong(KeyDictionary::size).sum();
         try (FieldDirectoryWriter directory = new FieldDirectoryWriter(output, maxFieldCount)) {
             for (KeyMerger fields = new KeyMerger(prefixes); fields.advanceKey(); ) {
                 try (Arena arena = Arena.ofConfined()) {
-                    FieldMerger merger = new FieldMerger(inputs.size(), origins, arena);
+                    List<FieldMergeInput> parts = new ArrayList<>();
                     for (int i = 0; i < fields.matchCount; i++) {
                         Input input = inputs.get(fields.inputs[i]);
                         FieldIndex field = input.index().openField(fields.ordinals[i], fields.getKey());
-                        merger.addInput(fields.inputs[i], field, input.rowMap());
+                        parts.add(new FieldMergeInput(field, input.rowMap(), arena));
                     }
-                    merger.writeField(fields.getKey(), output);
+                    FieldMerger.mergeField(fields.getKey(), parts, output, arena);
                 }
                 directory.finishField();
             }

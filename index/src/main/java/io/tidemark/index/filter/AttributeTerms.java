@@ -38,45 +38,29 @@ public final class AttributeTerms {
     private static final int DIGEST_BYTES = 32;
     private static final int MAX_TERM_BYTES = DIGEST_THRESHOLD + 1 + MAX_STRING_BYTES + DIGEST_BYTES;
 
-    private static final byte ENTRY_TAG = (Attributes.ENTRIES_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-
-    private byte[] source = BytesRef.EMPTY_BYTES;
-    private int sourceStart;
+    private final byte[] source;
     private int fieldStart;
     private int fieldLength;
-    private byte[] terms = BytesRef.EMPTY_BYTES;
+    private byte[] terms;
     private int length;
 
-    AttributeTerms() {}
+    private AttributeTerms(byte[] source) {
+        this.source = source;
+        terms = new byte[source.length + 2 * MAX_TERM_BYTES];
+    }
 
     /** Returns the terms of a serialized {@code Attributes} message, each preceded by its length in one byte. */
     public static byte[] encodeTerms(ByteString attributes) {
         if (attributes.isEmpty()) {
             return BytesRef.EMPTY_BYTES;
         }
-        BytesRef terms = new AttributeTerms().encodeTerms(attributes.toByteArray(), 0, attributes.size());
-        return Arrays.copyOf(terms.bytes, terms.length);
-    }
-
-    /** As the static method, for bytes [start, end). The result starts at 0, and is valid until the next call. */
-    BytesRef encodeTerms(byte[] attributes, int start, int end) {
-        source = attributes;
-        sourceStart = start;
-        length = 0;
-        terms = ArrayUtil.growNoCopy(terms, end - start + MAX_TERM_BYTES + 1);
+        AttributeTerms encoder = new AttributeTerms(attributes.toByteArray());
         try {
-            readAttributes(CodedInputStream.newInstance(attributes, start, end - start));
+            encoder.readAttributes(CodedInputStream.newInstance(encoder.source));
         } catch (IOException exception) {
             throw new IllegalArgumentException("attributes is not a serialized Attributes message", exception);
         }
-        return new BytesRef(terms, 0, length);
-    }
-
-    /** Returns the end of the serialized attribute at {@code start} if its length takes one byte, or else {@code limit}. */
-    static int findAttributeEnd(byte[] attributes, int start, int limit) {
-        return start + 1 < limit && attributes[start] == ENTRY_TAG && attributes[start + 1] >= 0
-                ? Math.min(limit, start + 2 + attributes[start + 1])
-                : limit;
+        return Arrays.copyOf(encoder.terms, encoder.length);
     }
 
     static byte[] encodePrefix(String field, byte type) {
@@ -172,7 +156,7 @@ public final class AttributeTerms {
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case Attribute.NAME_FIELD_NUMBER -> {
                     fieldLength = input.readRawVarint32();
-                    fieldStart = sourceStart + input.getTotalBytesRead();
+                    fieldStart = input.getTotalBytesRead();
                     input.skipRawBytes(fieldLength);
                 }
                 case Attribute.VALUE_FIELD_NUMBER -> readValue(input);
@@ -222,7 +206,7 @@ public final class AttributeTerms {
 
     private void readString(CodedInputStream input) throws IOException {
         int stringLength = input.readRawVarint32();
-        int stringStart = sourceStart + input.getTotalBytesRead();
+        int stringStart = input.getTotalBytesRead();
         input.skipRawBytes(stringLength);
         int start = startTerm(STRING);
         length = writeStringKey(source, stringStart, stringLength, terms, length);

@@ -4,19 +4,23 @@ import static io.tidemark.index.filter.FieldColumn.ZONE_SLOT_COUNT;
 import static io.tidemark.index.filter.RowMatcher.RANDOM_READ_COST;
 import static io.tidemark.index.filter.RowMatcher.ROW_COST;
 
+import io.tidemark.index.filter.RangeKernels.ByteRange;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Tests whether rows have one of some ordinals by reading a {@link FieldColumn}. Not thread-safe. */
 final class ColumnPredicate {
     private static final double SKETCH_ROW_COST = 0.06;
-    private static final int ZONE_WORD_COUNT = ZONE_SLOT_COUNT / Long.SIZE;
+    private static final int MAX_SCAN_SLOT_COUNT = 16 * ZONE_SLOT_COUNT;
 
     private final FieldColumn column;
     private final OrdinalSet ordinals;
 
     /** Most filters on a small source test no candidate. */
     private @Nullable OrdinalReader reader;
+
+    private long[] edges = {};
 
     ColumnPredicate(FieldColumn column, OrdinalSet ordinals) {
         this.column = column;
@@ -75,45 +79,59 @@ final class ColumnPredicate {
 
     /** See {@link RowMatcher#addMatches}. */
     void addMatches(int startRow, FixedBitSet bits) {
-        UnsignedColumn sketch = ordinals.members == null ? column.sketch : null;
-        long[] possibleWords = new long[ZONE_WORD_COUNT];
-        long[] certainWords = column.sketchShift == 0 ? possibleWords : new long[ZONE_WORD_COUNT];
         RowBatch undecided = new RowBatch((slots, count) -> addMatchingSlots(slots, count, startRow, bits));
         int endSlot = column.countSlotsBelow(startRow + bits.length());
         for (int start = column.countSlotsBelow(startRow), end; start < endSlot; start = end) {
-            int zone = start / ZONE_SLOT_COUNT;
-            end = Math.min(endSlot, (zone + 1) * ZONE_SLOT_COUNT);
-            if (column.getZoneFirstOrdinal(zone) >= ordinals.endOrdinal
-                    || column.getZoneEndOrdinal(zone) <= ordinals.firstOrdinal) {
+            end = FieldColumn.findZoneEnd(start, endSlot);
+            if (!overlapsZone(start)) {
                 continue;
             }
-            int slot = start;
-            if (sketch != null) {
-                int wordCount = (end - start) / Long.SIZE;
-                scanSketch(sketch.getRangeAddress(start, end - start), wordCount, possibleWords, certainWords);
-                BitWords.orWords(bits.getBits(), column.shape.firstRow() + slot - startRow, certainWords, wordCount);
-                for (int index = 0; index < wordCount && undecided.reserveSpace(); index++, slot += Long.SIZE) {
-                    undecided.addWord(slot, possibleWords[index] & ~certainWords[index]);
-                }
+            while (end < endSlot && end - start < MAX_SCAN_SLOT_COUNT && overlapsZone(end)) {
+                end = FieldColumn.findZoneEnd(end, endSlot);
             }
-            for (; slot < end && undecided.reserveSpace(); slot += Long.SIZE) {
-                undecided.addWord(slot, BitWords.computeRangeMask(0, 0, end - slot));
+            if (column.sketch != null && ordinals.members == null) {
+                scanSketch(column.sketch, start, end, column.shape.firstRow() - startRow, bits, undecided);
+            } else {
+                undecided.addRange(start, end);
             }
         }
         undecided.flush();
     }
 
-    /** A byte of the sketch stands for several ordinals, of which the range can have all, some or none. */
-    private void scanSketch(long address, int wordCount, long[] possibleWords, long[] certainWords) {
+    private boolean overlapsZone(int slot) {
+        int zone = slot / ZONE_SLOT_COUNT;
+        return column.getZoneFirstOrdinal(zone) < ordinals.endOrdinal
+                && column.getZoneEndOrdinal(zone) > ordinals.firstOrdinal;
+    }
+
+    /**
+     * A byte of the sketch stands for several ordinals, of which the range can have all, some or none.
+     *
+     * @param firstBit the bit of slot 0
+     */
+    private void scanSketch(
+            UnsignedColumn sketch, int startSlot, int endSlot, int firstBit, FixedBitSet bits, RowBatch undecided) {
+        int startWord = Math.ceilDiv(firstBit + startSlot, Long.SIZE);
+        int endWord = (firstBit + endSlot) / Long.SIZE;
+        if (startWord >= endWord) {
+            undecided.addRange(startSlot, endSlot);
+            return;
+        }
+        int alignedStart = Long.SIZE * startWord - firstBit;
+        int alignedEnd = Long.SIZE * endWord - firstBit;
+        undecided.addRange(startSlot, alignedStart);
+        undecided.addRange(alignedEnd, endSlot);
         int shift = column.sketchShift;
-        int first = ordinals.firstOrdinal >>> shift;
-        int end = ((ordinals.endOrdinal - 1) >>> shift) + 1;
-        RangeKernels.selectBytes(address, first, end - first, possibleWords, wordCount);
-        if (shift > 0) {
-            int firstCertain = ((ordinals.firstOrdinal - 1) >> shift) + 1;
-            int endCertain = ordinals.endOrdinal == column.missingOrdinal ? end : ordinals.endOrdinal >>> shift;
-            RangeKernels.selectBytes(
-                    address, firstCertain, Math.max(0, endCertain - firstCertain), certainWords, wordCount);
+        int outerEnd = ((ordinals.endOrdinal - 1) >> shift) + 1;
+        ByteRange outer = new ByteRange(ordinals.firstOrdinal >> shift, outerEnd);
+        ByteRange inner = new ByteRange(
+                ((ordinals.firstOrdinal - 1) >> shift) + 1,
+                ordinals.endOrdinal == column.missingOrdinal ? outerEnd : ordinals.endOrdinal >> shift);
+        edges = ArrayUtil.growNoCopy(edges, 2 * (endWord - startWord));
+        long address = sketch.getRangeAddress(alignedStart, alignedEnd - alignedStart);
+        int edgeEnd = RangeKernels.addBytes(address, inner, outer, bits.getBits(), startWord, endWord, edges);
+        for (int i = 0; i < edgeEnd && undecided.reserveSpace(); i += 2) {
+            undecided.addWord(Long.SIZE * (int) edges[i + 1] - firstBit, edges[i]);
         }
     }
 

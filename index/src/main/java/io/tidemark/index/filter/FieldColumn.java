@@ -96,6 +96,11 @@ final class FieldColumn {
         return start == end ? missingOrdinal : ordinals.getInt(isLowest ? start : end - 1);
     }
 
+    /** Returns the end of the slot's zone, or {@code endSlot} if that is lower. */
+    static int findZoneEnd(int slot, int endSlot) {
+        return Math.min(endSlot, (slot | (ZONE_SLOT_COUNT - 1)) + 1);
+    }
+
     int getZoneFirstOrdinal(int zone) {
         return zones.getInt(2L * zone);
     }

@@ -7,8 +7,6 @@ import org.apache.lucene.util.BytesRef;
 
 /** Writes a {@link FieldIndex}: first its keys in ascending order, and then its rows' ordinals. */
 final class FieldIndexWriter {
-    private static final int MAX_BATCH_SIZE = 1 << 10;
-
     private final PartWriter writer;
     private final FieldShape shape;
     private final boolean isInteger;
@@ -46,27 +44,17 @@ final class FieldIndexWriter {
                 new FieldColumnWriter(writer, shape, dictionary.getKeyCount(), isInteger, arena);
         private final FieldPostingsWriter postings =
                 new FieldPostingsWriter(shape, dictionary.getKeyCount(), rowCounts, arena);
-        private final int firstRow = shape.firstRow();
-        private final int[] offsets = new int[(int) Math.min(MAX_BATCH_SIZE, shape.valueCount())];
-        private final int[] ordinals = new int[offsets.length];
-        private int count;
 
-        void appendValue(int row, int ordinal) throws IOException {
-            offsets[count] = row - firstRow;
-            ordinals[count++] = ordinal;
-            if (count == offsets.length) {
-                flushBatch();
+        /** Overwrites {@code rows}. */
+        void appendValues(int[] rows, int[] ordinals, int count) throws IOException {
+            for (int i = 0; i < count; i++) {
+                rows[i] -= shape.firstRow();
             }
-        }
-
-        private void flushBatch() throws IOException {
-            column.appendValues(offsets, ordinals, count);
-            postings.appendValues(offsets, ordinals, count);
-            count = 0;
+            column.appendValues(rows, ordinals, count);
+            postings.appendValues(rows, ordinals, count);
         }
 
         void finishField() throws IOException {
-            flushBatch();
             column.finishColumn();
             postings.writePostings(writer);
             writer.writeTrailer();

@@ -2,142 +2,101 @@ package io.tidemark.index.filter;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges one field of several indexes by mapping their ordinals, without hashing or sorting a value. The time follows the field's
  * values and not the segment's rows, and all large arrays are in native memory.
  */
 final class FieldMerger {
-    /** By input of the merge; null for one without the field. */
-    private final @Nullable Source[] sourcesByInput;
+    private static final int MAX_WINDOW_ROW_COUNT = 1 << 13;
 
-    private final List<Source> sources = new ArrayList<>();
-    private final UnsignedColumn origins;
-    private final Arena arena;
-    private int firstRow = Integer.MAX_VALUE;
-    private int lastRow = -1;
-    private int valueRowCount;
-    private long valueCount;
-    private long inputKeyCount;
+    /** A window starts at a value, so this bounds the empty rows that are read for each. */
+    private static final int MAX_SPARSE_WINDOW_ROW_COUNT = 1 << 7;
 
-    /** @param ordinalMap by ordinal of {@code field}: first its number of retained rows, and then its merged ordinal */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Source(FieldIndex field, int[] rowMap, UnsignedColumn ordinalMap) {}
-
-    /** @param origins for each merged row, its input in the high half and its row there in the low half */
-    FieldMerger(int inputCount, UnsignedColumn origins, Arena arena) {
-        sourcesByInput = new Source[inputCount];
-        this.origins = origins;
-        this.arena = arena;
-    }
-
-    void addInput(int input, FieldIndex field, int[] rowMap) {
-        FieldColumn column = field.column();
-        UnsignedColumn rowCounts = UnsignedColumn.allocateColumn(arena, column.missingOrdinal, Long.BYTES);
-        for (int slot = 0, slotCount = column.shape.getSlotCount(); slot < slotCount; slot++) {
-            int row = rowMap[column.getRow(slot)];
-            if (row >= 0) {
-                countValues(column, slot, row, rowCounts);
-            }
-        }
-        sources.add(new Source(field, rowMap, rowCounts));
-        sourcesByInput[input] = sources.getLast();
-        inputKeyCount += column.missingOrdinal;
-    }
-
-    private void countValues(FieldColumn column, int slot, int row, UnsignedColumn rowCounts) {
-        long start = column.getValueStart(slot);
-        long end = column.getValueStart(slot + 1);
-        if (start < end && column.ordinals.getInt(start) != column.missingOrdinal) {
-            valueCount += end - start;
-            valueRowCount++;
-            firstRow = Math.min(firstRow, row);
-            lastRow = Math.max(lastRow, row);
-            rowCounts.getAndAdd(column.ordinals.getInt(start), 1);
-            while (++start < end) {
-                rowCounts.getAndAdd(column.ordinals.getInt(start), 1);
-            }
-        }
-    }
+    private FieldMerger() {}
 
     /** Writes nothing if no retained row has a value. */
-    void writeField(BytesRef prefix, IndexOutput output) throws IOException {
+    static void mergeField(BytesRef prefix, List<FieldMergeInput> inputs, IndexOutput output, Arena arena)
+            throws IOException {
+        int firstRow = Integer.MAX_VALUE;
+        int lastRow = -1;
+        int valueRowCount = 0;
+        long valueCount = 0;
+        long keyCount = 0;
+        for (FieldMergeInput input : inputs) {
+            firstRow = Math.min(firstRow, input.firstRow);
+            lastRow = Math.max(lastRow, input.lastRow);
+            valueRowCount += input.valueRowCount;
+            valueCount += input.valueCount;
+            keyCount += Math.min(input.valueCount, input.dictionary.size());
+        }
         if (valueCount == 0) {
             return;
         }
         FieldShape shape = new FieldShape(firstRow, lastRow + 1 - firstRow, valueRowCount, valueCount);
-        FieldIndexWriter writer =
-                new FieldIndexWriter(output, prefix, shape, Math.min(valueCount, inputKeyCount), arena);
-        mergeKeys(writer);
+        FieldIndexWriter writer = new FieldIndexWriter(output, prefix, shape, keyCount, arena);
+        mergeKeys(inputs, writer);
         FieldIndexWriter.ValueWriter values = writer.finishKeys();
-        if (shape.isSparse()) {
-            for (int row : listSparseRows()) {
-                copyRow(row, values);
-            }
-        } else {
-            for (int row = firstRow; row <= lastRow; row++) {
-                copyRow(row, values);
-            }
-        }
+        mergeValues(inputs, shape, values);
         values.finishField();
     }
 
     /** Omits the keys without a retained row, so that the values of erased documents leave the files. */
-    private void mergeKeys(FieldIndexWriter writer) throws IOException {
-        KeyMerger keys = new KeyMerger(
-                sources.stream().map(source -> source.field().dictionary()).toList());
+    private static void mergeKeys(List<FieldMergeInput> inputs, FieldIndexWriter writer) throws IOException {
+        KeyMerger keys =
+                new KeyMerger(inputs.stream().map(input -> input.dictionary).toList());
+        UnsignedColumn[] ordinalMaps =
+                inputs.stream().map(input -> input.ordinalMap).toArray(UnsignedColumn[]::new);
         while (keys.advanceKey()) {
             long rowCount = 0;
             for (int i = 0; i < keys.matchCount; i++) {
-                rowCount += sources.get(keys.inputs[i]).ordinalMap().getLong(keys.ordinals[i]);
+                rowCount += ordinalMaps[keys.inputs[i]].getLong(keys.ordinals[i]);
             }
             if (rowCount > 0) {
                 int ordinal = writer.appendKey(keys.getKey(), rowCount);
                 for (int i = 0; i < keys.matchCount; i++) {
-                    sources.get(keys.inputs[i]).ordinalMap().setValue(keys.ordinals[i], ordinal);
+                    ordinalMaps[keys.inputs[i]].setValue(keys.ordinals[i], ordinal);
                 }
             }
         }
     }
 
-    private int[] listSparseRows() {
-        int[] rows = new int[valueRowCount];
-        int count = 0;
-        for (Source source : sources) {
-            FieldColumn column = source.field().column();
-            for (int slot = 0; slot < column.shape.getSlotCount(); slot++) {
-                int row = source.rowMap()[column.getRow(slot)];
-                if (row >= 0 && column.getExtremeOrdinal(slot, true) != column.missingOrdinal) {
-                    rows[count++] = row;
-                }
+    /** Orders the values of each window of rows by a counting sort, which has no branch on how the inputs interleave. */
+    private static void mergeValues(List<FieldMergeInput> inputs, FieldShape shape, FieldIndexWriter.ValueWriter writer)
+            throws IOException {
+        int maxRowCount = shape.isSparse() ? MAX_SPARSE_WINDOW_ROW_COUNT : MAX_WINDOW_ROW_COUNT;
+        int[] rowStarts = new int[1 + Math.min(maxRowCount, shape.spanRowCount())];
+        int[] rows = {};
+        int[] ordinals = {};
+        for (long remainingCount = shape.valueCount(); remainingCount > 0; ) {
+            int startRow = Integer.MAX_VALUE;
+            int endRow = Integer.MAX_VALUE;
+            for (FieldMergeInput input : inputs) {
+                endRow = Math.min(endRow, input.fillBuffer());
+                startRow = Math.min(startRow, input.peekRow());
             }
-        }
-        Arrays.sort(rows);
-        return rows;
-    }
-
-    private void copyRow(int row, FieldIndexWriter.ValueWriter values) throws IOException {
-        long origin = origins.getLong(row);
-        Source source = sourcesByInput[(int) (origin >>> Integer.SIZE)];
-        if (source == null) {
-            return;
-        }
-        FieldColumn column = source.field().column();
-        int slot = column.findSlot((int) origin);
-        if (slot < 0) {
-            return;
-        }
-        for (long index = column.getValueStart(slot), end = column.getValueStart(slot + 1); index != end; index++) {
-            int ordinal = column.ordinals.getInt(index);
-            if (ordinal != column.missingOrdinal) {
-                values.appendValue(row, source.ordinalMap().getInt(ordinal));
+            int rowCount = Math.min(endRow - startRow, rowStarts.length - 1);
+            Arrays.fill(rowStarts, 0, rowCount + 1, 0);
+            for (FieldMergeInput input : inputs) {
+                input.countWindow(startRow, startRow + rowCount, rowStarts);
             }
+            int count = 0;
+            for (int index = 1; index <= rowCount; index++) {
+                count += rowStarts[index];
+                rowStarts[index] = count;
+            }
+            rows = ArrayUtil.growNoCopy(rows, count);
+            ordinals = ArrayUtil.growNoCopy(ordinals, count);
+            for (FieldMergeInput input : inputs) {
+                input.moveWindow(startRow, rowStarts, rows, ordinals);
+            }
+            writer.appendValues(rows, ordinals, count);
+            remainingCount -= count;
         }
     }
 }

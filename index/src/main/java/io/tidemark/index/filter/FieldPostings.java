@@ -154,6 +154,40 @@ final class FieldPostings {
         }
     }
 
+    /** Counts the slice's postings whose rows are set in {@code offsets}, which covers the field's span. */
+    int countRows(Slice slice, FixedBitSet offsets) {
+        long[] words = offsets.getBits();
+        int count = 0;
+        for (int i = 0, length = (int) (slice.listEnd() - slice.listStart()); i < length; i++) {
+            int offset = lists.getInt(slice.listStart() + i);
+            count += (int) (words[offset >>> 6] >>> offset) & 1;
+        }
+        for (long bitmap = slice.firstBitmap(); bitmap < slice.endBitmap(); bitmap++) {
+            for (int index = 0; index < bitmapWordCount; index++) {
+                count += Long.bitCount(words[index] & bitmaps.getLong(bitmap * bitmapWordCount + index));
+            }
+        }
+        return count;
+    }
+
+    /** Returns the number of listed postings and bitmap words. */
+    long getElementCount() {
+        return lists.size() + bitmaps.size();
+    }
+
+    /** Returns the first row of one ordinal's slice. */
+    int getFirstRow(Slice slice) {
+        if (slice.listStart() < slice.listEnd()) {
+            return shape.firstRow() + lists.getInt(slice.listStart());
+        }
+        for (int index = 0; ; index++) {
+            long word = bitmaps.getLong((long) slice.firstBitmap() * bitmapWordCount + index);
+            if (word != 0) {
+                return shape.firstRow() + Long.SIZE * index + Long.numberOfTrailingZeros(word);
+            }
+        }
+    }
+
     private long readWord(int bitmap, int wordIndex, int startOffset, int endOffset) {
         return bitmaps.getLong((long) bitmap * bitmapWordCount + wordIndex)
                 & BitWords.computeRangeMask(wordIndex, startOffset, endOffset);

@@ -1,8 +1,10 @@
 package io.tidemark.index.filter;
 
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.PriorityQueue;
 
 /** Iterates over the union of several {@link KeyDictionary dictionaries} in key order. Not thread-safe. */
@@ -22,6 +24,9 @@ final class KeyMerger {
         BytesRefBuilder key = new BytesRefBuilder();
         int ordinal = -1;
 
+        /** The first 8 bytes of the key, which decide most comparisons. */
+        long firstWord;
+
         Cursor(int input, KeyDictionary dictionary) {
             this.input = input;
             this.dictionary = dictionary;
@@ -32,6 +37,11 @@ final class KeyMerger {
                 return false;
             }
             dictionary.copyKey(ordinal, key);
+            if (key.length() < Long.BYTES) {
+                key.grow(Long.BYTES);
+                Arrays.fill(key.bytes(), key.length(), Long.BYTES, (byte) 0);
+            }
+            firstWord = NumericUtils.sortableBytesToLong(key.bytes(), 0);
             return true;
         }
     }
@@ -42,7 +52,9 @@ final class KeyMerger {
         queue = new PriorityQueue<>(inputs.length) {
             @Override
             protected boolean lessThan(Cursor left, Cursor right) {
-                return left.key.get().compareTo(right.key.get()) < 0;
+                return left.firstWord != right.firstWord
+                        ? left.firstWord < right.firstWord
+                        : left.key.get().compareTo(right.key.get()) < 0;
             }
         };
         for (int input = 0; input < inputs.length; input++) {

@@ -1,11 +1,18 @@
 package io.tidemark.index.filter;
 
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.FixedBitSet;
 
-/** Counts the rows of a set that have each ordinal of a field. Not thread-safe. */
+/** Counts the rows of a set that have each ordinal of a field, from its column or its postings. Not thread-safe. */
 final class OrdinalCounter {
     /** Bounds the heap. With more ordinals than counters, those with equal low bits take turns in one counter. */
     private static final int MAX_COUNTER_COUNT = 1 << 17;
+
+    // Reading this many postings takes about as long as reading one row from the column, or finding one ordinal's
+    // postings.
+    private static final int POSTINGS_PER_SCALAR_ROW = 2;
+    private static final int POSTINGS_PER_ARRAY_ROW = 14;
+    private static final int POSTINGS_PER_ORDINAL = 10;
 
     private final FieldColumn column;
     private final CountVisitor visitor;
@@ -33,6 +40,12 @@ final class OrdinalCounter {
     static void countOrdinals(FieldIndex field, RowSet rowSet, CountVisitor visitor) {
         FieldColumn column = field.column();
         int startRow = rowSet.getSourceRow(0);
+        long columnCost = (long) rowSet.bits().approximateCardinality()
+                * (column.shape.isMultiValued() ? POSTINGS_PER_ARRAY_ROW : POSTINGS_PER_SCALAR_ROW);
+        if (field.postings().getElementCount() + (long) POSTINGS_PER_ORDINAL * column.missingOrdinal < columnCost) {
+            countPostings(field, rowSet.bits(), startRow, visitor);
+            return;
+        }
         int startSlot = column.countSlotsBelow(startRow);
         int endSlot = column.countSlotsBelow(startRow + rowSet.bits().length());
         long valueCount = column.getValueStart(endSlot) - column.getValueStart(startSlot);
@@ -42,6 +55,25 @@ final class OrdinalCounter {
         batch.flush();
         for (int index = 0; index < counter.counts.length; index++) {
             counter.flushCounter(index);
+        }
+    }
+
+    private static void countPostings(FieldIndex field, FixedBitSet bits, int startRow, CountVisitor visitor) {
+        FieldShape shape = field.column().shape;
+        int startOffset = shape.clampOffset(startRow);
+        int length = shape.clampOffset(startRow + bits.length()) - startOffset;
+        if (length == 0) {
+            return;
+        }
+        FixedBitSet offsets = new FixedBitSet(shape.spanRowCount());
+        FixedBitSet.orRange(bits, shape.firstRow() + startOffset - startRow, offsets, startOffset, length);
+        FieldPostings postings = field.postings();
+        for (int ordinal = 0; ordinal < field.dictionary().size(); ordinal++) {
+            FieldPostings.Slice slice = postings.slicePostings(ordinal, ordinal + 1);
+            int rowCount = postings.countRows(slice, offsets);
+            if (rowCount > 0) {
+                visitor.visitCount(ordinal, rowCount, postings.getFirstRow(slice));
+            }
         }
     }
 

@@ -6,7 +6,7 @@ package io.tidemark.index.filter;
  */
 final class OrdinalReader {
     /** The indexes of this many values of an array are listed without a branch on its length, which would be mispredicted. */
-    private static final int UNROLLED_VALUE_COUNT = 8;
+    private static final int UNROLLED_VALUE_COUNT = 4;
 
     private static final int VALUES_PER_SLOT = 4;
 

@@ -14,23 +14,37 @@ final class RangeKernels {
 
     private RangeKernels() {}
 
-    /** Sets {@code words[0, wordCount)} to the unsigned bytes at {@code address} that are in [first, first + count). */
-    static void selectBytes(long address, int first, int count, long[] words, int wordCount) {
-        // The bias turns the unsigned comparison into a signed one, which every CPU has.
-        byte bias = (byte) (Byte.MIN_VALUE - first);
-        byte limit = (byte) (Byte.MIN_VALUE + count);
-        for (int word = 0; word < wordCount; word++) {
-            long matches = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
-                long offset = (address + (long) Long.SIZE * word + lane) & UnsignedColumn.ADDRESS_MASK;
-                matches |= ByteVector.fromMemorySegment(BYTES, UnsignedColumn.MEMORY, offset, ByteOrder.LITTLE_ENDIAN)
-                                .add(bias)
-                                .lt(limit)
-                                .toLong()
-                        << lane;
-            }
-            words[word] = matches;
+    /** The unsigned bytes in [first, end). The bias allows a signed comparison, which every CPU has. */
+    record ByteRange(byte bias, byte limit) {
+        ByteRange(int first, int end) {
+            this((byte) (Byte.MIN_VALUE - first), (byte) (Byte.MIN_VALUE + Math.max(0, end - first)));
         }
+    }
+
+    /**
+     * Sets the bits in {@code words[startWord, endWord)} of the bytes from {@code address} that are in {@code inner}. Stores the
+     * nonzero words of those that are only in {@code outer} in {@code edges}, each followed by its index, and returns their end.
+     */
+    static int addBytes(
+            long address, ByteRange inner, ByteRange outer, long[] words, int startWord, int endWord, long[] edges) {
+        int edgeEnd = 0;
+        for (int word = startWord; word < endWord; word++) {
+            long innerBits = 0;
+            long outerBits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+                long offset = (address + (long) Long.SIZE * (word - startWord) + lane) & UnsignedColumn.ADDRESS_MASK;
+                ByteVector bytes =
+                        ByteVector.fromMemorySegment(BYTES, UnsignedColumn.MEMORY, offset, ByteOrder.LITTLE_ENDIAN);
+                innerBits |= bytes.add(inner.bias()).lt(inner.limit()).toLong() << lane;
+                outerBits |= bytes.add(outer.bias()).lt(outer.limit()).toLong() << lane;
+            }
+            words[word] |= innerBits;
+            long edge = outerBits & ~innerBits;
+            edges[edgeEnd] = edge;
+            edges[edgeEnd + 1] = word;
+            edgeEnd += 2 * (int) ((edge | -edge) >>> 63);
+        }
+        return edgeEnd;
     }
 
     /** Sets the bits in {@code words[0, wordCount)} of the {@code values} that are present and in [minimum, maximum]. */

@@ -43,6 +43,12 @@ final class RowBatch {
         count = end;
     }
 
+    void addRange(int startRow, int endRow) {
+        for (int row = startRow; row < endRow && reserveSpace(); row += Long.SIZE) {
+            addWord(row, BitWords.computeRangeMask(0, 0, endRow - row));
+        }
+    }
+
     /** Adds row {@code firstRow + i} for each set bit {@code i} in [startBit, endBit). */
     void addBits(FixedBitSet bits, int startBit, int endBit, int firstRow) {
         long[] words = bits.getBits();

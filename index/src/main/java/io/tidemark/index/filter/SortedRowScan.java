@@ -104,7 +104,7 @@ final class SortedRowScan {
         LongHeap zones = new LongHeap(Math.max(0, endSlot - startSlot) / ZONE_SLOT_COUNT + 2);
         for (int slot = startSlot, end; slot < endSlot; slot = end) {
             int zone = slot / ZONE_SLOT_COUNT;
-            end = findZoneEnd(slot, endSlot);
+            end = FieldColumn.findZoneEnd(slot, endSlot);
             int row = column.getRow(slot);
             if (bits.nextSetBit(row - startRow, column.getRow(end - 1) + 1 - startRow) < bits.length()) {
                 zones.push(computeKey(
@@ -115,13 +115,9 @@ final class SortedRowScan {
         RowBatch batch = new RowBatch((slots, count) -> visitSlots(slots, count, keys));
         while (zones.size() > 0 && zones.top() < endKey) {
             int slot = column.findSlot((int) zones.pop());
-            column.listSlots(slot, findZoneEnd(slot, endSlot), startRow, bits, batch);
+            column.listSlots(slot, FieldColumn.findZoneEnd(slot, endSlot), startRow, bits, batch);
             batch.flush();
         }
-    }
-
-    private static int findZoneEnd(int slot, int endSlot) {
-        return Math.min(endSlot, (slot | (ZONE_SLOT_COUNT - 1)) + 1);
     }
 
     private boolean visitSlots(int[] slots, int count, long[] keys) {

@@ -77,13 +77,8 @@ final class UnsignedColumn {
     }
 
     private void gatherWords(long[] indexes, long[] words, int count, long wordMask) {
-        // The compiler reloads fields after each native access.
-        long start = address;
-        long length = size;
-        long width = widthBytes;
         for (int i = 0; i < count; i++) {
-            words[i] = MEMORY.get(Columns.LONG, (start + Objects.checkIndex(indexes[i], length) * width) & ADDRESS_MASK)
-                    & wordMask;
+            words[i] = MEMORY.get(Columns.LONG, getAddress(indexes[i])) & wordMask;
         }
     }
 

@@ -215,11 +215,7 @@ final class RowsFileWriter {
         writeSection(
                 RowsSection.ATTRIBUTE_INDEX,
                 () -> AttributeIndexWriter.writeIndex(
-                        getRowCount(),
-                        inputs.stream().map(RowSource::getRows).toList(),
-                        rowMaps,
-                        this::copyAttributes,
-                        output));
+                        getRowCount(), inputs.stream().map(RowSource::getRows).toList(), rowMaps, output));
     }
 
     private int getFirstRow(int collection) {

@@ -46,7 +46,7 @@ public final class AttributeIndexBenchmark {
     private AttributeIndexBenchmark(int rowCount) {
         this.rowCount = rowCount;
         order = new ShuffledOrder(IntStream.range(0, rowCount).toArray(), rowCount, new Random(1));
-        for (int repetition = 0; repetition < 4; repetition++) {
+        for (int repetition = 0; repetition < 10; repetition++) {
             buildIndex(Math.min(rowCount, 500_000), false);
         }
         index = buildIndex(rowCount, true);
@@ -75,16 +75,17 @@ public final class AttributeIndexBenchmark {
                         .mapToObj(row -> generateRow(rowMap[row], hasPermissions))
                         .toList();
                 flushNanos -= readCpuNanos();
-                byte[] bytes = GeneratedAttributes.writeIndex(flushRows.length, List.of(), attributes::get);
+                byte[] bytes =
+                        GeneratedAttributes.writeIndex(flushRows.length, List.of(), attributes.toArray(byte[][]::new));
                 flushNanos += readCpuNanos();
                 flushes.add(new AttributeIndexWriter.Input(
                         GeneratedAttributes.openIndex(bytes, flushRows.length), flushRows));
             }
-            byte[] bytes = GeneratedAttributes.writeIndex(rowMap.length, flushes, _ -> new byte[0]);
+            byte[] bytes = GeneratedAttributes.writeIndex(rowMap.length, flushes);
             segments.add(new AttributeIndexWriter.Input(GeneratedAttributes.openIndex(bytes, rowMap.length), rowMap));
         }
         long startNanos = readCpuNanos();
-        byte[] bytes = GeneratedAttributes.writeIndex(count, segments, _ -> new byte[0]);
+        byte[] bytes = GeneratedAttributes.writeIndex(count, segments);
         System.out.printf(
                 Locale.ROOT,
                 "%d rows, permissions %b: flush %d ns, merge %d ns and %.1f bytes a row%n",
@@ -112,7 +113,7 @@ public final class AttributeIndexBenchmark {
                     .addAllValues(sampleNames("department-", 1, DEPARTMENT_COUNT))
                     .addAllValues(sampleNames("team-", random.nextInt(5), TEAM_COUNT));
         }
-        return attributes.build().toByteArray();
+        return AttributeTerms.encodeTerms(attributes.build().toByteString());
     }
 
     private static Value.Builder addValue(Attributes.Builder attributes, String name) {

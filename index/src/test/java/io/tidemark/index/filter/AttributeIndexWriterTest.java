@@ -53,7 +53,11 @@ class AttributeIndexWriterTest {
         int rowCount = 170;
         AttributeIndex index = GeneratedAttributes.openIndex(
                 GeneratedAttributes.writeIndex(
-                        rowCount, List.of(), row -> row % 2 == 0 ? large : encodeArray(List.of("r" + row))),
+                        rowCount,
+                        List.of(),
+                        IntStream.range(0, rowCount)
+                                .mapToObj(row -> row % 2 == 0 ? large : encodeArray(List.of("r" + row)))
+                                .toArray(byte[][]::new)),
                 rowCount);
 
         assertThat(listMatches(index, rowCount, "19999"))
@@ -71,7 +75,12 @@ class AttributeIndexWriterTest {
                 .limit(2L * rowCount)
                 .toList();
         AttributeIndex index = GeneratedAttributes.openIndex(
-                GeneratedAttributes.writeIndex(rowCount, List.of(), row -> encodeArray(List.of(keys.get(row)))),
+                GeneratedAttributes.writeIndex(
+                        rowCount,
+                        List.of(),
+                        IntStream.range(0, rowCount)
+                                .mapToObj(row -> encodeArray(List.of(keys.get(row))))
+                                .toArray(byte[][]::new)),
                 rowCount);
 
         for (int row = 0; row < rowCount; row++) {
@@ -88,7 +97,7 @@ class AttributeIndexWriterTest {
                 .getValueBuilder()
                 .getStringListBuilder()
                 .addAllValues(elements);
-        return attributes.build().toByteArray();
+        return AttributeTerms.encodeTerms(attributes.build().toByteString());
     }
 
     private static int[] listMatches(AttributeIndex index, int rowCount, String element) {

@@ -11,13 +11,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.BytesRef;
 
 /** Seeded rows whose fields cover every layout of a {@link FieldIndex}, with a model of the filters on them. */
 final class GeneratedAttributes {
@@ -53,11 +51,11 @@ final class GeneratedAttributes {
     /** By field and row. */
     private final int[][][] values;
 
-    private final byte[][] serializedRows;
+    private final byte[][] terms;
 
     GeneratedAttributes(int rowCount, Random random) {
         values = new int[FIELDS.size()][rowCount][];
-        serializedRows = new byte[rowCount][];
+        terms = new byte[rowCount][];
         for (int row = 0; row < rowCount; row++) {
             Attributes.Builder attributes = Attributes.newBuilder();
             for (int index = 0; index < FIELDS.size(); index++) {
@@ -77,7 +75,7 @@ final class GeneratedAttributes {
                     attributes.addEntriesBuilder().setName(field.name()).setValue(field.toValue(numbers[0]));
                 }
             }
-            serializedRows[row] = attributes.build().toByteArray();
+            terms[row] = AttributeTerms.encodeTerms(attributes.build().toByteString());
         }
     }
 
@@ -87,17 +85,16 @@ final class GeneratedAttributes {
 
     /** Writes an index whose row {@code i} has the attributes of {@code rows[i]}. */
     byte[] writeIndex(int[] rows, List<AttributeIndexWriter.Input> segments) {
-        return writeIndex(rows.length, segments, row -> serializedRows[rows[row]]);
+        return writeIndex(
+                rows.length,
+                segments,
+                IntStream.of(rows).mapToObj(row -> terms[row]).toArray(byte[][]::new));
     }
 
-    static byte[] writeIndex(int rowCount, List<AttributeIndexWriter.Input> segments, IntFunction<byte[]> attributes) {
+    static byte[] writeIndex(int rowCount, List<AttributeIndexWriter.Input> segments, byte[]... terms) {
         ByteBuffersDataOutput bytes = new ByteBuffersDataOutput();
         try (IndexOutput output = new ByteBuffersIndexOutput(bytes, "test", "test")) {
-            AttributeIndexWriter.writeIndex(
-                    rowCount,
-                    segments,
-                    (row, destination) -> destination.copyBytes(new BytesRef(attributes.apply(row))),
-                    output);
+            AttributeIndexWriter.writeIndex(rowCount, segments, terms, output);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -78,7 +78,11 @@ public final class Broker implements AutoCloseable {
         SnapshotSelector selector = new SnapshotSelector(controller, readers, freshness);
         AdmissionController admission = new AdmissionController();
         CollectionService collections = new CollectionService(controller);
-        ReadOpener opener = new ReadOpener(view, collections, selector, admission, tree, rounds);
+        NodeCredentials credentials = context.getCredentials();
+        metrics = new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials);
+        log.setStageListener(metrics.getStageListener());
+        ReadOpener opener =
+                new ReadOpener(view, collections, selector, admission, tree, rounds, metrics.getStageListener());
         List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
                         view,
                         collections,
@@ -92,8 +96,6 @@ public final class Broker implements AutoCloseable {
         routes.add(ContentRoute.forResource(
                 "/openapi.json", "openapi", "application/json", "io/tidemark/broker/openapi.json"));
         routes.addAll(ConsoleRoutes.listRoutes());
-        NodeCredentials credentials = context.getCredentials();
-        metrics = new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials);
         routes.add(metrics.createRoute());
         authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
         scheduler.scheduleWithFixedDelay(this::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);

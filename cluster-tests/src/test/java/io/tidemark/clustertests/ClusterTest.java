@@ -12,7 +12,9 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
 import io.tidemark.verifier.Verification;
 import io.tidemark.verifier.VerificationReport;
+import java.io.InputStream;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -49,6 +51,15 @@ class ClusterTest {
                 assertThat(report.readOutcomes().get("ok")).isGreaterThan(50);
             }
             assertThat(client.getStatus().mergeCount()).isPositive();
+            try (InputStream metrics =
+                    cluster.getBrokers().getFirst().resolve("/metrics").toURL().openStream()) {
+                String text = new String(metrics.readAllBytes(), StandardCharsets.UTF_8);
+                for (String stage :
+                        List.of("snapshot", "admission", "keyword", "vector", "fetch", "log_append", "cut")) {
+                    assertThat(text)
+                            .containsPattern("tidemark_stage_duration_seconds_count\\{stage=\"" + stage + "\"} [1-9]");
+                }
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.log;
 
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient.CutPage;
@@ -54,6 +55,7 @@ final class LogWriter {
     private final Map<PendingBatch, ShardAppender> batches = new LinkedHashMap<>();
     // Least recently used first.
     private final List<ShardAppender> appenders = new ArrayList<>();
+    private volatile Stage.Listener stageListener = (_, _) -> {};
     private long queuedBytes;
     private long batchCount;
     private boolean hasConcurrentRecords;
@@ -82,6 +84,11 @@ final class LogWriter {
         this.nextBatchNanos = nanoClock.getAsLong();
         this.nextCutReadNanos = nextBatchNanos;
         this.latestCutNanos = nextBatchNanos;
+    }
+
+    /** Any thread may call it. */
+    void setStageListener(Stage.Listener listener) {
+        stageListener = listener;
     }
 
     void addRecord(PendingRecord record) {
@@ -167,7 +174,7 @@ final class LogWriter {
 
     private void resolveBatches(long nowNanos) {
         batches.entrySet().removeIf(entry -> {
-            boolean isResolved = entry.getKey().resolveRecords(view, nowNanos, this::enqueueRecord);
+            boolean isResolved = entry.getKey().resolveRecords(view, nowNanos, this::enqueueRecord, stageListener);
             if (isResolved) {
                 entry.getValue().removeBatch(entry.getKey());
             }

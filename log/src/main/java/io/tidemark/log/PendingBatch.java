@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient.CutPage;
@@ -29,6 +30,7 @@ final class PendingBatch {
     /** A member has shown that no entry through this index holds the batch. */
     private long absentThroughIndex = -1;
 
+    private long replyNanos;
     private boolean hasMetFullDisk;
     private AppendReply reply = AppendReply.getDefaultInstance();
 
@@ -60,10 +62,11 @@ final class PendingBatch {
         return reply.getOutcome() != AppendReply.Outcome.UNKNOWN;
     }
 
-    void addReply(AppendReply newReply) {
+    void addReply(AppendReply newReply, long nowNanos) {
         hasMetFullDisk |= newReply.getIsDiskFull();
         if (reply.getOutcome() != AppendReply.Outcome.APPLIED && newReply.getOutcome() != AppendReply.Outcome.UNKNOWN) {
             reply = newReply;
+            replyNanos = nowNanos;
         }
         if (newReply.hasAppliedIndex()
                 && !ShardState.isExpired(batch.getCommitDeadlineTs(), newReply.getMaxDeadlineTs())) {
@@ -90,13 +93,15 @@ final class PendingBatch {
      * Completes the records that committed or timed out, and passes those that are proved void to {@code voidSink}.
      * Returns true once the batch is no longer responsible for any record.
      */
-    boolean resolveRecords(ClusterView view, long nowNanos, Consumer<PendingRecord> voidSink) {
+    boolean resolveRecords(ClusterView view, long nowNanos, Consumer<PendingRecord> voidSink, Stage.Listener stages) {
         boolean isApplied = reply.getOutcome() == AppendReply.Outcome.APPLIED;
         // A cut never splits an entry, so one range has all of the records.
         ShardRange range = isApplied
                 ? ranges.stream().filter(this::containsBatch).findFirst().orElse(null)
                 : null;
         if (range != null) {
+            stages.recordDuration(Stage.LOG_APPEND, replyNanos - createdNanos);
+            stages.recordDuration(Stage.CUT, nowNanos - replyNanos);
             long commitTs = range.getFirstCommitTs() + (reply.getFirstSequence() - range.getFirstSequence());
             for (PendingRecord record : records) {
                 completeRecord(view, record, commitTs++, voidSink);

@@ -3,6 +3,7 @@ package io.tidemark.log;
 import io.grpc.Channel;
 import io.grpc.Deadline;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
@@ -45,6 +46,11 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
             history.addCut(cut);
             writer.handleCut();
         });
+    }
+
+    @Override
+    public void setStageListener(Stage.Listener listener) {
+        writer.setStageListener(listener);
     }
 
     @Override

@@ -149,7 +149,7 @@ final class ShardAppender {
             leader = null;
         }
         if (batch != null) {
-            batch.addReply(reply);
+            batch.addReply(reply, nanoClock.getAsLong());
             if (batch.isAnswered() && recipients.remove(batch) != null) {
                 penalizeIfLate(batch);
             }

@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import io.grpc.Channel;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.WriteRecord;
@@ -94,6 +95,10 @@ final class WriterLoop implements AutoCloseable {
     private void submitEvent(Runnable event) {
         events.add(event);
         LockSupport.unpark(thread);
+    }
+
+    void setStageListener(Stage.Listener listener) {
+        writer.setStageListener(listener);
     }
 
     void handleCut() {

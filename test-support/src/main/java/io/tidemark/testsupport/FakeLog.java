@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.AttributePatches;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
@@ -91,6 +92,9 @@ public final class FakeLog implements LogClient {
                 next.collectionId(),
                 previous.operation().toBuilder().setAttributes(patched).build());
     }
+
+    @Override
+    public void setStageListener(Stage.Listener listener) {}
 
     @Override
     public CompletableFuture<Long> appendRecord(WriteRecord record, Duration timeout) {

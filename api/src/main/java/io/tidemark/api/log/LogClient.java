@@ -1,5 +1,6 @@
 package io.tidemark.api.log;
 
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.WriteRecord;
 import java.time.Duration;
@@ -24,6 +25,9 @@ public interface LogClient {
 
     /** Blocks to read up to {@code limit} records of one collection; throws {@code TidemarkException}. */
     ChangePage readChanges(long collectionId, long afterTs, int limit);
+
+    /** {@code listener} receives the stages of each batch of records that commits. */
+    void setStageListener(Stage.Listener listener);
 
     interface LogConsumer {
         /** Receives a bounded batch of whole records, maybe empty. Nothing else commits through {@code throughTs}. */

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Stage;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
@@ -32,6 +33,7 @@ public final class BrokerMetrics implements AutoCloseable {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<ErrorKey, Counter> errorCounters = new ConcurrentHashMap<>();
+    private final StageMetrics stageMetrics = new StageMetrics(registry);
     private final ClusterMetrics clusterMetrics;
 
     public BrokerMetrics(
@@ -92,13 +94,21 @@ public final class BrokerMetrics implements AutoCloseable {
         }
     }
 
+    static Duration[] listLatencyBuckets() {
+        return LongStream.of(1, 2, 5, 10, 15, 25, 35, 50, 75, 100, 150, 250, 500, 1_000, 5_000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new);
+    }
+
+    public Stage.Listener getStageListener() {
+        return stageMetrics;
+    }
+
     Timer createRequestTimer(String operation) {
         return Timer.builder("tidemark.request.duration")
                 .description("The latency of successful requests")
                 .tag("operation", operation)
-                .serviceLevelObjectives(LongStream.of(1, 2, 5, 10, 25, 50, 100, 150, 250, 500, 1_000, 5_000)
-                        .mapToObj(Duration::ofMillis)
-                        .toArray(Duration[]::new))
+                .serviceLevelObjectives(listLatencyBuckets())
                 .register(registry);
     }
 

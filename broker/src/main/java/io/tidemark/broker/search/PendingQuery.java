@@ -1,6 +1,7 @@
 package io.tidemark.broker.search;
 
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
@@ -44,6 +45,7 @@ final class PendingQuery {
             read.getDelays().addSchedulingDelay(System.nanoTime() - arrivalNanos);
         }
         ReaderResponse result = ResultMerger.mergeResults(parts.join());
+        read.getStageListener().recordDuration(getStage(), arrivalNanos - startNanos);
         read.getDelays().recordResponse(result);
         if (hasFailed(result, ErrorCode.OVERLOADED) || hasFailed(result, ErrorCode.DEADLINE_EXCEEDED)) {
             // A query that never left a reader's queue reports no delay.
@@ -58,6 +60,16 @@ final class PendingQuery {
                     result.getFailure().getMessage()));
         }
         return result;
+    }
+
+    private Stage getStage() {
+        return switch (request.getKindCase()) {
+            case KEYWORD -> request.getIsProbe() ? Stage.PROBE : Stage.KEYWORD;
+            case VECTOR -> Stage.VECTOR;
+            case FETCH -> Stage.FETCH;
+            case SCAN -> Stage.SCAN;
+            case STATISTICS, KIND_NOT_SET -> Stage.STATISTICS;
+        };
     }
 
     private ReaderResponse awaitLargeResult() {

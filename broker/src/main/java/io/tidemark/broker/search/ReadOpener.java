@@ -1,6 +1,7 @@
 package io.tidemark.broker.search;
 
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Partitioning;
@@ -34,13 +35,15 @@ public final class ReadOpener {
             SnapshotSelector selector,
             AdmissionController admission,
             QueryTree tree,
-            RoundCounters counters) {
+            RoundCounters counters,
+            Stage.Listener stages) {
         this.view = view;
         this.collections = collections;
         this.selector = selector;
         this.admission = admission;
         outages = new OutageDiagnosis(tree.getReaders());
-        context = new SnapshotRead.Context(tree, view.getPartitionCount(), counters, ResponseSizeLimit.createPermits());
+        context = new SnapshotRead.Context(
+                tree, view.getPartitionCount(), counters, stages, ResponseSizeLimit.createPermits());
     }
 
     /**
@@ -75,6 +78,7 @@ public final class ReadOpener {
         while (true) {
             Collection collection = collections.getCollection(name, deadline);
             BitSet partitions = partitionSelector.apply(collection);
+            long startNanos = System.nanoTime();
             // Selection comes first, so that a read that waits for a slow partition holds no permit.
             long snapshotTs = selector.selectSnapshot(snapshot, collection, lanes, partitions, deadline);
             if (view.isCollectionDropped(collection.getId())) {
@@ -86,7 +90,10 @@ public final class ReadOpener {
                         "Collection '" + name + "' was dropped after snapshot_ts " + snapshotTs
                                 + " and created again; read the new one at " + collection.getCreatedTs() + " or later");
             }
+            long selectedNanos = System.nanoTime();
+            context.stages().recordDuration(Stage.SNAPSHOT, selectedNanos - startNanos);
             Permit permit = acquirePermit(collection.getId(), partitions, deadline);
+            context.stages().recordDuration(Stage.ADMISSION, System.nanoTime() - selectedNanos);
             return new SnapshotRead(context, collection, partitions, snapshotTs, deadline, permit);
         }
     }

@@ -1,6 +1,7 @@
 package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.Collection;
@@ -29,7 +30,12 @@ final class SnapshotRead implements AutoCloseable {
     private static final long PROBE_INTERVAL_NANOS = 4_000_000;
 
     /** What the reads of one broker share. */
-    record Context(QueryTree tree, int clusterPartitionCount, RoundCounters counters, Semaphore largeResponsePermits) {}
+    record Context(
+            QueryTree tree,
+            int clusterPartitionCount,
+            RoundCounters counters,
+            Stage.Listener stages,
+            Semaphore largeResponsePermits) {}
 
     private final Context context;
     private final Collection collection;
@@ -73,6 +79,10 @@ final class SnapshotRead implements AutoCloseable {
 
     Deadline getDeadline() {
         return deadline;
+    }
+
+    Stage.Listener getStageListener() {
+        return context.stages;
     }
 
     RoundCounters getCounters() {

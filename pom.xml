@@ -241,6 +241,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- One test class of a module, and so one cluster, for every 8 cores. -->
+          <forkCount>0.125C</forkCount>
         </configuration>
       </plugin>
       <plugin>

@@ -2,7 +2,6 @@ package io.tidemark.index.filter;
 
 import static io.tidemark.index.filter.FieldColumn.ZONE_SLOT_COUNT;
 import static io.tidemark.index.filter.RowMatcher.RANDOM_READ_COST;
-import static io.tidemark.index.filter.RowMatcher.ROW_COST;
 
 import io.tidemark.index.filter.RangeKernels.ByteRange;
 import org.apache.lucene.util.ArrayUtil;
@@ -11,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests whether rows have one of some ordinals by reading a {@link FieldColumn}. Not thread-safe. */
 final class ColumnPredicate {
-    private static final double SKETCH_ROW_COST = 0.06;
+    /** Reading and testing one cached ordinal. */
+    private static final double VALUE_COST = 4;
+
+    private static final double SKETCH_ROW_COST = 0.1;
     private static final int MAX_SCAN_SLOT_COUNT = 16 * ZONE_SLOT_COUNT;
 
     private final FieldColumn column;
@@ -30,7 +32,9 @@ final class ColumnPredicate {
     double estimateTestCost() {
         FieldShape shape = column.shape;
         return (shape.isSparse() ? RowMatcher.SEARCH_COST : RANDOM_READ_COST)
-                + (shape.isMultiValued() ? RANDOM_READ_COST + ROW_COST * shape.valueCount() / shape.getSlotCount() : 0);
+                + (shape.isMultiValued()
+                        ? RANDOM_READ_COST + VALUE_COST * shape.valueCount() / shape.getSlotCount()
+                        : 0);
     }
 
     /** Returns the cost of {@link #addMatches} on all rows of the field. */
@@ -39,8 +43,7 @@ final class ColumnPredicate {
         if (column.sketch != null && ordinals.members == null) {
             return SKETCH_ROW_COST * shape.getSlotCount();
         }
-        return shape.getSlotCount() * (shape.isMultiValued() ? RANDOM_READ_COST : ROW_COST)
-                + ROW_COST * shape.valueCount();
+        return VALUE_COST * (shape.getSlotCount() + (shape.isMultiValued() ? shape.valueCount() : 0));
     }
 
     /** See {@link RowMatcher#testRows}. */

@@ -1,7 +1,6 @@
 package io.tidemark.index.filter;
 
 import static io.tidemark.index.filter.RowMatcher.RANDOM_READ_COST;
-import static io.tidemark.index.filter.RowMatcher.ROW_COST;
 
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * it if the filter repeats. The total is thus at most about twice the cost of the better plan. For one query on one thread.
  */
 public final class LaneFilter {
+    /** Looking up the position of one of many ascending rows, and setting its bit. */
+    private static final double POSITION_COST = 8;
+
     private final RowMatches matches;
     private final RowOrder order;
     private final FilterCache.@Nullable Key cacheKey;
@@ -33,7 +35,7 @@ public final class LaneFilter {
     }
 
     private static long computeMaxTestCount(RowMatches matches) {
-        double conversionCost = (RANDOM_READ_COST + ROW_COST) * matches.estimateRowCount();
+        double conversionCost = POSITION_COST * matches.estimateRowCount();
         RowMatcher matcher = matches.getMatcher();
         return (long) ((matcher.estimateListCost() + conversionCost) / (RANDOM_READ_COST + matcher.estimateTestCost()));
     }

@@ -10,7 +10,7 @@ import org.apache.lucene.util.FixedBitSet;
  */
 abstract class RowMatcher {
     /** A cache miss that overlaps with others. */
-    static final double RANDOM_READ_COST = 6;
+    static final double RANDOM_READ_COST = 12;
 
     /** Decoding one posting, or setting or extracting one bit. */
     static final double ROW_COST = 1.5;

@@ -50,7 +50,8 @@ final class OrdinalCounter {
         int endSlot = column.countSlotsBelow(startRow + rowSet.bits().length());
         long valueCount = column.getValueStart(endSlot) - column.getValueStart(startSlot);
         OrdinalCounter counter = new OrdinalCounter(column, Math.min(column.missingOrdinal + 1L, valueCount), visitor);
-        RowBatch batch = new RowBatch(column.shape.isMultiValued() ? counter::countArrays : counter::countScalars);
+        OrdinalReader reader = new OrdinalReader(column, Math.min(RowBatch.CAPACITY, endSlot - startSlot));
+        RowBatch batch = new RowBatch((slots, count) -> counter.countSlots(slots, count, reader));
         column.listSlots(startSlot, endSlot, startRow, rowSet.bits(), batch);
         batch.flush();
         for (int index = 0; index < counter.counts.length; index++) {
@@ -77,18 +78,14 @@ final class OrdinalCounter {
         }
     }
 
-    private boolean countScalars(int[] slots, int count) {
-        for (int i = 0; i < count; i++) {
-            countOrdinal(column.ordinals.getInt(slots[i]), slots[i]);
+    private boolean countSlots(int[] slots, int slotCount, OrdinalReader reader) {
+        for (int i = 0; i < slotCount; i++) {
+            reader.slots[i] = slots[i];
         }
-        return true;
-    }
-
-    private boolean countArrays(int[] slots, int count) {
-        for (int i = 0; i < count; i++) {
-            int slot = slots[i];
-            for (long index = column.getValueStart(slot), end = column.getValueStart(slot + 1); index != end; index++) {
-                countOrdinal(column.ordinals.getInt(index), slot);
+        reader.startBatch(slotCount);
+        for (int count = reader.readOrdinals(); count > 0; count = reader.readOrdinals()) {
+            for (int i = 0; i < count; i++) {
+                countOrdinal((int) reader.ordinals[i], slots[reader.slotIndexes[i]]);
             }
         }
         return true;

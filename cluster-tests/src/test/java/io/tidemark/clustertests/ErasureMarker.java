@@ -24,8 +24,11 @@ record ErasureMarker(String id) {
                 .withVector(DenseVector.of(createVector()));
     }
 
+    /** Eleven letters, so that compression keeps them contiguous, as one literal or one dictionary entry. */
     private String getToken() {
-        return "marker" + id + "end";
+        StringBuilder token = new StringBuilder("q");
+        new Random(id.hashCode()).ints(9, 'a', 'z' + 1).forEach(token::appendCodePoint);
+        return token.append('q').toString();
     }
 
     private float[] createVector() {

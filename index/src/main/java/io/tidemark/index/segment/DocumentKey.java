@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import com.google.common.primitives.Longs;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -29,7 +30,7 @@ public final class DocumentKey implements Comparable<DocumentKey> {
         this.collectionId = collectionId;
         this.id = id;
         this.hash = hash;
-        this.idPrefix = Long.reverseBytes(RowHeaders.readIdWord(id, 0));
+        this.idPrefix = Longs.fromByteArray(id.length < Long.BYTES ? Arrays.copyOf(id, Long.BYTES) : id);
     }
 
     public ByteString getId() {

@@ -1,5 +1,12 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.index.io.Columns;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.index.stored.SymbolSplitter;
+import io.tidemark.index.stored.ValueColumn;
 import io.tidemark.index.filter.AttributeIndexWriter;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.io.PackedColumn;
@@ -27,8 +34,7 @@ final class RowsFileWriter {
     private final NativeLongList collectionFirstKeys;
     private final NativeLongList idOffsets;
 
-    /** For each key, the first two words of its id. */
-    private final NativeLongList idWords;
+    
 
     private final NativeLongList keyHashes;
     private final NativeLongList keyFirstRows;
@@ -61,7 +67,6 @@ final class RowsFileWriter {
         collectionIds = new NativeLongList(arena);
         collectionFirstKeys = new NativeLongList(arena);
         idOffsets = new NativeLongList(arena);
-        idWords = new NativeLongList(arena);
         keyHashes = new NativeLongList(arena);
         keyFirstRows = new NativeLongList(arena);
         keyFirstOperations = new NativeLongList(arena);
@@ -115,8 +120,6 @@ final class RowsFileWriter {
         }
         output.writeBytes(key.id, key.id.length);
         idOffsets.add(output.getFilePointer() - bodyStart);
-        idWords.add(RowHeaders.readIdWord(key.id, 0));
-        idWords.add(RowHeaders.readIdWord(key.id, Long.BYTES));
         keyHashes.add(key.hash);
         keyFirstRows.add(getRowCount());
         keyFirstOperations.add(operationTimestamps.size());
@@ -125,12 +128,13 @@ final class RowsFileWriter {
         }
     }
 
-    void finishFile() throws IOException {
+    /** @param attributeSplitter null to leave the attributes uncompressed */
+ void finishFile(@Nullable SymbolSplitter attributeSplitter) throws IOException {
         sectionBounds[2 * RowsSection.ID_BYTES.getIndex() + 1] = output.getFilePointer() - bodyStart;
         collectionFirstKeys.add(getKeyCount());
         writeKeySections();
         writeRowSections();
-        writeAttributeSections();
+        writeAttributeSections(attributeSplitter);
         for (long bound : sectionBounds) {
             output.writeLong(bound);
         }
@@ -179,19 +183,10 @@ final class RowsFileWriter {
                 output.writeInt(getFirstRow(collection));
             }
         });
-        writeSection(RowsSection.ROW_HEADERS, () -> {
-            for (int key = 0; key < getKeyCount(); key++) {
-                for (long row = keyFirstRows.get(key); row < keyFirstRows.get(key + 1); row++) {
-                    RowHeaders.writeHeader(
-                            output,
-                            commitTimestamps.get((int) row),
-                            idOffsets.get(key),
-                            idOffsets.get(key + 1),
-                            idWords.get(2 * key),
-                            idWords.get(2 * key + 1));
-                }
-            }
-        });
+        IntUnaryOperator keyOfRow = mapRowsToKeys();
+        writeColumn(RowsSection.ROW_ID_OFFSETS, getRowCount(), row -> idOffsets.get(keyOfRow.applyAsInt(row)), /* isAscending= */ true);
+        writeColumn(RowsSection.ROW_ID_LENGTHS, getRowCount(), row -> getIdLength(keyOfRow.applyAsInt(row)), /* isAscending= */ false);
+        writeColumn(RowsSection.COMMIT_TIMESTAMPS, commitTimestamps, /* isAscending= */ false);
         for (int collection = 0; collection < collectionIds.size(); collection++) {
             commitTimestamps.sortRecords(getFirstRow(collection), getFirstRow(collection + 1), 1);
         }
@@ -200,18 +195,22 @@ final class RowsFileWriter {
         writeLongs(RowsSection.END_LOG, ends.sortPairs());
     }
 
-    private void writeAttributeSections() throws IOException {
-        NativeLongList offsets = new NativeLongList(arena);
-        offsets.add(0);
-        BytesRefBuilder attributes = new BytesRefBuilder();
-        writeSection(RowsSection.ATTRIBUTE_BYTES, () -> {
-            for (int row = 0; row < getRowCount(); row++) {
-                copyAttributes(row, attributes);
-                output.writeBytes(attributes.bytes(), attributes.length());
-                offsets.add(offsets.get(row) + attributes.length());
+    private IntUnaryOperator mapRowsToKeys() {
+        MemorySegment rowKeys = arena.allocate(Columns.INT, getRowCount());
+        for (int key = 0; key < getKeyCount(); key++) {
+            for (long row = keyFirstRows.get(key); row < keyFirstRows.get(key + 1); row++) {
+                rowKeys.setAtIndex(Columns.INT, row, key);
             }
-        });
-        writeColumn(RowsSection.ATTRIBUTE_OFFSETS, offsets, /* isAscending= */ true);
+        }
+        return row -> Columns.getInt(rowKeys, row);
+    }
+
+    private long getIdLength(int key) {
+        return idOffsets.get(key + 1) - idOffsets.get(key);
+    }
+
+    private void writeAttributeSections(@Nullable SymbolSplitter splitter) throws IOException {
+        writeSection(RowsSection.ATTRIBUTES, () -> ValueColumn.writeColumn(getRowCount(), this::copyAttributes, splitter, output));
         writeSection(
                 RowsSection.ATTRIBUTE_INDEX,
                 () -> AttributeIndexWriter.writeIndex(
@@ -228,7 +227,11 @@ final class RowsFileWriter {
     }
 
     private void writeColumn(RowsSection section, NativeLongList values, boolean isAscending) throws IOException {
-        writeSection(section, () -> PackedColumn.writeColumn(values.size(), values::get, isAscending, output));
+        writeColumn(section, values.size(), values::get, isAscending);
+    }
+
+    private void writeColumn(RowsSection section, int size, IntToLongFunction values, boolean isAscending) throws IOException {
+        writeSection(section, () -> PackedColumn.writeColumn(size, values, isAscending, output));
     }
 
     private void writeLongs(RowsSection section, NativeLongList values) throws IOException {
@@ -248,7 +251,7 @@ final class RowsFileWriter {
     }
 
     private void writeSection(RowsSection section, IORunnable contentWriter) throws IOException {
-        sectionBounds[2 * section.getIndex()] = output.alignFilePointer(RowHeaders.HEADER_BYTES) - bodyStart;
+        sectionBounds[2 * section.getIndex()] = output.alignFilePointer(RowsSection.ALIGNMENT_BYTES) - bodyStart;
         contentWriter.run();
         sectionBounds[2 * section.getIndex() + 1] = output.getFilePointer() - bodyStart;
     }

@@ -22,16 +22,18 @@ enum RowsSection {
     KEY_FIRST_OPERATIONS,
     OPERATION_TIMESTAMPS,
     KEY_SLOTS,
-    ROW_HEADERS,
+    ROW_ID_OFFSETS,
+ ROW_ID_LENGTHS,
+ COMMIT_TIMESTAMPS,
     SORTED_COMMIT_TIMESTAMPS,
     END_LOG,
-    ATTRIBUTE_BYTES,
-    ATTRIBUTE_OFFSETS,
+    ATTRIBUTES,
     ATTRIBUTE_INDEX;
 
     static final int FORMAT_VERSION = 5;
 
-    static final int COUNT = values().length;
+    static final int ALIGNMENT_BYTES = 32;
+ static final int COUNT = values().length;
 
     @SuppressWarnings("EnumOrdinal")
     int getIndex() {

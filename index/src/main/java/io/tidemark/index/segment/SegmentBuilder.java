@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.index.stored.SymbolSplitter;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.NativeLongList;
@@ -23,14 +24,15 @@ final class SegmentBuilder implements AutoCloseable {
     private final String name;
     private final List<? extends RowSource> inputs;
     private final List<IndexComponent<?>> components;
-    private final IndexOutput rowsOutput;
+    private final boolean isRun;
+private final IndexOutput rowsOutput;
     private final Arena arena;
     private final RowsFileWriter rowsWriter;
     private boolean areFilesKept;
 
     @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
-    SegmentBuilder(Path directory, String name, List<? extends RowSource> inputs, List<IndexComponent<?>> components)
-            throws IOException {
+    SegmentBuilder(Path directory, String name, List<? extends RowSource> inputs, List<IndexComponent<?>> components, boolean isRun) throws IOException {
+ this.isRun = isRun;
         this.directory = directory;
         this.name = name;
         this.inputs = inputs;
@@ -45,7 +47,7 @@ final class SegmentBuilder implements AutoCloseable {
     }
 
     SegmentInfo finishSegment(long afterTs, long throughTs, long expiresTs, long gcHorizonTs) throws IOException {
-        rowsWriter.finishFile();
+        rowsWriter.finishFile(isRun ? null : SymbolSplitter.ATTRIBUTES);
         SegmentInfo.Builder info = SegmentInfo.newBuilder()
                 .setName(name)
                 .setAfterTs(afterTs)
@@ -86,7 +88,7 @@ final class SegmentBuilder implements AutoCloseable {
         }
         String extension = component.getFileExtension();
         try (IndexOutput output = SegmentFiles.createFile(directory, name, extension, component.getFormatVersion())) {
-            component.writeSegment(rows, componentInputs, output);
+            if (isRun) { component.writeRun(rows, componentInputs, output); } else { component.writeSegment(rows, componentInputs, output); }
             return SegmentFiles.finishFile(output, extension, component.getFormatVersion());
         }
     }

@@ -1,5 +1,7 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.index.stored.ValueColumn;
+import java.lang.foreign.ValueLayout;
 import static io.tidemark.index.io.Columns.getInt;
 import static io.tidemark.index.io.Columns.getLong;
 
@@ -21,10 +23,12 @@ final class SegmentRows implements RowTable {
 
     private final KeyTable keys;
     private final MemorySegment collectionFirstRows;
-    private final RowHeaders headers;
+    private final MemorySegment idBytes;
+private final PackedColumn idOffsets;
+private final PackedColumn idLengths;
+private final PackedColumn commitTimestamps;
     private final PackedColumn sortedCommitTimestamps;
-    private final MemorySegment attributeBytes;
-    private final PackedColumn attributeOffsets;
+    private final ValueColumn attributes;
     private final AttributeIndex attributeIndex;
     private final EndTimestamps ends;
     private final int rowCount;
@@ -35,11 +39,14 @@ final class SegmentRows implements RowTable {
     SegmentRows(MemorySegment body, long hiddenThroughTs, Arena arena) {
         keys = new KeyTable(body);
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
-        headers = new RowHeaders(body);
+        idBytes = RowsSection.ID_BYTES.sliceBody(body);
+idOffsets = RowsSection.ROW_ID_OFFSETS.openColumn(body);
+idLengths = RowsSection.ROW_ID_LENGTHS.openColumn(body);
+commitTimestamps = RowsSection.COMMIT_TIMESTAMPS.openColumn(body);
         sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.openColumn(body);
-        attributeBytes = RowsSection.ATTRIBUTE_BYTES.sliceBody(body);
-        attributeOffsets = RowsSection.ATTRIBUTE_OFFSETS.openColumn(body);
-        rowCount = headers.getRowCount();
+        attributes = new ValueColumn(RowsSection.ATTRIBUTES.sliceBody(body));
+rowCount = commitTimestamps.size();
+if (rowCount != idOffsets.size() || rowCount != keys.getFirstRow(keys.getKeyCount())) { throw new IllegalArgumentException("The ids do not match the " + rowCount + " commit timestamps"); }
         collectionCount = keys.getCollectionCount();
         attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);
         ends = new EndTimestamps(rowCount, collectionCount, arena);
@@ -102,17 +109,26 @@ final class SegmentRows implements RowTable {
 
     @Override
     public ByteString getId(int row) {
-        return headers.getId(row);
+        long start = idOffsets.getLong(row);
+return Columns.copyByteString(idBytes, start, start + idLengths.getInt(row));
     }
 
     @Override
     public int compareId(int row, ByteString id) {
-        return headers.compareId(row, id);
+        long start = idOffsets.getLong(row);
+        int length = idLengths.getInt(row);
+        for (int index = 0, commonLength = Math.min(length, id.size()); index < commonLength; index++) {
+            int order = Byte.compareUnsigned(idBytes.get(ValueLayout.JAVA_BYTE, start + index), id.byteAt(index));
+            if (order != 0) {
+                return order;
+            }
+        }
+        return length - id.size();
     }
 
     @Override
     public long getCommitTs(int row) {
-        return headers.getCommitTs(row);
+        return commitTimestamps.getLong(row);
     }
 
     @Override
@@ -122,7 +138,7 @@ final class SegmentRows implements RowTable {
 
     @Override
     public ByteString getAttributes(int row) {
-        return Columns.copyByteString(attributeBytes, attributeOffsets.getLong(row), attributeOffsets.getLong(row + 1));
+        return attributes.getValue(row);
     }
 
     @Override
@@ -154,7 +170,7 @@ final class SegmentRows implements RowTable {
 
     @Override
     public int getAttributeSizeBytes(int row) {
-        return (int) (attributeOffsets.getLong(row + 1) - attributeOffsets.getLong(row));
+        return attributes.getSizeBytes(row);
     }
 
     @Override
@@ -211,8 +227,7 @@ final class SegmentRows implements RowTable {
 
     @Override
     public void copyAttributes(int row, BytesRefBuilder destination) {
-        Columns.copyBytes(
-                attributeBytes, attributeOffsets.getLong(row), attributeOffsets.getLong(row + 1), destination);
+        attributes.copyValue(row, destination);
     }
 
     @Override

@@ -171,9 +171,9 @@ public final class SegmentWriter {
 
     private List<SegmentInfo> writeSegments(Job job, boolean hasHistory) throws IOException {
         Files.createDirectories(directory);
-        try (SegmentBuilder ordinary = new SegmentBuilder(directory, job.name(), job.inputs(), components);
+        try (SegmentBuilder ordinary = new SegmentBuilder(directory, job.name(), job.inputs(), components, job.isRun());
                 SegmentBuilder history = hasHistory
-                        ? new SegmentBuilder(directory, job.name() + "-history", job.inputs(), components)
+                        ? new SegmentBuilder(directory, job.name() + "-history", job.inputs(), components, job.isRun())
                         : null) {
             RowsFileWriter liveRows = ordinary.getRowsWriter();
             RowsFileWriter endedRows = history == null ? liveRows : history.getRowsWriter();
@@ -271,7 +271,8 @@ public final class SegmentWriter {
         }
 
         VersionMerger createMerger() {
-            return new VersionMerger(inputs, throughTs, operationsPerKey == ALL_OPERATIONS, retention);
-        }
+            return new VersionMerger(inputs, throughTs, isRun(), retention); }
+
+ boolean isRun() { return operationsPerKey == ALL_OPERATIONS; }
     }
 }

@@ -32,6 +32,11 @@ public interface IndexComponent<I> {
      */
     void writeSegment(Rows rows, List<Input<I>> inputs, IndexOutput output) throws IOException;
 
+    /** As {@link #writeSegment}, for a run: it is local and short-lived, so its size matters less than its CPU time. */
+    default void writeRun(Rows rows, List<Input<I>> inputs, IndexOutput output) throws IOException {
+        writeSegment(rows, inputs, output);
+    }
+
     /**
      * Opens a verified body, which is off-heap and 64-byte aligned. It stays valid while the result is in use. Rows
      * can already be ended.

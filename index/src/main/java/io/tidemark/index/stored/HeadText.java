@@ -46,7 +46,9 @@ final class HeadText implements IndexComponent.Head<StoredText>, StoredText {
     }
 
     @Override
-    public int getSizeBytes(int row) {
+ public void copyVector(int row, BytesRefBuilder destination) { values.copyValue(handles[2 * row + 1], destination); }
+
+@Override public int getSizeBytes(int row) {
         return BytePool.getLength(handles[2 * row]) + BytePool.getLength(handles[2 * row + 1]);
     }
 }

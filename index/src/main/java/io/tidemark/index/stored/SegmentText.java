@@ -1,59 +1,33 @@
 package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.index.io.Columns;
-import io.tidemark.index.io.PackedColumn;
-import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.BytesRefBuilder;
-
-/** Reads a text file. A record is the text's length and bytes and, if that length has its sign bit set, the vector's. */
+import io.tidemark.index.io.Columns;
+import java.lang.foreign.MemorySegment;
+/** Reads a text file: the column of the texts, that of the vectors, and the {@code long} offset of the second. */
 final class SegmentText implements StoredText {
-    static final int HAS_VECTOR = Integer.MIN_VALUE;
-
-    private final MemorySegment body;
-    private final PackedColumn offsets;
+    private final ValueColumn texts;
+    private final ValueColumn vectors;
 
     SegmentText(MemorySegment body) {
-        this.body = body;
-        this.offsets = PackedColumn.openColumn(body.asSlice(body.get(Columns.LONG, body.byteSize() - Long.BYTES)));
+        long vectorsEnd = body.byteSize() - Long.BYTES;
+        long vectorsStart = body.get(Columns.LONG, vectorsEnd);
+        texts = new ValueColumn(body.asSlice(0, vectorsStart));
+        vectors = new ValueColumn(body.asSlice(vectorsStart, vectorsEnd - vectorsStart));
     }
 
     @Override
-    public ByteString getText(int row) {
-        return readField(offsets.getLong(row));
-    }
+    public ByteString getText(int row) { return texts.getValue(row); }
 
     @Override
-    public void copyText(int row, BytesRefBuilder destination) {
-        long offset = offsets.getLong(row);
-        Columns.copyBytes(body, offset + Integer.BYTES, skipField(offset), destination);
-    }
+    public void copyText(int row, BytesRefBuilder destination) { texts.copyValue(row, destination); }
 
     @Override
-    public ByteString getVector(int row) {
-        long offset = offsets.getLong(row);
-        return hasVector(offset) ? readField(skipField(offset)) : ByteString.EMPTY;
-    }
+    public ByteString getVector(int row) { return vectors.getValue(row); }
 
     @Override
-    public int getSizeBytes(int row) {
-        long offset = offsets.getLong(row);
-        return getLength(offset) + (hasVector(offset) ? getLength(skipField(offset)) : 0);
-    }
+    public void copyVector(int row, BytesRefBuilder destination) { vectors.copyValue(row, destination); }
 
-    private boolean hasVector(long offset) {
-        return (body.get(Columns.INT, offset) & HAS_VECTOR) != 0;
-    }
-
-    private int getLength(long offset) {
-        return body.get(Columns.INT, offset) & ~HAS_VECTOR;
-    }
-
-    private long skipField(long offset) {
-        return offset + Integer.BYTES + getLength(offset);
-    }
-
-    private ByteString readField(long offset) {
-        return Columns.copyByteString(body, offset + Integer.BYTES, skipField(offset));
-    }
+    @Override
+    public int getSizeBytes(int row) { return texts.getSizeBytes(row) + vectors.getSizeBytes(row); }
 }

@@ -14,6 +14,9 @@ public interface StoredText {
     /** As {@link #getText}, without allocating. */
     void copyText(int row, BytesRefBuilder destination);
 
-    /** Returns the size of the text and the vector, without reading them. */
+    /** As {@link #getVector}, without allocating. */
+ void copyVector(int row, BytesRefBuilder destination);
+
+/** Returns the size of the text and the vector, without reading them. */
     int getSizeBytes(int row);
 }

@@ -1,5 +1,7 @@
 package io.tidemark.index.stored;
 
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
@@ -12,7 +14,7 @@ import java.util.List;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRefBuilder;
 
-/** Stores one {@link SegmentText} record for each row, in input order, then the rows' offsets, then where those start. */
+/** Creates, writes and opens the stored text and client vectors. */
 public final class StoredTextComponent implements IndexComponent<StoredText> {
     public static final StoredTextComponent INSTANCE = new StoredTextComponent();
 
@@ -25,7 +27,7 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
 
     @Override
     public int getFormatVersion() {
-        return 2;
+        return 3;
     }
 
     @Override
@@ -35,31 +37,36 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
 
     @Override
     public void writeSegment(Rows rows, List<Input<StoredText>> inputs, IndexOutput output) throws IOException {
+        writeColumns(rows.getRowCount(), inputs, SymbolSplitter.TEXT, output);
+    }
+
+    @Override
+    public void writeRun(Rows rows, List<Input<StoredText>> inputs, IndexOutput output) throws IOException {
+        writeColumns(rows.getRowCount(), inputs, null, output);
+    }
+
+    private static void writeColumns(int rowCount, List<Input<StoredText>> inputs, @Nullable SymbolSplitter splitter, IndexOutput output) throws IOException {
         long bodyStart = output.getFilePointer();
-        BytesRefBuilder text = new BytesRefBuilder();
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment offsets = arena.allocate(Columns.LONG, rows.getRowCount());
-            for (Input<StoredText> input : inputs) {
-                int[] rowMap = input.rowMap();
-                for (int row = 0; row < rowMap.length; row++) {
-                    if (rowMap[row] < 0) {
-                        continue;
-                    }
-                    input.index().copyText(row, text);
-                    ByteString vector = input.index().getVector(row);
-                    offsets.setAtIndex(Columns.LONG, rowMap[row], output.getFilePointer() - bodyStart);
-                    output.writeInt(text.length() | (vector.isEmpty() ? 0 : SegmentText.HAS_VECTOR));
-                    output.writeBytes(text.bytes(), text.length());
-                    if (!vector.isEmpty()) {
-                        output.writeInt(vector.size());
-                        output.writeBytes(vector.toByteArray(), vector.size());
-                    }
-                }
+            MemorySegment rowInputs = arena.allocate(Columns.INT, rowCount);
+            MemorySegment inputRows = arena.allocate(Columns.INT, rowCount);
+            for (int input = 0; input < inputs.size(); input++) {
+                invertRowMap(input, inputs.get(input).rowMap(), rowInputs, inputRows);
             }
-            long offsetsStart = output.getFilePointer() - bodyStart;
-            PackedColumn.writeColumn(
-                    rows.getRowCount(), row -> Columns.getLong(offsets, row), /* isAscending= */ false, output);
-            output.writeLong(offsetsStart);
+            IntFunction<StoredText> sourceOfRow = row -> inputs.get(Columns.getInt(rowInputs, row)).index();
+            ValueColumn.writeColumn(rowCount, (row, text) -> sourceOfRow.apply(row).copyText(Columns.getInt(inputRows, row), text), splitter, output);
+            long vectorsStart = output.getFilePointer() - bodyStart;
+            ValueColumn.writeColumn(rowCount, (row, vector) -> sourceOfRow.apply(row).copyVector(Columns.getInt(inputRows, row), vector), null, output);
+            output.writeLong(vectorsStart);
+        }
+    }
+
+    private static void invertRowMap(int input, int[] rowMap, MemorySegment rowInputs, MemorySegment inputRows) {
+        for (int row = 0; row < rowMap.length; row++) {
+            if (rowMap[row] >= 0) {
+                rowInputs.setAtIndex(Columns.INT, rowMap[row], input);
+                inputRows.setAtIndex(Columns.INT, rowMap[row], row);
+            }
         }
     }
 

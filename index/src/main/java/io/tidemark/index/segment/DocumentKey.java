@@ -1,7 +1,7 @@
 package io.tidemark.index.segment;
 
-import com.google.common.primitives.Longs;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;

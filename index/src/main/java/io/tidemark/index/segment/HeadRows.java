@@ -6,11 +6,11 @@ import io.tidemark.index.filter.Condition;
 import io.tidemark.index.filter.HeadAttributeIndex;
 import io.tidemark.index.io.BytePool;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.stored.ValueReader;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -144,8 +144,8 @@ final class HeadRows implements RowTable {
     }
 
     @Override
-    public void copyAttributes(int row, BytesRefBuilder destination) {
-        values.copyValue(storage.attributeHandles()[row], destination);
+    public ValueReader getAttributeValues() {
+        return (row, destination) -> values.copyValue(storage.attributeHandles()[row], destination);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.tidemark.index.segment;
 
 import io.tidemark.index.spi.Rows;
+import io.tidemark.index.stored.ValueReader;
 import java.util.Iterator;
 import java.util.List;
-import org.apache.lucene.util.BytesRefBuilder;
 
 /** What writers and merges need from rows, beyond what components see. */
 sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
@@ -23,8 +23,8 @@ sealed interface RowTable extends Rows permits HeadRows, SegmentRows {
 
     int getAttributeSizeBytes(int row);
 
-    /** As {@link #getAttributes}, without allocating. */
-    void copyAttributes(int row, BytesRefBuilder destination);
+    /** Returns the results of {@link #getAttributes}, for a writer. */
+    ValueReader getAttributeValues();
 
     /** Returns true if the key has a recorded operation above {@code timestamp}. */
     boolean hasOperationAfter(DocumentKey key, long timestamp);

@@ -1,22 +1,22 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.io.Columns;
-import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
-import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.index.stored.SymbolSplitter;
-import io.tidemark.index.stored.ValueColumn;
 import io.tidemark.index.filter.AttributeIndexWriter;
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.stored.MergedValues;
+import io.tidemark.index.stored.SymbolSplitter;
+import io.tidemark.index.stored.ValueColumn;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the body of a rows file from keys in ascending order. Ids stream to the output and the other columns wait in
@@ -34,8 +34,6 @@ final class RowsFileWriter {
     private final NativeLongList collectionFirstKeys;
     private final NativeLongList idOffsets;
 
-    
-
     private final NativeLongList keyHashes;
     private final NativeLongList keyFirstRows;
     private final NativeLongList keyFirstOperations;
@@ -47,7 +45,7 @@ final class RowsFileWriter {
     private final NativeLongList versions;
 
     private final NativeLongList commitTimestamps;
-    /** For each row, its input in the high half and its row there in the low half. */
+
     private final NativeLongList rowOrigins;
 
     private final PendingEnds ends;
@@ -85,7 +83,7 @@ final class RowsFileWriter {
     void appendRow(int input, int inputRow, long commitTs, long endTs) {
         int row = getRowCount();
         rowMaps[input][inputRow] = row;
-        rowOrigins.add(((long) input << Integer.SIZE) | inputRow);
+        rowOrigins.add(MergedValues.encodeOrigin(input, inputRow));
         commitTimestamps.add(commitTs);
         if (endTs != RowTable.NOT_ENDED) {
             ends.addEnd(row, endTs);
@@ -129,7 +127,7 @@ final class RowsFileWriter {
     }
 
     /** @param attributeSplitter null to leave the attributes uncompressed */
- void finishFile(@Nullable SymbolSplitter attributeSplitter) throws IOException {
+    void finishFile(@Nullable SymbolSplitter attributeSplitter) throws IOException {
         sectionBounds[2 * RowsSection.ID_BYTES.getIndex() + 1] = output.getFilePointer() - bodyStart;
         collectionFirstKeys.add(getKeyCount());
         writeKeySections();
@@ -184,8 +182,16 @@ final class RowsFileWriter {
             }
         });
         IntUnaryOperator keyOfRow = mapRowsToKeys();
-        writeColumn(RowsSection.ROW_ID_OFFSETS, getRowCount(), row -> idOffsets.get(keyOfRow.applyAsInt(row)), /* isAscending= */ true);
-        writeColumn(RowsSection.ROW_ID_LENGTHS, getRowCount(), row -> getIdLength(keyOfRow.applyAsInt(row)), /* isAscending= */ false);
+        writeColumn(
+                RowsSection.ROW_ID_OFFSETS,
+                getRowCount(),
+                row -> idOffsets.get(keyOfRow.applyAsInt(row)),
+                /* isAscending= */ true);
+        writeColumn(
+                RowsSection.ROW_ID_LENGTHS,
+                getRowCount(),
+                row -> getIdLength(keyOfRow.applyAsInt(row)),
+                /* isAscending= */ false);
         writeColumn(RowsSection.COMMIT_TIMESTAMPS, commitTimestamps, /* isAscending= */ false);
         for (int collection = 0; collection < collectionIds.size(); collection++) {
             commitTimestamps.sortRecords(getFirstRow(collection), getFirstRow(collection + 1), 1);
@@ -210,7 +216,13 @@ final class RowsFileWriter {
     }
 
     private void writeAttributeSections(@Nullable SymbolSplitter splitter) throws IOException {
-        writeSection(RowsSection.ATTRIBUTES, () -> ValueColumn.writeColumn(getRowCount(), this::copyAttributes, splitter, output));
+        MergedValues attributes = new MergedValues(
+                getRowCount(),
+                inputs.stream()
+                        .map(input -> input.getRowTable().getAttributeValues())
+                        .toList(),
+                rowOrigins::get);
+        writeSection(RowsSection.ATTRIBUTES, () -> ValueColumn.writeColumn(attributes, splitter, output));
         writeSection(
                 RowsSection.ATTRIBUTE_INDEX,
                 () -> AttributeIndexWriter.writeIndex(
@@ -221,16 +233,12 @@ final class RowsFileWriter {
         return (int) keyFirstRows.get((int) collectionFirstKeys.get(collection));
     }
 
-    private void copyAttributes(int row, BytesRefBuilder destination) {
-        long origin = rowOrigins.get(row);
-        inputs.get((int) (origin >>> Integer.SIZE)).getRowTable().copyAttributes((int) origin, destination);
-    }
-
     private void writeColumn(RowsSection section, NativeLongList values, boolean isAscending) throws IOException {
         writeColumn(section, values.size(), values::get, isAscending);
     }
 
-    private void writeColumn(RowsSection section, int size, IntToLongFunction values, boolean isAscending) throws IOException {
+    private void writeColumn(RowsSection section, int size, IntToLongFunction values, boolean isAscending)
+            throws IOException {
         writeSection(section, () -> PackedColumn.writeColumn(size, values, isAscending, output));
     }
 

@@ -23,8 +23,8 @@ enum RowsSection {
     OPERATION_TIMESTAMPS,
     KEY_SLOTS,
     ROW_ID_OFFSETS,
- ROW_ID_LENGTHS,
- COMMIT_TIMESTAMPS,
+    ROW_ID_LENGTHS,
+    COMMIT_TIMESTAMPS,
     SORTED_COMMIT_TIMESTAMPS,
     END_LOG,
     ATTRIBUTES,
@@ -33,7 +33,7 @@ enum RowsSection {
     static final int FORMAT_VERSION = 5;
 
     static final int ALIGNMENT_BYTES = 32;
- static final int COUNT = values().length;
+    static final int COUNT = values().length;
 
     @SuppressWarnings("EnumOrdinal")
     int getIndex() {

@@ -1,11 +1,11 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.stored.SymbolSplitter;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
+import io.tidemark.index.stored.SymbolSplitter;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -25,14 +25,20 @@ final class SegmentBuilder implements AutoCloseable {
     private final List<? extends RowSource> inputs;
     private final List<IndexComponent<?>> components;
     private final boolean isRun;
-private final IndexOutput rowsOutput;
+    private final IndexOutput rowsOutput;
     private final Arena arena;
     private final RowsFileWriter rowsWriter;
     private boolean areFilesKept;
 
     @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
-    SegmentBuilder(Path directory, String name, List<? extends RowSource> inputs, List<IndexComponent<?>> components, boolean isRun) throws IOException {
- this.isRun = isRun;
+    SegmentBuilder(
+            Path directory,
+            String name,
+            List<? extends RowSource> inputs,
+            List<IndexComponent<?>> components,
+            boolean isRun)
+            throws IOException {
+        this.isRun = isRun;
         this.directory = directory;
         this.name = name;
         this.inputs = inputs;
@@ -88,7 +94,11 @@ private final IndexOutput rowsOutput;
         }
         String extension = component.getFileExtension();
         try (IndexOutput output = SegmentFiles.createFile(directory, name, extension, component.getFormatVersion())) {
-            if (isRun) { component.writeRun(rows, componentInputs, output); } else { component.writeSegment(rows, componentInputs, output); }
+            if (isRun) {
+                component.writeRun(rows, componentInputs, output);
+            } else {
+                component.writeSegment(rows, componentInputs, output);
+            }
             return SegmentFiles.finishFile(output, extension, component.getFormatVersion());
         }
     }

@@ -1,7 +1,5 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.stored.ValueColumn;
-import java.lang.foreign.ValueLayout;
 import static io.tidemark.index.io.Columns.getInt;
 import static io.tidemark.index.io.Columns.getLong;
 
@@ -10,12 +8,14 @@ import io.tidemark.index.filter.AttributeIndex;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.stored.ValueColumn;
+import io.tidemark.index.stored.ValueReader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BytesRefBuilder;
 
 /** The rows of a segment, by collection, id and commit timestamp, read from the body of its rows file. */
 final class SegmentRows implements RowTable {
@@ -24,9 +24,9 @@ final class SegmentRows implements RowTable {
     private final KeyTable keys;
     private final MemorySegment collectionFirstRows;
     private final MemorySegment idBytes;
-private final PackedColumn idOffsets;
-private final PackedColumn idLengths;
-private final PackedColumn commitTimestamps;
+    private final PackedColumn idOffsets;
+    private final PackedColumn idLengths;
+    private final PackedColumn commitTimestamps;
     private final PackedColumn sortedCommitTimestamps;
     private final ValueColumn attributes;
     private final AttributeIndex attributeIndex;
@@ -40,13 +40,15 @@ private final PackedColumn commitTimestamps;
         keys = new KeyTable(body);
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
-idOffsets = RowsSection.ROW_ID_OFFSETS.openColumn(body);
-idLengths = RowsSection.ROW_ID_LENGTHS.openColumn(body);
-commitTimestamps = RowsSection.COMMIT_TIMESTAMPS.openColumn(body);
+        idOffsets = RowsSection.ROW_ID_OFFSETS.openColumn(body);
+        idLengths = RowsSection.ROW_ID_LENGTHS.openColumn(body);
+        commitTimestamps = RowsSection.COMMIT_TIMESTAMPS.openColumn(body);
         sortedCommitTimestamps = RowsSection.SORTED_COMMIT_TIMESTAMPS.openColumn(body);
         attributes = new ValueColumn(RowsSection.ATTRIBUTES.sliceBody(body));
-rowCount = commitTimestamps.size();
-if (rowCount != idOffsets.size() || rowCount != keys.getFirstRow(keys.getKeyCount())) { throw new IllegalArgumentException("The ids do not match the " + rowCount + " commit timestamps"); }
+        rowCount = commitTimestamps.size();
+        if (rowCount != idOffsets.size() || rowCount != keys.getFirstRow(keys.getKeyCount())) {
+            throw new IllegalArgumentException("The ids do not match the " + rowCount + " commit timestamps");
+        }
         collectionCount = keys.getCollectionCount();
         attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);
         ends = new EndTimestamps(rowCount, collectionCount, arena);
@@ -110,7 +112,7 @@ if (rowCount != idOffsets.size() || rowCount != keys.getFirstRow(keys.getKeyCoun
     @Override
     public ByteString getId(int row) {
         long start = idOffsets.getLong(row);
-return Columns.copyByteString(idBytes, start, start + idLengths.getInt(row));
+        return Columns.copyByteString(idBytes, start, start + idLengths.getInt(row));
     }
 
     @Override
@@ -226,8 +228,8 @@ return Columns.copyByteString(idBytes, start, start + idLengths.getInt(row));
     }
 
     @Override
-    public void copyAttributes(int row, BytesRefBuilder destination) {
-        attributes.copyValue(row, destination);
+    public ValueReader getAttributeValues() {
+        return attributes;
     }
 
     @Override

@@ -171,7 +171,8 @@ public final class SegmentWriter {
 
     private List<SegmentInfo> writeSegments(Job job, boolean hasHistory) throws IOException {
         Files.createDirectories(directory);
-        try (SegmentBuilder ordinary = new SegmentBuilder(directory, job.name(), job.inputs(), components, job.isRun());
+        try (SegmentBuilder ordinary =
+                        new SegmentBuilder(directory, job.name(), job.inputs(), components, job.isRun());
                 SegmentBuilder history = hasHistory
                         ? new SegmentBuilder(directory, job.name() + "-history", job.inputs(), components, job.isRun())
                         : null) {
@@ -271,8 +272,11 @@ public final class SegmentWriter {
         }
 
         VersionMerger createMerger() {
-            return new VersionMerger(inputs, throughTs, isRun(), retention); }
+            return new VersionMerger(inputs, throughTs, isRun(), retention);
+        }
 
- boolean isRun() { return operationsPerKey == ALL_OPERATIONS; }
+        boolean isRun() {
+            return operationsPerKey == ALL_OPERATIONS;
+        }
     }
 }

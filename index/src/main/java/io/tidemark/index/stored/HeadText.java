@@ -5,7 +5,6 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.index.io.BytePool;
 import io.tidemark.index.spi.IndexComponent;
 import java.util.Arrays;
-import org.apache.lucene.util.BytesRefBuilder;
 
 /** The text and the vectors of a head. */
 final class HeadText implements IndexComponent.Head<StoredText>, StoredText {
@@ -36,8 +35,8 @@ final class HeadText implements IndexComponent.Head<StoredText>, StoredText {
     }
 
     @Override
-    public void copyText(int row, BytesRefBuilder destination) {
-        values.copyValue(handles[2 * row], destination);
+    public ValueReader getTexts() {
+        return (row, destination) -> values.copyValue(handles[2 * row], destination);
     }
 
     @Override
@@ -46,9 +45,12 @@ final class HeadText implements IndexComponent.Head<StoredText>, StoredText {
     }
 
     @Override
- public void copyVector(int row, BytesRefBuilder destination) { values.copyValue(handles[2 * row + 1], destination); }
+    public ValueReader getVectors() {
+        return (row, destination) -> values.copyValue(handles[2 * row + 1], destination);
+    }
 
-@Override public int getSizeBytes(int row) {
+    @Override
+    public int getSizeBytes(int row) {
         return BytePool.getLength(handles[2 * row]) + BytePool.getLength(handles[2 * row + 1]);
     }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
-import org.apache.lucene.util.BytesRefBuilder;
 import io.tidemark.index.io.Columns;
 import java.lang.foreign.MemorySegment;
+
 /** Reads a text file: the column of the texts, that of the vectors, and the {@code long} offset of the second. */
 final class SegmentText implements StoredText {
     private final ValueColumn texts;
@@ -17,17 +17,27 @@ final class SegmentText implements StoredText {
     }
 
     @Override
-    public ByteString getText(int row) { return texts.getValue(row); }
+    public ByteString getText(int row) {
+        return texts.getValue(row);
+    }
 
     @Override
-    public void copyText(int row, BytesRefBuilder destination) { texts.copyValue(row, destination); }
+    public ValueReader getTexts() {
+        return texts;
+    }
 
     @Override
-    public ByteString getVector(int row) { return vectors.getValue(row); }
+    public ByteString getVector(int row) {
+        return vectors.getValue(row);
+    }
 
     @Override
-    public void copyVector(int row, BytesRefBuilder destination) { vectors.copyValue(row, destination); }
+    public ValueReader getVectors() {
+        return vectors;
+    }
 
     @Override
-    public int getSizeBytes(int row) { return texts.getSizeBytes(row) + vectors.getSizeBytes(row); }
+    public int getSizeBytes(int row) {
+        return texts.getSizeBytes(row) + vectors.getSizeBytes(row);
+    }
 }

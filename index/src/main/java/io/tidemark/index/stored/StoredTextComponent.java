@@ -1,18 +1,15 @@
 package io.tidemark.index.stored;
 
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
 import io.tidemark.index.io.Columns;
-import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, writes and opens the stored text and client vectors. */
 public final class StoredTextComponent implements IndexComponent<StoredText> {
@@ -45,27 +42,30 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
         writeColumns(rows.getRowCount(), inputs, null, output);
     }
 
-    private static void writeColumns(int rowCount, List<Input<StoredText>> inputs, @Nullable SymbolSplitter splitter, IndexOutput output) throws IOException {
+    private static void writeColumns(
+            int rowCount, List<Input<StoredText>> inputs, @Nullable SymbolSplitter splitter, IndexOutput output)
+            throws IOException {
         long bodyStart = output.getFilePointer();
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment rowInputs = arena.allocate(Columns.INT, rowCount);
-            MemorySegment inputRows = arena.allocate(Columns.INT, rowCount);
+            MemorySegment origins = arena.allocate(Columns.LONG, rowCount);
             for (int input = 0; input < inputs.size(); input++) {
-                invertRowMap(input, inputs.get(input).rowMap(), rowInputs, inputRows);
+                invertRowMap(input, inputs.get(input).rowMap(), origins);
             }
-            IntFunction<StoredText> sourceOfRow = row -> inputs.get(Columns.getInt(rowInputs, row)).index();
-            ValueColumn.writeColumn(rowCount, (row, text) -> sourceOfRow.apply(row).copyText(Columns.getInt(inputRows, row), text), splitter, output);
+            Function<Function<StoredText, ValueReader>, MergedValues> merger = column -> new MergedValues(
+                    rowCount,
+                    inputs.stream().map(Input::index).map(column).toList(),
+                    row -> Columns.getLong(origins, row));
+            ValueColumn.writeColumn(merger.apply(StoredText::getTexts), splitter, output);
             long vectorsStart = output.getFilePointer() - bodyStart;
-            ValueColumn.writeColumn(rowCount, (row, vector) -> sourceOfRow.apply(row).copyVector(Columns.getInt(inputRows, row), vector), null, output);
+            ValueColumn.writeColumn(merger.apply(StoredText::getVectors), null, output);
             output.writeLong(vectorsStart);
         }
     }
 
-    private static void invertRowMap(int input, int[] rowMap, MemorySegment rowInputs, MemorySegment inputRows) {
+    private static void invertRowMap(int input, int[] rowMap, MemorySegment origins) {
         for (int row = 0; row < rowMap.length; row++) {
             if (rowMap[row] >= 0) {
-                rowInputs.setAtIndex(Columns.INT, rowMap[row], input);
-                inputRows.setAtIndex(Columns.INT, rowMap[row], row);
+                origins.setAtIndex(Columns.LONG, rowMap[row], MergedValues.encodeOrigin(input, row));
             }
         }
     }

@@ -1,8 +1,8 @@
 package io.tidemark.index.stored;
 
+import java.security.SecureRandom;
 import java.util.Arrays;
 import org.apache.lucene.util.BitUtil;
-import java.security.SecureRandom;
 
 /**
  * Numbers distinct symbols in insertion order. A symbol is two little-endian words: its bytes, zeros, and its length in the
@@ -24,6 +24,7 @@ final class SymbolTable {
     private int[] slots;
 
     private int size;
+    private int maxSize = MAX_SIZE;
 
     SymbolTable(int expectedSize) {
         words = new long[2 * BitUtil.nextHighestPowerOfTwo(Math.max(1, expectedSize))];
@@ -47,7 +48,7 @@ final class SymbolTable {
     }
 
     /** Returns the symbol's index, or the complement of the empty slot where it belongs. */
-    int findSymbol(long low, long high) {
+    private int findSymbol(long low, long high) {
         long hash = computeHash(low, high);
         int mask = slots.length - 1;
         for (int slot = (int) (hash >>> Integer.SIZE) & mask; ; slot = (slot + 1) & mask) {
@@ -62,13 +63,34 @@ final class SymbolTable {
         }
     }
 
-    /** Returns the symbol's index, or a negative number if it is new and the table has {@link #MAX_SIZE} symbols. */
-    int addSymbol(long low, long high) {
-        int index = findSymbol(low, high);
-        return index >= 0 || size == MAX_SIZE ? index : appendSymbol(low, high);
+    /** Sets {@code indexes[i]} to the index of symbol {@code i}, or to {@code ~i} if it is new and the table is full. */
+    void addSymbols(long[] lowWords, long[] highWords, int count, int[] indexes) {
+        // The first two loops have no branch, so their cache misses overlap. They find a symbol in its first slot.
+        int mask = slots.length - 1;
+        for (int i = 0; i < count; i++) {
+            indexes[i] = slots[(int) (computeHash(lowWords[i], highWords[i]) >>> Integer.SIZE) & mask];
+        }
+        for (int i = 0; i < count; i++) {
+            int index = (indexes[i] & MAX_SIZE) - 1;
+            int entry = index & ~(index >> 31);
+            long difference = (getLowWord(entry) ^ lowWords[i]) | (getHighWord(entry) ^ highWords[i]);
+            indexes[i] = index | (int) ((difference | -difference) >> 63);
+        }
+        for (int i = 0; i < count; i++) {
+            if (indexes[i] < 0) {
+                int index = findSymbol(lowWords[i], highWords[i]);
+                indexes[i] = index >= 0 ? index : size == maxSize ? ~i : appendSymbol(lowWords[i], highWords[i]);
+            }
+        }
     }
 
-    private int appendSymbol(long low, long high) {
+    /** Makes the table full at its current size. */
+    void freezeSymbols() {
+        maxSize = size;
+    }
+
+    /** Requires a new symbol, and returns its index. */
+    int appendSymbol(long low, long high) {
         if (2 * size == words.length) {
             words = Arrays.copyOf(words, 2 * words.length);
             slots = new int[words.length];

@@ -1,24 +1,25 @@
 package io.tidemark.index.stored;
 
-import java.lang.foreign.Arena;
-import org.apache.lucene.util.BitUtil;
 import com.google.protobuf.ByteString;
-import org.apache.lucene.util.BytesRefBuilder;
-import io.tidemark.index.io.Columns;
-import java.io.IOException;
-import org.apache.lucene.store.IndexOutput;
-import java.lang.foreign.MemorySegment;
-import io.tidemark.index.io.NativeLongList;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tidemark.index.io.PackedColumn;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.NativeLongList;
+import io.tidemark.index.io.PackedColumn;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A byte string for each row: records, a dictionary of {@link SymbolTable} entries, a column of the records' offsets, and
  * the {@code long} offsets of the last two. A record is the value's length as a varint and its {@link SymbolCodes}, or the
  * value itself if that is no longer. An empty value has an empty record. Thread-safe.
  */
-public final class ValueColumn {
+public final class ValueColumn implements ValueReader {
     private static final int TRAILER_BYTES = 2 * Long.BYTES;
     private static final long VARINT_CONTINUATION_BITS = 0x8080808080808080L;
 
@@ -26,30 +27,24 @@ public final class ValueColumn {
     private final MemorySegment dictionary;
     private final PackedColumn offsets;
 
-    public interface ValueReader {
-        /** Replaces the content of {@code destination} with the row's value. */
-        void copyValue(int row, BytesRefBuilder destination);
-    }
-
     public ValueColumn(MemorySegment data) {
         this.data = data;
         MemorySegment trailer = data.asSlice(data.byteSize() - TRAILER_BYTES);
-        dictionary = data.asSlice(Columns.getLong(trailer, 0));
+        dictionary = data.asSlice(0, Columns.getLong(trailer, 1)).asSlice(Columns.getLong(trailer, 0));
         offsets = PackedColumn.openColumn(data.asSlice(Columns.getLong(trailer, 1)));
     }
 
     /** @param splitter null to write the values uncompressed */
-    public static void writeColumn(int rowCount, ValueReader values, @Nullable SymbolSplitter splitter, IndexOutput output) throws IOException {
-        SymbolEncoder encoder = splitter == null ? null : new SymbolEncoder(rowCount, values, splitter);
+    public static void writeColumn(MergedValues values, @Nullable SymbolSplitter splitter, IndexOutput output)
+            throws IOException {
+        SymbolEncoder encoder = splitter == null ? null : new SymbolEncoder(values, splitter);
         long start = output.getFilePointer();
-        BytesRefBuilder value = new BytesRefBuilder();
-        BytesRefBuilder encoded = new BytesRefBuilder();
+        BytesRefBuilder content = new BytesRefBuilder();
         try (Arena arena = Arena.ofConfined()) {
             NativeLongList offsets = new NativeLongList(arena);
             offsets.add(0);
-            for (int row = 0; row < rowCount; row++) {
-                values.copyValue(row, value);
-                writeRecord(value, encoder, encoded, output);
+            for (int row = 0; row < values.rowCount(); row++) {
+                writeRecord(values, row, encoder, content, output);
                 offsets.add(output.getFilePointer() - start);
             }
             long dictionaryStart = output.alignFilePointer(SymbolTable.ENTRY_BYTES) - start;
@@ -63,23 +58,47 @@ public final class ValueColumn {
         }
     }
 
-    private static void writeRecord(BytesRefBuilder value, @Nullable SymbolEncoder encoder, BytesRefBuilder scratch, IndexOutput output) throws IOException {
-        if (value.length() == 0) {
-            return;
+    private static void writeRecord(
+            ValueReader values, int row, @Nullable SymbolEncoder encoder, BytesRefBuilder content, IndexOutput output)
+            throws IOException {
+        int sizeBytes = encoder == null ? 0 : encoder.encodeRow(row, content);
+        if (content.length() >= sizeBytes) {
+            values.copyValue(row, content);
+            sizeBytes = content.length();
         }
-        BytesRefBuilder content = value;
-        if (encoder != null) {
-            encoder.encodeValue(value, scratch);
-            content = scratch.length() < value.length() ? scratch : value;
+        if (sizeBytes > 0) {
+            output.writeVInt(sizeBytes);
+            output.writeBytes(content.bytes(), content.length());
         }
-        output.writeVInt(value.length());
-        output.writeBytes(content.bytes(), content.length());
+    }
+
+    int getSymbolCount() {
+        return (int) (dictionary.byteSize() / SymbolTable.ENTRY_BYTES);
+    }
+
+    long getLowWord(int symbolIndex) {
+        return Columns.getLong(dictionary, 2L * symbolIndex);
+    }
+
+    long getHighWord(int symbolIndex) {
+        return Columns.getLong(dictionary, 2L * symbolIndex + 1);
+    }
+
+    /** Copies the row's record without its length, which it returns. */
+    int copyContent(int row, BytesRefBuilder destination) {
+        long start = offsets.getLong(row);
+        long end = offsets.getLong(row + 1);
+        long header = data.get(Columns.LONG, start);
+        Columns.copyBytes(data, Math.min(end, start + measureVarint(header)), end, destination);
+        return start == end ? 0 : decodeVarint(header);
     }
 
     public ByteString getValue(int row) {
         BytesRefBuilder value = new BytesRefBuilder();
         copyValue(row, value);
-        return value.length() == 0 ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value.bytes(), 0, value.length());
+        return value.length() == 0
+                ? ByteString.EMPTY
+                : UnsafeByteOperations.unsafeWrap(value.bytes(), 0, value.length());
     }
 
     /** Returns the value's uncompressed size, without decoding it. */
@@ -88,7 +107,7 @@ public final class ValueColumn {
         return start == offsets.getLong(row + 1) ? 0 : decodeVarint(data.get(Columns.LONG, start));
     }
 
-    /** As {@link ValueReader#copyValue}. */
+    @Override
     public void copyValue(int row, BytesRefBuilder destination) {
         long start = offsets.getLong(row);
         long end = offsets.getLong(row + 1);
@@ -109,7 +128,8 @@ public final class ValueColumn {
         destination.growNoCopy(sizeBytes + SymbolTable.ENTRY_BYTES);
         destination.setLength(decodeSymbols(start, end, destination.bytes()));
         if (destination.length() != sizeBytes) {
-            throw new IllegalStateException("Row " + row + " decodes to " + destination.length() + " bytes, expected " + sizeBytes);
+            throw new IllegalStateException(
+                    "Row " + row + " decodes to " + destination.length() + " bytes, expected " + sizeBytes);
         }
     }
 
@@ -138,9 +158,9 @@ public final class ValueColumn {
                 high = data.get(Columns.LONG, position + 1 + Long.BYTES);
                 position += 1 + symbolLength;
             } else {
-                long entry = (long) SymbolTable.ENTRY_BYTES * SymbolCodes.decodeIndex(code);
-                low = dictionary.get(Columns.LONG, entry);
-                high = dictionary.get(Columns.LONG, entry + Long.BYTES);
+                int symbolIndex = SymbolCodes.decodeIndex(code);
+                low = getLowWord(symbolIndex);
+                high = getHighWord(symbolIndex);
                 symbolLength = SymbolTable.getLength(high);
                 position += SymbolCodes.getLength(code);
             }

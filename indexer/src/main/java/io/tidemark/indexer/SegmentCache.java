@@ -67,7 +67,15 @@ final class SegmentCache {
             }
         }
         try {
-            return reader.get();
+            try {
+                return reader.get();
+            } catch (RuntimeException e) {
+                // A file that is damaged while it is open can fail to decode.
+                for (SegmentInfo segment : segments) {
+                    SegmentFiles.verifyFiles(getDirectory(partition), segment, components);
+                }
+                throw e;
+            }
         } catch (CorruptSegmentException e) {
             // The retry of the task downloads it again.
             Files.deleteIfExists(e.getFile());

@@ -11,7 +11,7 @@ public enum SymbolSplitter {
     ATTRIBUTES;
 
     private static final long LOW_BITS = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x80 * LOW_BITS;
+    private static final long HIGH_BITS = LOW_BITS << 7;
 
     /** The first UTF-8 byte of the Indic scripts and Thai. Chinese, Japanese and Korean have higher ones. */
     private static final int FIRST_THREE_BYTE_LEAD = 0xE0;

@@ -73,10 +73,6 @@ public final class GoodputOptions {
         return new ReferenceMirror(client, analyzer);
     }
 
-    public int getDocumentsPerPartition() {
-        return documentsPerPartition;
-    }
-
     public int getSamplesPerClass() {
         return samplesPerClass;
     }

@@ -10,6 +10,7 @@ import io.tidemark.benchmarks.goodput.TrialReport;
 import io.tidemark.benchmarks.goodput.TrialRunner;
 import io.tidemark.benchmarks.replay.Loader;
 import io.tidemark.benchmarks.replay.Replayer;
+import io.tidemark.benchmarks.replay.RevisingSource;
 import io.tidemark.benchmarks.replay.SearchEngine;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.BrokerOptions;
@@ -98,7 +99,7 @@ final class RunCommand implements Callable<Integer> {
                 TimeSeries timeSeries = new TimeSeries(
                         timeSeriesFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timeSeriesFile))) {
             SearchEngine engine = goodputOptions.createEngine(measuredClient);
-            try (Replayer replayer = new Replayer(engine, workload)) {
+            try (Replayer replayer = new Replayer(engine, new RevisingSource(workload))) {
                 ReferenceMirror mirror = goodputOptions.createMirror(retryingClient);
                 Loader.Result load = prepareCollections(workload, retryingClient, mirror);
                 double goodput = runTrials(new TrialRunner(
@@ -153,7 +154,9 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private boolean runTrial(TrialRunner runner, double rate) {
-        TrialReport report = runner.runTrial(rate, trialOptions.getWarmUp(), trialOptions.getDuration());
+        TrialReport report = rates.isEmpty()
+                ? runner.runTrialUntilFailure(rate, trialOptions.getWarmUp(), trialOptions.getDuration())
+                : runner.runTrial(rate, trialOptions.getWarmUp(), trialOptions.getDuration());
         printLine(ReportFormatter.formatReport(report));
         trials.add(new Trial(Gate.listFailedGates(report), report));
         return trials.getLast().failedGates().isEmpty();

@@ -14,7 +14,7 @@ public enum Gate {
     VECTOR_RECALL,
     STEADY_STATE;
 
-    private static final double MAX_P99_MS = 150;
+    static final double MAX_P99_MS = 150;
     private static final double MAX_WRITE_REFUSAL_SHARE = 0.001;
     private static final double MAX_STALENESS_MS = 2000;
     private static final double MIN_RECALL_AT_10 = 0.95;

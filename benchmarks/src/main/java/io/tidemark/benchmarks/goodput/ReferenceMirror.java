@@ -37,6 +37,8 @@ public final class ReferenceMirror implements ReplayListener {
     private static final int PAGE_SIZE = 1000;
     private static final int READ_PARALLELISM = 4;
     private static final Duration FEED_TIMEOUT = Duration.ofMinutes(2);
+    /** Five times the staleness that a later answer may have. */
+    private static final long HISTORY_MICROS = 10_000_000;
 
     private record CommittedWrite(String collection, long commitTs, WriteRequest request) {}
 
@@ -112,6 +114,14 @@ public final class ReferenceMirror implements ReplayListener {
                 .parallel()
                 .mapToObj(_ -> unappliedWrites.remove())
                 .forEach(write -> getCollection(write.collection()).applyWrite(write.commitTs(), write.request()));
+    }
+
+    /** Bounds the heap of a long series of trials. Call it when every sample has been checked. */
+    void discardHistory() {
+        if (!isForPeer()) {
+            collections.values().parallelStream()
+                    .forEach(collection -> collection.discardHistory(completeTs - HISTORY_MICROS));
+        }
     }
 
     private void settleUnknownWrites() {

@@ -6,6 +6,7 @@ import io.tidemark.client.TidemarkClientException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,13 @@ public record StatusSampler(Supplier<? extends @Nullable ClusterStatus> statusSo
 
     /** Blocks until {@code endNanos}, and returns the samples from {@code startNanos} on. */
     public List<ClusterStatus> sampleStatus(double rate, long startNanos, long endNanos) {
+        return sampleStatus(rate, startNanos, endNanos, () -> false);
+    }
+
+    List<ClusterStatus> sampleStatus(double rate, long startNanos, long endNanos, BooleanSupplier isStopped) {
         List<ClusterStatus> samples = new ArrayList<>();
         for (long dueNanos = System.nanoTime() + STATUS_INTERVAL_NANOS;
-                dueNanos - endNanos < STATUS_INTERVAL_NANOS / 2;
+                dueNanos - endNanos < STATUS_INTERVAL_NANOS / 2 && !isStopped.getAsBoolean();
                 dueNanos = Math.max(dueNanos + STATUS_INTERVAL_NANOS, System.nanoTime())) {
             Replayer.waitUntil(dueNanos);
             ClusterStatus status = readStatus();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Runs a warm-up and a measured period at one rate, without a pause between them, and then checks the samples. */
@@ -20,36 +21,68 @@ public record TrialRunner(
         CpuMonitor cpuMonitor,
         TimeSeries timeSeries,
         int samplesPerClass) {
+    private static final long STOP_POLL_NANOS = 100_000_000;
+
+    private record CpuUsage(Duration duration, Map<String, Double> secondsByRole) {}
+
     public TrialReport runTrial(double rate, Duration warmUp, Duration duration) {
+        return measureTrial(rate, warmUp, duration, false);
+    }
+
+    /** Ends the trial as soon as it has failed the latency gate. The report then covers the time until then. */
+    public TrialReport runTrialUntilFailure(double rate, Duration warmUp, Duration duration) {
+        return measureTrial(rate, warmUp, duration, true);
+    }
+
+    public TrialRunner withSamplesPerClass(int sampleCount) {
+        return new TrialRunner(engine, replayer, statusSource, mirror, cpuMonitor, timeSeries, sampleCount);
+    }
+
+    private TrialReport measureTrial(double rate, Duration warmUp, Duration duration, boolean stopsAtFailure) {
         // Collects the garbage of the load and of earlier checks now: a pause in the trial would count as latency.
         System.gc();
         long startNanos = System.nanoTime() + warmUp.toNanos();
         long endNanos = startNanos + duration.toNanos();
         LatencyRecorder recorder = new LatencyRecorder(new StalenessTracker(), startNanos);
         AnswerSampler sampler = new AnswerSampler(engine, startNanos, duration, samplesPerClass);
+        LatenessLimit lateness = new LatenessLimit(startNanos, rate * duration.toMillis() / 1000);
+        BooleanSupplier isStopped = () -> stopsAtFailure && lateness.isExceeded();
         CompletableFuture<List<ClusterStatus>> statuses;
-        CompletableFuture<Map<String, Double>> cpuSeconds;
+        CompletableFuture<CpuUsage> cpuUsage;
         try (ExecutorService monitors = Executors.newVirtualThreadPerTaskExecutor()) {
             statuses = CompletableFuture.supplyAsync(
-                    () -> new StatusSampler(statusSource, timeSeries).sampleStatus(rate, startNanos, endNanos),
+                    () -> new StatusSampler(statusSource, timeSeries)
+                            .sampleStatus(rate, startNanos, endNanos, isStopped),
                     monitors);
-            cpuSeconds = CompletableFuture.supplyAsync(() -> measureCpuSeconds(startNanos, endNanos), monitors);
-            replayer.replayWorkload(rate, warmUp.plus(duration), List.of(recorder, timeSeries, mirror, sampler));
+            cpuUsage = CompletableFuture.supplyAsync(() -> measureCpuUsage(startNanos, duration, isStopped), monitors);
+            replayer.replayWorkload(
+                    rate,
+                    replayer.computeWriteRate(rate),
+                    warmUp.plus(duration),
+                    List.of(recorder, lateness, timeSeries, mirror, sampler),
+                    isStopped);
         }
         mirror.applyRecordedWrites();
+        TrialReport.Answers answers = sampler.checkSamples(mirror);
+        mirror.discardHistory();
+        CpuUsage usage = cpuUsage.join();
         return recorder.createReport(
                 rate,
-                duration,
-                sampler.checkSamples(mirror),
-                TrialReport.Backlog.of(statuses.join(), duration),
-                cpuSeconds.join(),
+                usage.duration(),
+                answers,
+                TrialReport.Backlog.of(statuses.join(), usage.duration()),
+                usage.secondsByRole(),
                 replayer.getPassCount());
     }
 
-    private Map<String, Double> measureCpuSeconds(long startNanos, long endNanos) {
+    private CpuUsage measureCpuUsage(long startNanos, Duration duration, BooleanSupplier isStopped) {
         Replayer.waitUntil(startNanos);
         Map<Long, Duration> startTimes = cpuMonitor.readCpuTimes();
-        Replayer.waitUntil(endNanos);
-        return cpuMonitor.computeSecondsByRole(startTimes);
+        long elapsedNanos = 0;
+        do {
+            elapsedNanos = Math.min(duration.toNanos(), elapsedNanos + STOP_POLL_NANOS);
+            Replayer.waitUntil(startNanos + elapsedNanos);
+        } while (elapsedNanos < duration.toNanos() && !isStopped.getAsBoolean());
+        return new CpuUsage(Duration.ofNanos(elapsedNanos), cpuMonitor.computeSecondsByRole(startTimes));
     }
 }

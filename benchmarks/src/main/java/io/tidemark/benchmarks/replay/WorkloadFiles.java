@@ -5,7 +5,7 @@ import io.tidemark.benchmarks.workload.Workload;
 import java.util.List;
 
 /** The requests of a workload directory. Each file starts again at its end. */
-final class WorkloadFiles implements RequestSource {
+sealed class WorkloadFiles implements RequestSource permits RevisingSource {
     private final Workload workload;
     private final CyclicReader<Workload.QueryLine> queries;
     private final CyclicReader<Workload.WriteLine> writes;
@@ -32,6 +32,10 @@ final class WorkloadFiles implements RequestSource {
     @Override
     public Workload.WriteLine readWrite() {
         return writes.readRecord();
+    }
+
+    int getCompletedWritePassCount() {
+        return (int) writes.getPassCount();
     }
 
     @Override

@@ -23,7 +23,7 @@ public final class ReferenceCollection {
     /** A node of an id's history, newest first. A delete has no row. */
     private static final class Operation {
         final long commitTs;
-        final int row;
+        int row;
 
         @Nullable
         Operation previous;
@@ -39,7 +39,7 @@ public final class ReferenceCollection {
     private final AtomicInteger tokenCount = new AtomicInteger();
     private final Map<Object, Object> attributeValues = new ConcurrentHashMap<>();
     private final Map<String, Operation> histories = new HashMap<>();
-    private final VersionTable table = new VersionTable();
+    private VersionTable table = new VersionTable();
     private final Analyzer analyzer;
 
     public ReferenceCollection() {
@@ -58,6 +58,19 @@ public final class ReferenceCollection {
     public void applyWrite(long commitTs, WriteRequest write) {
         write.upserts().forEach(document -> applyUpsert(commitTs, document));
         write.deletes().forEach(id -> insertOperation(id, commitTs, NO_ROW));
+    }
+
+    /** Frees the versions that only snapshots below {@code horizonTs} hold. No search or write may run, or use such a timestamp later. */
+    public synchronized void discardHistory(long horizonTs) {
+        VersionTable retained = new VersionTable();
+        int[] newRows = table.copyRows(horizonTs, retained);
+        table = retained;
+        for (Operation newest : histories.values()) {
+            for (Operation operation = newest; operation != null; operation = operation.previous) {
+                operation.row = operation.row == NO_ROW ? NO_ROW : newRows[operation.row];
+                operation.previous = operation.commitTs > horizonTs ? operation.previous : null;
+            }
+        }
     }
 
     /** Returns the version of {@code id} that is live at {@code snapshotTs}, or null. */

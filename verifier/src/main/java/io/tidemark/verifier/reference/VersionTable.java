@@ -80,6 +80,24 @@ final class VersionTable {
         return rowCount++;
     }
 
+    /** Appends the rows that end after {@code horizonTs} to {@code target}, and returns each row's number there, or -1. */
+    int[] copyRows(long horizonTs, VersionTable target) {
+        int[] targetRows = new int[rowCount];
+        Arrays.fill(targetRows, -1);
+        for (int row = 0; row < rowCount; row++) {
+            if (endTimestamps[row] > horizonTs) {
+                int vectorLength = vectors.length / versions.length;
+                targetRows[row] = target.appendVersion(
+                        versions[row],
+                        Arrays.copyOfRange(tokenIds, tokenOffsets[row], tokenOffsets[row + 1]),
+                        positionCounts[row],
+                        Arrays.copyOfRange(vectors, row * vectorLength, (row + 1) * vectorLength));
+                target.setEndTs(targetRows[row], endTimestamps[row]);
+            }
+        }
+        return targetRows;
+    }
+
     DocumentVersion getVersion(int row) {
         return versions[row];
     }

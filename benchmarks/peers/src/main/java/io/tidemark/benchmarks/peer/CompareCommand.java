@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,13 +37,21 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class CompareCommand implements Callable<Integer> {
     private static final String RECALL_GATE = "gate";
+    private static final String RELEASE = "release";
     private static final String DEFAULT_RECALL = "default";
 
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--peer", required = true, paramLabel = "NAME", description = "opensearch or postgresql.")
+    @Option(
+            names = "--peer",
+            required = true,
+            paramLabel = "NAME",
+            description = "opensearch, postgresql, or release for another version of Tidemark.")
     private String peerName;
+
+    @Option(names = "--peer-launcher", paramLabel = "FILE", description = "The bin/tidemark of --peer release.")
+    private @Nullable Path peerLauncher;
 
     @Mixin
     private GoodputOptions goodputOptions;
@@ -95,7 +104,7 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(
             names = "--start-rate",
             paramLabel = "SERIES=N",
-            description = "The first rate of tidemark (1000), gate (100) or default (200).")
+            description = "The first rate of tidemark or release (1000), gate (100) or default (200).")
     private Map<String, Double> startRates = new HashMap<>();
 
     @Option(
@@ -153,36 +162,52 @@ public final class CompareCommand implements Callable<Integer> {
         Path peerDirectory =
                 Files.createDirectories(workDirectory.toAbsolutePath().resolve(peerName));
         Path reportFile = peerDirectory.resolve("trials.txt");
+        getOutput().println("Every trial is reported in full in " + reportFile);
         try (ServerProcesses processes = new ServerProcesses(peerDirectory.resolve("servers.log"), getPinningPrefix());
-                PeerSystem peer = startPeer(workload, peerDirectory, processes);
                 PrintWriter reports = new PrintWriter(Files.newBufferedWriter(reportFile), true)) {
             GoodputSeries.Options options = new GoodputSeries.Options(
                     firstWarmUp, warmUp, duration, firstStep, resolution, memoryGibibytes, getOutput(), reports);
-            List<GoodputSeries> peerSeries = createPeerSeries(peer, options);
-            peer.pauseServers();
-            processes.runCommand(List.of(
-                    "taskset",
-                    "-apc",
-                    clientCores,
-                    Long.toString(ProcessHandle.current().pid())));
-            getOutput().println("Every trial is reported in full in " + reportFile);
-            peerSeries.getFirst().warmUpSystem();
-            if (isPeerOnly) {
-                measureAlternately(peerSeries);
-                return 0;
+            if (peerLauncher != null) {
+                pinReplayer(processes);
+                try (TidemarkSystem release = startTidemark(RELEASE, peerLauncher, peerDirectory.resolve("cluster"))) {
+                    return compareWithTidemark(List.of(warmUpTidemark(RELEASE, release, options)), options);
+                }
             }
-            return compareWithTidemark(workload, peerSeries, options);
+            try (PeerSystem peer = startPeer(workload, peerDirectory, processes)) {
+                List<GoodputSeries> peerSeries = createPeerSeries(peer, options);
+                peer.pauseServers();
+                pinReplayer(processes);
+                peerSeries.getFirst().warmUpSystem();
+                if (isPeerOnly) {
+                    measureAlternately(peerSeries);
+                    return 0;
+                }
+                return compareWithTidemark(peerSeries, options);
+            }
         }
     }
 
+    private void pinReplayer(ServerProcesses processes) throws IOException {
+        processes.runCommand(List.of(
+                "taskset",
+                "-apc",
+                clientCores,
+                Long.toString(ProcessHandle.current().pid())));
+    }
+
     private void validateOptions() {
-        if (!Set.of("opensearch", "postgresql").contains(peerName)) {
-            throw new ParameterException(spec.commandLine(), "--peer must be opensearch or postgresql: " + peerName);
+        if (!Set.of("opensearch", "postgresql", RELEASE).contains(peerName)) {
+            throw new ParameterException(
+                    spec.commandLine(), "--peer must be opensearch, postgresql or release: " + peerName);
+        }
+        if (peerName.equals(RELEASE) == (peerLauncher == null)) {
+            throw new ParameterException(spec.commandLine(), "--peer release and --peer-launcher require each other");
         }
         if (!Set.of(RECALL_GATE, DEFAULT_RECALL).containsAll(recallLevels)
-                || !Set.of("tidemark", RECALL_GATE, DEFAULT_RECALL).containsAll(startRates.keySet())) {
+                || !Set.of("tidemark", RELEASE, RECALL_GATE, DEFAULT_RECALL).containsAll(startRates.keySet())) {
             throw new ParameterException(
-                    spec.commandLine(), "--peer-recall takes gate or default; --start-rate also takes tidemark");
+                    spec.commandLine(),
+                    "--peer-recall takes gate or default; --start-rate also takes tidemark and release");
         }
         if (runCount < 1 || duration.isZero() || firstStep <= 1 || resolution <= 1) {
             throw new ParameterException(
@@ -221,34 +246,37 @@ public final class CompareCommand implements Callable<Integer> {
         return series;
     }
 
-    private int compareWithTidemark(Workload workload, List<GoodputSeries> peerSeries, GoodputSeries.Options options)
-            throws IOException {
-        Path directory = workDirectory.resolve("tidemark");
+    private TidemarkSystem startTidemark(String name, Path clusterLauncher, Path directory) throws IOException {
         IOUtils.rm(directory);
-        ManagedCluster cluster = ManagedCluster.start(launcher, directory, List.of(), getPinningPrefix());
-        try (TidemarkSystem system = new TidemarkSystem(
-                cluster,
-                workload,
-                goodputOptions.getDocumentsPerPartition(),
-                goodputOptions.getSamplesPerClass(),
-                getOutput())) {
-            GoodputSeries tidemark = new GoodputSeries(
-                    "tidemark",
-                    system,
-                    () -> {},
-                    skipsSteadyState ? Set.of(Gate.STEADY_STATE) : Set.of(),
-                    startRates.getOrDefault("tidemark", 1000.0),
-                    options);
-            tidemark.warmUpSystem();
+        ManagedCluster cluster = ManagedCluster.start(clusterLauncher, directory, List.of(), getPinningPrefix());
+        return new TidemarkSystem(name, cluster, goodputOptions, getOutput());
+    }
+
+    private GoodputSeries warmUpTidemark(String name, TidemarkSystem system, GoodputSeries.Options options) {
+        GoodputSeries series = new GoodputSeries(
+                name,
+                system,
+                () -> {},
+                skipsSteadyState ? Set.of(Gate.STEADY_STATE) : Set.of(),
+                startRates.getOrDefault(name, 1000.0),
+                options);
+        series.warmUpSystem();
+        series.raiseStartRate();
+        return series;
+    }
+
+    private int compareWithTidemark(List<GoodputSeries> peerSeries, GoodputSeries.Options options) throws IOException {
+        try (TidemarkSystem system = startTidemark("tidemark", launcher, workDirectory.resolve("tidemark"))) {
+            GoodputSeries tidemark = warmUpTidemark("tidemark", system, options);
             List<GoodputSeries> allSeries = new ArrayList<>(List.of(tidemark));
             allSeries.addAll(peerSeries);
             measureAlternately(allSeries);
-            double peerGoodput = peerSeries.stream()
-                    .mapToDouble(GoodputSeries::getMedianGoodput)
-                    .filter(goodput -> goodput > 0)
+            GoodputSeries peer = peerSeries.stream()
+                    .filter(series -> series.getMedianGoodput() > 0)
                     .findFirst()
-                    .orElse(0);
-            getOutput().println(formatResult(tidemark.getMedianGoodput(), peerGoodput));
+                    .orElse(peerSeries.getFirst());
+            getOutput().println("ratio by run: " + tidemark.formatRatios(peer));
+            getOutput().println(formatResult(tidemark.getMedianGoodput(), peer.getMedianGoodput()));
             return tidemark.getMedianGoodput() > 0 ? 0 : 1;
         }
     }

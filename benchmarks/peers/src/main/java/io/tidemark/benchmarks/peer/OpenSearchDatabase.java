@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.peer;
 
+import com.google.common.base.CharMatcher;
 import io.tidemark.client.ClusterStatus;
 import io.tidemark.client.Document;
 import io.tidemark.client.Json;
@@ -62,7 +63,7 @@ final class OpenSearchDatabase implements PeerDatabase {
         this.settings = settings;
         // The two heaps take a sixth of the memory; the index is memory-mapped.
         heapMebibytes = memoryGibibytes * 1024 / 12;
-        requests = new OpenSearchRequests(settings, RepeatedTexts.NONE);
+        requests = new OpenSearchRequests(settings, RepeatedTexts.NONE, /* isAscii= */ true);
         int port = settings.getInteger("port");
         nodes = List.of(new OpenSearchNode(client, port, 0), new OpenSearchNode(client, port, 1));
         Duration refreshInterval = Duration.ofMillis(settings.getInteger("refresh_interval_ms"));
@@ -81,7 +82,9 @@ final class OpenSearchDatabase implements PeerDatabase {
     public void inspectDocuments(List<Document> documents) {
         int minRepeatCount = settings.getInteger("index.min_repeat_count");
         requests = new OpenSearchRequests(
-                settings, new RepeatedTexts(documents.stream().map(Document::text), minRepeatCount));
+                settings,
+                new RepeatedTexts(documents.stream().map(Document::text), minRepeatCount),
+                documents.stream().map(Document::text).allMatch(CharMatcher.ascii()::matchesAllOf));
     }
 
     @Override

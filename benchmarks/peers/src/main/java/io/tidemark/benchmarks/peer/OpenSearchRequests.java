@@ -7,11 +7,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Formats the JSON bodies for OpenSearch. */
-record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
+/**
+ * Formats the JSON bodies for OpenSearch.
+ *
+ * @param isAscii whether all loaded text is ASCII, for which a faster tokenizer finds the same words as Tidemark's
+ */
+record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts, boolean isAscii) {
     /** The repeated texts that a query considers. A filter lowers the last hit's score, so more can reach it. */
     private static final int UNFILTERED_TEXT_COUNT = 4;
 
@@ -26,7 +31,9 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
                   "translog.flush_threshold_size": "2gb", "merge.scheduler.auto_throttle": false,
                   "analysis": {
                     "tokenizer": {"words": {"type": "char_group", "tokenize_on_chars": ["whitespace", "punctuation", "symbol"]}},
-                    "analyzer": {"words": {"tokenizer": "words", "filter": ["lowercase", "asciifolding"]}}}},
+                    "analyzer": {"words": {"tokenizer": "words", "filter": ["lowercase", "asciifolding"]},
+                      "multilingual": {"tokenizer": "standard",
+                        "filter": ["cjk_width", "lowercase", "decimal_digit", "asciifolding", "cjk_bigram"]}}}},
                  "mappings": {"_source": {"includes": ["text", "attributes", "visible_ts"]},
                   "dynamic_templates": [{"integers": {"path_match": "integers.*", "mapping": {"type": "long"}}}],
                   "properties": {
@@ -34,12 +41,13 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
                     "visible_ts": {"type": "long", "index": false, "doc_values": false},
                     "attributes": {"type": "object", "enabled": false},
                     "terms": {"type": "keyword", "doc_values": false},
-                    "text": {"type": "text", "analyzer": "words", "index_options": "freqs"},
+                    "text": {"type": "text", "analyzer": "%s", "index_options": "freqs"},
                     "vector": {"type": "knn_vector", "dimension": 64, "data_type": "%s",
                       "method": {"name": "hnsw", "engine": "lucene", "space_type": "%s",
                         "parameters": {"m": %d, "ef_construction": %d}}}}}}
                 """.formatted(
                         settings.getString("index.replication"),
+                        isAscii ? "words" : "multilingual",
                         settings.getString("index.vector_type"),
                         getSpaceType(),
                         settings.getInteger("index.m"),
@@ -104,7 +112,11 @@ record OpenSearchRequests(PeerSettings settings, RepeatedTexts repeatedTexts) {
     }
 
     Map<String, ?> createKeywordQuery(PeerDatabase.Query query) {
-        String tokens = String.join(" ", PeerFields.listDistinctTokens(query.text()));
+        String tokens = String.join(
+                " ",
+                isAscii
+                        ? PeerFields.listDistinctTokens(query.text())
+                        : Stream.of(query.text().split(" ", -1)).distinct().toList());
         Map<String, ?> match = Map.of("match", Map.of("text", tokens));
         return query.filter() == null
                 ? match

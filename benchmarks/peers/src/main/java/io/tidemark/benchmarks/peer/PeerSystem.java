@@ -9,6 +9,7 @@ import io.tidemark.benchmarks.goodput.TrialRunner;
 import io.tidemark.benchmarks.peer.PeerDatabase.Change;
 import io.tidemark.benchmarks.replay.BoundedExecutor;
 import io.tidemark.benchmarks.replay.Replayer;
+import io.tidemark.benchmarks.replay.RevisingSource;
 import io.tidemark.benchmarks.workload.NdjsonReader;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.Json;
@@ -70,7 +71,7 @@ final class PeerSystem implements MeasuredSystem {
                 database, numbers, batchDelay, workload.readCollections().size() > 1);
         runner = new TrialRunner(
                 engine,
-                new Replayer(engine, workload),
+                new Replayer(engine, new RevisingSource(workload)),
                 database::getStatus,
                 mirror,
                 new CpuMonitor(descriptorFile),

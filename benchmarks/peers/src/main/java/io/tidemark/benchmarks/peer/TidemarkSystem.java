@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.peer;
 
+import io.tidemark.benchmarks.GoodputOptions;
 import io.tidemark.benchmarks.cluster.ClusterNode;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.benchmarks.goodput.CpuMonitor;
@@ -8,8 +9,8 @@ import io.tidemark.benchmarks.goodput.TimeSeries;
 import io.tidemark.benchmarks.goodput.TrialRunner;
 import io.tidemark.benchmarks.replay.Loader;
 import io.tidemark.benchmarks.replay.Replayer;
+import io.tidemark.benchmarks.replay.RevisingSource;
 import io.tidemark.benchmarks.replay.SearchEngine;
-import io.tidemark.benchmarks.replay.TidemarkEngine;
 import io.tidemark.benchmarks.workload.Workload;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
@@ -31,29 +32,24 @@ final class TidemarkSystem implements MeasuredSystem {
     private final TrialRunner runner;
 
     /** Takes ownership of {@code cluster}, and loads it. */
-    TidemarkSystem(
-            ManagedCluster cluster,
-            Workload workload,
-            int documentsPerPartition,
-            int samplesPerClass,
-            PrintWriter output)
-            throws IOException {
+    TidemarkSystem(String name, ManagedCluster cluster, GoodputOptions options, PrintWriter output) throws IOException {
         this.cluster = cluster;
+        Workload workload = options.openWorkload();
         retryingClient = new TidemarkClient(cluster.getBrokers(), ClientOptions.DEFAULT);
         measuredClient = new TidemarkClient(cluster.getBrokers(), ClientOptions.NO_RETRIES);
-        ReferenceMirror mirror = new ReferenceMirror(retryingClient);
-        Loader loader = new Loader(new TidemarkEngine(retryingClient, documentsPerPartition), mirror, LOAD_PARALLELISM);
-        output.println("tidemark: loaded " + loader.loadWorkload(workload));
+        ReferenceMirror mirror = options.createMirror(retryingClient);
+        Loader loader = new Loader(options.createEngine(retryingClient), mirror, LOAD_PARALLELISM);
+        output.println(name + ": loaded " + loader.loadWorkload(workload));
         mirror.applyRecordedWrites();
-        SearchEngine engine = new TidemarkEngine(measuredClient, documentsPerPartition);
+        SearchEngine engine = options.createEngine(measuredClient);
         runner = new TrialRunner(
                 engine,
-                new Replayer(engine, workload),
+                new Replayer(engine, new RevisingSource(workload)),
                 measuredClient::getStatus,
                 mirror,
                 new CpuMonitor(cluster.getDescriptorFile()),
                 new TimeSeries(Writer.nullWriter()),
-                samplesPerClass);
+                options.getSamplesPerClass());
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.tidemark.client.SearchResponse;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.verifier.reference.ReferenceCollection;
 import io.tidemark.verifier.reference.ResponseChecker;
+import io.tidemark.verifier.reference.StreamedReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Samples answers evenly over time in each query class, and probes the vector lane at their snapshots. */
@@ -26,14 +28,15 @@ public final class AnswerSampler implements ReplayListener {
     private static final int MAX_REPORTED_VIOLATION_COUNT = 10;
     private static final int PROBE_TIMEOUT_MS = 5000;
 
-    private record Probe(List<Hit> top10, List<Hit> top100) {}
+    public record Probe(List<Hit> top10, List<Hit> top100) {}
 
-    private record Sample(
+    public record Sample(
             String collection,
             QueryLabels labels,
             SearchRequest request,
             List<SearchResponse> pages,
-            @Nullable Probe probe) {}
+            @Nullable Probe probe)
+            implements StreamedReference.Answer {}
 
     private record Verdict(QueryLabels labels, List<String> violations, TrialReport.@Nullable Recall recall) {}
 
@@ -71,11 +74,34 @@ public final class AnswerSampler implements ReplayListener {
 
     /** Checks the samples on all cores. {@code mirror} must hold every write of the trial. */
     public TrialReport.Answers checkSamples(ReferenceMirror mirror) {
-        List<Verdict> verdicts = List.copyOf(samples).parallelStream()
-                .map(sample -> mirror.isForPeer()
-                        ? checkPeerSample(mirror.getCollection(sample.collection()), sample)
-                        : checkSample(mirror.getCollection(sample.collection()), sample))
-                .toList();
+        return summarizeVerdicts(
+                listSamples().parallelStream()
+                        .map(sample -> mirror.isForPeer()
+                                ? checkPeerSample(mirror.getCollection(sample.collection()), sample)
+                                : checkSample(mirror.getCollection(sample.collection()), sample))
+                        .toList(),
+                getRefusedProbeCount());
+    }
+
+    public List<Sample> listSamples() {
+        return List.copyOf(samples);
+    }
+
+    public int getRefusedProbeCount() {
+        return refusedProbeCount.get();
+    }
+
+    /** @param references parallel to {@code samples} */
+    public static TrialReport.Answers checkEachSample(
+            List<Sample> samples, List<ReferenceCollection> references, int refusedProbeCount) {
+        return summarizeVerdicts(
+                IntStream.range(0, samples.size())
+                        .mapToObj(i -> checkSample(references.get(i), samples.get(i)))
+                        .toList(),
+                refusedProbeCount);
+    }
+
+    private static TrialReport.Answers summarizeVerdicts(List<Verdict> verdicts, int refusedProbeCount) {
         Map<String, TrialReport.Recall> recalls = new TreeMap<>();
         for (Verdict verdict : verdicts) {
             TrialReport.Recall recall = verdict.recall();
@@ -94,7 +120,7 @@ public final class AnswerSampler implements ReplayListener {
                         .flatMap(verdict -> verdict.violations().stream().limit(1))
                         .limit(MAX_REPORTED_VIOLATION_COUNT)
                         .toList(),
-                refusedProbeCount.get(),
+                refusedProbeCount,
                 recalls);
     }
 
@@ -104,12 +130,18 @@ public final class AnswerSampler implements ReplayListener {
                 toVectorRequest(request).withSnapshotTs(snapshotTs).withTimeoutMs(PROBE_TIMEOUT_MS);
         try {
             return new Probe(
-                    engine.search(collection, probe.withLimit(10)).hits(),
-                    engine.search(collection, probe.withLimit(100)).hits());
+                    removeContents(engine.search(collection, probe.withLimit(10))),
+                    removeContents(engine.search(collection, probe.withLimit(100))));
         } catch (TidemarkClientException e) {
             refusedProbeCount.incrementAndGet();
             return null;
         }
+    }
+
+    private static List<Hit> removeContents(SearchResponse response) {
+        return response.hits().stream()
+                .map(hit -> new Hit(hit.id(), hit.commitTs(), hit.score(), "", Map.of(), null, null))
+                .toList();
     }
 
     private static Verdict checkSample(ReferenceCollection reference, Sample sample) {

@@ -22,6 +22,7 @@ public final class LatencyRecorder implements ReplayListener {
     final LatencyDistribution staleness = new LatencyDistribution();
     final LatencyDistribution minTsQueries = new LatencyDistribution();
     final LatencyDistribution sendDelays = new LatencyDistribution();
+    final LatencyDistribution writeSendDelays = new LatencyDistribution();
     final LongAdder changeCount = new LongAdder();
 
     private final Map<String, LatencyDistribution> queriesByGroup = new ConcurrentHashMap<>();
@@ -44,6 +45,7 @@ public final class LatencyRecorder implements ReplayListener {
         stalenessTracker.recordAcknowledgment(commitTs, timing.endNanos());
         if (isMeasured(timing)) {
             writes.recordNanos(timing.endNanos() - timing.scheduledNanos());
+            writeSendDelays.recordNanos(timing.sentNanos() - timing.scheduledNanos());
             changeCount.add(request.upserts().size() + (long) request.deletes().size());
         }
     }
@@ -109,6 +111,7 @@ public final class LatencyRecorder implements ReplayListener {
                 staleness.summarizeLatencies(),
                 minTsQueries.summarizeLatencies(),
                 sendDelays.summarizeLatencies(),
+                writeSendDelays.summarizeLatencies(),
                 summarizeGroups(),
                 answers,
                 backlog,
@@ -123,7 +126,7 @@ public final class LatencyRecorder implements ReplayListener {
     }
 
     private List<LatencyDistribution> listTotals() {
-        return List.of(queries, writes, staleness, minTsQueries, sendDelays);
+        return List.of(queries, writes, staleness, minTsQueries, sendDelays, writeSendDelays);
     }
 
     private LatencyDistribution getGroup(String group) {

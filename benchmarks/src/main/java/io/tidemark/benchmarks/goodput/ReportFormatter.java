@@ -26,6 +26,7 @@ public final class ReportFormatter {
         lines.add(formatRow("staleness", report.staleness(), null));
         lines.add(formatRow("min_ts queries", report.minTsQueries(), null));
         lines.add(formatRow("replayer send delay", report.sendDelay(), null));
+        lines.add(formatRow("write send delay", report.writeSendDelay(), null));
         TrialReport.Answers answers = report.answers();
         report.queriesByGroup()
                 .forEach((group, latencies) -> lines.add(

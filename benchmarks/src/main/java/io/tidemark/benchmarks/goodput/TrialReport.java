@@ -11,6 +11,7 @@ import java.util.Map;
  * The measurements of one rate.
  *
  * @param sendDelay how late the replayer sent queries; if it is high, the replayer is the bottleneck
+ * @param writeSendDelay the same for writes, which also wait for the acknowledgment of the previous write to their document
  * @param workloadPassCount the share of the workload replayed so far; above 1, requests have repeated
  */
 public record TrialReport(
@@ -22,6 +23,7 @@ public record TrialReport(
         LatencySummary staleness,
         LatencySummary minTsQueries,
         LatencySummary sendDelay,
+        LatencySummary writeSendDelay,
         Map<String, LatencySummary> queriesByGroup,
         Answers answers,
         Backlog backlog,

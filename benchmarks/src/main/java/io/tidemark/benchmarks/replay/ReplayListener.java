@@ -12,6 +12,12 @@ public interface ReplayListener {
 
     default void onWriteFailed(String collection, TidemarkClientException failure, Timing timing) {}
 
+    /** {@code writeNumber} counts the writes that a {@link Replayer} has read from its source, from 0. */
+    default void onNumberedWriteCommitted(int writeNumber, long commitTs) {}
+
+    /** Called only for a write that was sent. */
+    default void onNumberedWriteFailed(int writeNumber, WriteRequest request, TidemarkClientException failure) {}
+
     /** Called once a page. */
     default void onPageAnswered(QueryLabels labels, SearchRequest request, SearchResponse response, Timing timing) {}
 

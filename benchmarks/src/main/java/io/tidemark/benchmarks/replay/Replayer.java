@@ -47,6 +47,7 @@ public final class Replayer implements AutoCloseable {
     private final Semaphore queryPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
     private final Semaphore writePermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
     private final SplittableRandom arrivalSeeds = new SplittableRandom(1);
+    private int scheduledWriteCount;
 
     public Replayer(SearchEngine engine, Workload workload) {
         this(engine, new WorkloadFiles(workload));
@@ -124,6 +125,7 @@ public final class Replayer implements AutoCloseable {
 
     /** Runs on the scheduler, so each document's chain of pending writes is in file order. */
     private Runnable enqueueWrite(Workload.WriteLine write, long scheduledNanos, List<ReplayListener> listeners) {
+        int writeNumber = scheduledWriteCount++;
         if (!writePermits.tryAcquire()) {
             Timing timing = new Timing(scheduledNanos, scheduledNanos, scheduledNanos);
             return () -> listeners.forEach(
@@ -142,7 +144,7 @@ public final class Replayer implements AutoCloseable {
             Long commitTs;
             try {
                 predecessors.forEach(CompletableFuture::join);
-                commitTs = sendWrite(write, scheduledNanos, listeners);
+                commitTs = sendWrite(write, writeNumber, scheduledNanos, listeners);
             } finally {
                 completion.complete(true);
                 keys.forEach(key -> pendingWrites.remove(key, completion));
@@ -154,17 +156,20 @@ public final class Replayer implements AutoCloseable {
         };
     }
 
-    private @Nullable Long sendWrite(Workload.WriteLine write, long scheduledNanos, List<ReplayListener> listeners) {
+    private @Nullable Long sendWrite(
+            Workload.WriteLine write, int writeNumber, long scheduledNanos, List<ReplayListener> listeners) {
         WriteRequest request = write.toRequest();
         long sentNanos = System.nanoTime();
         try {
             long commitTs = engine.write(write.collection(), request);
             Timing timing = new Timing(scheduledNanos, sentNanos, System.nanoTime());
             listeners.forEach(listener -> listener.onWriteCommitted(write.collection(), request, commitTs, timing));
+            listeners.forEach(listener -> listener.onNumberedWriteCommitted(writeNumber, commitTs));
             return commitTs;
         } catch (TidemarkClientException e) {
             Timing timing = new Timing(scheduledNanos, sentNanos, System.nanoTime());
             listeners.forEach(listener -> listener.onWriteFailed(write.collection(), e, timing));
+            listeners.forEach(listener -> listener.onNumberedWriteFailed(writeNumber, request, e));
             return null;
         }
     }

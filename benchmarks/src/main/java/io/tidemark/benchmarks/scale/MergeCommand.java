@@ -1,8 +1,15 @@
 package io.tidemark.benchmarks.scale;
 
+import io.tidemark.benchmarks.goodput.AnswerSampler;
+import io.tidemark.benchmarks.goodput.ReportFormatter;
 import io.tidemark.benchmarks.workload.NdjsonReader;
 import io.tidemark.client.Json;
+import io.tidemark.verifier.reference.ReferenceCollection;
+import io.tidemark.verifier.reference.StreamedReference;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -31,32 +39,93 @@ final class MergeCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "The result file of each client.")
     private List<Path> files;
 
+    @Option(
+            names = "--check-answers",
+            description =
+                    "Checks a whole-corpus collection's sampled answers and recall. Needs the .commits files of all its replays beside the result files.")
+    private boolean checksAnswers;
+
+    @Option(
+            names = "--trial",
+            split = ",",
+            paramLabel = "SECONDS",
+            description = "Judges only the trials whose output lines start with these times.")
+    private List<Long> selectedStartTimes = new ArrayList<>();
+
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         Map<Long, List<ClientTrial>> trialsByStartTime = files.stream()
                 .flatMap(file -> NdjsonReader.readAllRecords(file, ClientTrial.class).stream())
+                .filter(trial -> selectedStartTimes.isEmpty() || selectedStartTimes.contains(trial.startTime()))
                 .sorted(Comparator.comparingInt(ClientTrial::clientIndex))
                 .collect(Collectors.groupingBy(ClientTrial::startTime, TreeMap::new, Collectors.toList()));
         PrintWriter output = spec.commandLine().getOut();
-        List<ClientTrial.Result> results = new ArrayList<>();
+        List<List<ClientTrial>> completeTrials = new ArrayList<>();
         trialsByStartTime.forEach((startTime, trials) -> {
             List<Integer> indexes =
                     trials.stream().map(ClientTrial::clientIndex).toList();
             int clientCount = trials.getFirst().clientCount();
             if (indexes.equals(IntStream.range(0, clientCount).boxed().toList())) {
-                results.add(ClientTrial.mergeTrials(trials));
-                output.println(startTime + ": " + results.getLast().formatSummary());
+                completeTrials.add(trials);
             } else {
                 output.println(
                         startTime + ": skipped, because it has results of clients " + indexes + " of " + clientCount);
             }
         });
+        List<ClientTrial.Result> results = checksAnswers
+                ? checkTrials(completeTrials)
+                : completeTrials.stream()
+                        .map(trials -> ClientTrial.mergeTrials(trials, null))
+                        .toList();
+        results.forEach(result -> output.println(result.startTime() + ": "
+                + (checksAnswers ? ReportFormatter.formatReport(result.measurements()) : result.formatSummary())));
+        boolean hasWrongAnswer = results.stream()
+                .anyMatch(result -> result.measurements().answers().wrongCount() > 0);
         double goodput = results.stream()
-                .filter(result -> result.failedGates().isEmpty())
+                .filter(result -> !hasWrongAnswer && result.failedGates().isEmpty())
                 .mapToDouble(result -> result.measurements().rate())
                 .max()
                 .orElse(0);
         output.println(Json.MAPPER.writeValueAsString(new Summary(goodput, results)));
         return goodput > 0 ? 0 : 1;
+    }
+
+    private List<ClientTrial.Result> checkTrials(List<List<ClientTrial>> completeTrials) throws IOException {
+        List<ReferenceCollection> excerpts = StreamedReference.buildExcerpts(
+                CollectionHistory.listParts(readCommitRecords()),
+                listSamples(completeTrials.stream().flatMap(List::stream).toList()));
+        List<ClientTrial.Result> results = new ArrayList<>();
+        int start = 0;
+        for (List<ClientTrial> trials : completeTrials) {
+            List<AnswerSampler.Sample> samples = listSamples(trials);
+            int refusedProbeCount =
+                    trials.stream().mapToInt(ClientTrial::refusedProbeCount).sum();
+            results.add(ClientTrial.mergeTrials(
+                    trials,
+                    AnswerSampler.checkEachSample(
+                            samples, excerpts.subList(start, start + samples.size()), refusedProbeCount)));
+            start += samples.size();
+        }
+        return results;
+    }
+
+    private static List<AnswerSampler.Sample> listSamples(List<ClientTrial> trials) {
+        return trials.stream().flatMap(trial -> trial.samples().stream()).toList();
+    }
+
+    private List<CommitRecord> readCommitRecords() throws IOException {
+        List<CommitRecord> records = new ArrayList<>();
+        for (Path directory : files.stream()
+                .map(file -> file.toAbsolutePath().normalize().resolveSibling("."))
+                .distinct()
+                .toList()) {
+            try (DirectoryStream<Path> recordFiles =
+                    Files.newDirectoryStream(directory, "*" + CommitRecord.FILE_SUFFIX)) {
+                for (Path file : recordFiles) {
+                    records.add(CommitRecord.readFile(file));
+                }
+            }
+        }
+        return records;
     }
 }

@@ -2,11 +2,13 @@ package io.tidemark.benchmarks.scale;
 
 import io.tidemark.benchmarks.TrialOptions;
 import io.tidemark.benchmarks.failure.FailoverEngine;
+import io.tidemark.benchmarks.goodput.AnswerSampler;
 import io.tidemark.benchmarks.goodput.LatencyRecorder;
 import io.tidemark.benchmarks.goodput.StalenessTracker;
 import io.tidemark.benchmarks.goodput.StatusSampler;
 import io.tidemark.benchmarks.goodput.TimeSeries;
 import io.tidemark.benchmarks.goodput.TrialReport;
+import io.tidemark.benchmarks.replay.ReplayListener;
 import io.tidemark.benchmarks.replay.Replayer;
 import io.tidemark.benchmarks.replay.SearchEngine;
 import io.tidemark.benchmarks.replay.TidemarkEngine;
@@ -24,9 +26,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +48,16 @@ import picocli.CommandLine.Spec;
 final class ReplayCommand implements Callable<Integer> {
     /** Lets the last pages of one trial end before the next trial starts. */
     private static final Duration TRIAL_GAP = Duration.ofSeconds(2);
+
+    private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
+    private static final int FEED_PAGE_SIZE = 1000;
+
+    /** @param commits null for several tenants, whose answers are not checked */
+    private record Client(
+            SearchEngine engine,
+            Replayer replayer,
+            StatusSampler statusSampler,
+            @Nullable CommitRecorder commits) {}
 
     @Spec
     private CommandSpec spec;
@@ -86,43 +101,91 @@ final class ReplayCommand implements Callable<Integer> {
     @Option(names = "--time-series", paramLabel = "FILE", description = "Writes one CSV row a second.")
     private @Nullable Path timeSeriesFile;
 
+    @Option(
+            names = "--samples-per-class",
+            paramLabel = "N",
+            description =
+                    "Answers that all clients together record in each query class and trial of a whole-corpus replay.")
+    private int samplesPerClass = 100;
+
+    private volatile boolean isStopped;
+
     @Override
     public Integer call() throws IOException {
-        if (rates.stream().anyMatch(rate -> !(rate > 0)) || (changeRate != null && !(changeRate >= 0))) {
-            throw new IllegalArgumentException("--rate must be positive, and --change-rate not negative");
+        if (samplesPerClass < 1
+                || rates.stream().anyMatch(rate -> !(rate > 0))
+                || (changeRate != null && !(changeRate >= 0))) {
+            throw new IllegalArgumentException(
+                    "--rate and --samples-per-class must be positive, and --change-rate not negative");
         }
+        // After SIGTERM, the commit record must still be written, or no later answer could be checked.
+        CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            isStopped = true;
+            completion
+                    .completeOnTimeout(false, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .join();
+        }));
+        CommitRecord.Replay replay = options.describeReplay(startTime);
         try (TidemarkClient client = brokers.createClient(ClientOptions.NO_RETRIES);
+                TidemarkClient retryingClient = brokers.createClient(ClientOptions.DEFAULT);
                 TimeSeries timeSeries = new TimeSeries(
                         timeSeriesFile == null ? Writer.nullWriter() : Files.newBufferedWriter(timeSeriesFile))) {
-            SearchEngine engine = new TidemarkEngine(client, TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION);
+            SearchEngine directEngine = new TidemarkEngine(client, TidemarkEngine.DEFAULT_DOCUMENTS_PER_PARTITION);
+            SearchEngine engine = failsOver ? new FailoverEngine(directEngine) : directEngine;
             StatusSampler sampler =
                     new StatusSampler(options.getShard().index() == 0 ? client::getStatus : () -> null, timeSeries);
-            try (Replayer replayer =
-                    new Replayer(failsOver ? new FailoverEngine(engine) : engine, options.createWorkload(startTime))) {
-                Instant trialStart = Instant.ofEpochSecond(startTime);
-                for (double rate : rates) {
-                    ClientTrial trial = runTrial(replayer, sampler, rate, trialStart);
-                    Files.writeString(
-                            resultFile,
-                            Json.MAPPER.writeValueAsString(trial) + "\n",
-                            StandardOpenOption.CREATE,
-                            StandardOpenOption.APPEND);
-                    spec.commandLine()
-                            .getOut()
-                            .println("This client's share of "
-                                    + ClientTrial.mergeTrials(List.of(trial)).formatSummary());
-                    trialStart = trialStart
-                            .plus(trialOptions.getWarmUp())
-                            .plus(trialOptions.getDuration())
-                            .plus(TRIAL_GAP);
+            CommitRecorder commits = replay.corpus().tenantCount() == 1
+                    ? new CommitRecorder(replay, retryingClient.getStatus().watermarkTs())
+                    : null;
+            StreamedWorkload workload = replay.createWorkload();
+            try (Replayer replayer = new Replayer(engine, workload)) {
+                runTrials(new Client(engine, replayer, sampler, commits));
+            } finally {
+                if (commits != null) {
+                    String collection = workload.listCollections().getFirst().collection();
+                    commits.finishRecord(afterTs -> retryingClient.getChanges(collection, afterTs, FEED_PAGE_SIZE))
+                            .writeFile(resultFile.resolveSibling("."));
                 }
             }
+        } finally {
+            completion.complete(true);
         }
         return 0;
     }
 
-    /** A client that is late shortens its warm-up, so that all clients measure the same period. */
-    private ClientTrial runTrial(Replayer replayer, StatusSampler sampler, double rate, Instant trialStart) {
+    private void runTrials(Client client) throws IOException {
+        Instant trialStart = Instant.ofEpochSecond(startTime);
+        for (double rate : rates) {
+            Duration startCpuTime = readCpuTime();
+            ClientTrial trial = runTrial(client, rate, trialStart);
+            if (trial == null) {
+                return;
+            }
+            Duration trialTime = trialOptions.getWarmUp().plus(trialOptions.getDuration());
+            double coreCount = (double) readCpuTime().minus(startCpuTime).toMillis() / trialTime.toMillis();
+            Files.writeString(
+                    resultFile,
+                    Json.MAPPER.writeValueAsString(trial) + "\n",
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND);
+            spec.commandLine()
+                    .getOut()
+                    .printf(
+                            Locale.ROOT,
+                            "This client's share, on %.2f cores, of %s%n",
+                            coreCount,
+                            ClientTrial.mergeTrials(List.of(trial), null).formatSummary());
+            trialStart = trialStart.plus(trialTime).plus(TRIAL_GAP);
+        }
+    }
+
+    private static Duration readCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    }
+
+    /** A client that is late shortens its warm-up, so that all clients measure the same period. Returns null if stopped. */
+    private @Nullable ClientTrial runTrial(Client client, double rate, Instant trialStart) {
         Instant measuredStart = trialStart.plus(trialOptions.getWarmUp());
         long startNanos = System.nanoTime()
                 + Duration.between(Instant.now(), measuredStart).toNanos();
@@ -133,17 +196,32 @@ final class ReplayCommand implements Callable<Integer> {
         }
         Replayer.waitUntil(startNanos - trialOptions.getWarmUp().toNanos());
         Shard shard = options.getShard();
-        double writeRate =
-                changeRate == null ? replayer.computeWriteRate(rate) : changeRate / StreamedWorkload.CHANGES_PER_WRITE;
+        double writeRate = changeRate == null
+                ? client.replayer().computeWriteRate(rate)
+                : changeRate / StreamedWorkload.CHANGES_PER_WRITE;
         LatencyRecorder recorder = new LatencyRecorder(new StalenessTracker(), startNanos);
         CompletableFuture<List<ClusterStatus>> statuses = CompletableFuture.supplyAsync(
-                () -> sampler.sampleStatus(rate, startNanos, endNanos), Thread::startVirtualThread);
-        replayer.replayWorkload(
-                rate / shard.count(),
-                writeRate / shard.count(),
-                Duration.ofNanos(endNanos - System.nanoTime()),
-                List.of(recorder, sampler.timeSeries()),
-                () -> false);
+                () -> client.statusSampler().sampleStatus(rate, startNanos, endNanos), Thread::startVirtualThread);
+        int sampleCount = Math.ceilDiv(samplesPerClass, shard.count());
+        // The clients take their samples in turn.
+        long sampleOffsetNanos = (endNanos - startNanos) / sampleCount * shard.index() / shard.count();
+        AnswerSampler answers = new AnswerSampler(
+                client.engine(), startNanos + sampleOffsetNanos, trialOptions.getDuration(), sampleCount);
+        List<ReplayListener> listeners =
+                new ArrayList<>(List.of(recorder, client.statusSampler().timeSeries()));
+        if (client.commits() != null) {
+            listeners.addAll(List.of(client.commits(), answers));
+        }
+        client.replayer()
+                .replayWorkload(
+                        rate / shard.count(),
+                        writeRate / shard.count(),
+                        Duration.ofNanos(endNanos - System.nanoTime()),
+                        listeners,
+                        () -> isStopped);
+        if (isStopped) {
+            return null;
+        }
         return new ClientTrial(
                 measuredStart.getEpochSecond(),
                 shard.index(),
@@ -151,6 +229,8 @@ final class ReplayCommand implements Callable<Integer> {
                 rate,
                 trialOptions.getDuration().toMillis(),
                 recorder.encodeLatencies(),
-                TrialReport.Backlog.of(statuses.join(), trialOptions.getDuration()));
+                TrialReport.Backlog.of(statuses.join(), trialOptions.getDuration()),
+                answers.listSamples(),
+                answers.getRefusedProbeCount());
     }
 }

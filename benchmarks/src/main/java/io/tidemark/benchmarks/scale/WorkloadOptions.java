@@ -36,7 +36,11 @@ final class WorkloadOptions {
     }
 
     StreamedWorkload createWorkload(long trafficSeed) {
-        return new StreamedWorkload(
-                new StreamedWorkload.Corpus(seed, documentCount, tenantCount, tenantsPerRank), getShard(), trafficSeed);
+        return describeReplay(trafficSeed).createWorkload();
+    }
+
+    CommitRecord.Replay describeReplay(long startTime) {
+        return new CommitRecord.Replay(
+                new StreamedWorkload.Corpus(seed, documentCount, tenantCount, tenantsPerRank), getShard(), startTime);
     }
 }

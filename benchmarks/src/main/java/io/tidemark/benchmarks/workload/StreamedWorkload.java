@@ -66,6 +66,11 @@ public final class StreamedWorkload implements RequestSource {
         return writtenTenants.get(sizes.sampleTenantIndex(writeRandom)).generateWrite(writeRandom);
     }
 
+    /** Advances the write stream as {@link #readWrite} does, but generates no text. */
+    public Tenant.WritePlan planWrite() {
+        return writtenTenants.get(sizes.sampleTenantIndex(writeRandom)).planWrite(writeRandom);
+    }
+
     @Override
     public double getWritesPerQuery() {
         return CHANGES_PER_QUERY / CHANGES_PER_WRITE;

@@ -4,12 +4,11 @@ import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One collection of a generated workload: its tickets' contents, the writes that change them and its queries. */
 public final class Tenant {
+    public static final int NO_TICKET = -1;
+
+    private static final int REVISIONS_PER_PAGE = 256;
     private static final long FIRST_CREATED_AT = 1_700_000_000;
     private static final int SECONDS_PER_TICKET = 30;
     private static final int GROUP_COUNT = 100;
@@ -40,6 +42,10 @@ public final class Tenant {
         POPULAR_QUERY
     }
 
+    /** A write without its text. With both tickets it is a merge, whose upsert includes the text of {@code deletedRevision}. */
+    public record WritePlan(
+            int upsertedTicket, int revision, int deletedTicket, int deletedRevision, boolean readYourWrite) {}
+
     private final TextModel text;
     private final int index;
     private final String name;
@@ -48,8 +54,8 @@ public final class Tenant {
     private final Map<Integer, long[]> cannedReplyHashes = new ConcurrentHashMap<>();
     // The remaining fields count and number the tickets of `shard` only.
     private final int initialTicketCount;
-    private final Map<Integer, Integer> revisions = new HashMap<>();
-    private final Set<Integer> deletedTickets = new HashSet<>();
+    private final Map<Integer, int[]> revisionPages = new HashMap<>();
+    private final BitSet deletedTickets = new BitSet();
     private int ticketCount;
 
     Tenant(TextModel text, int index, String name, int documentCount, Shard shard) {
@@ -101,28 +107,57 @@ public final class Tenant {
         }
     }
 
-    /** Returns a create (25%), an edit (62%), a merge (8%) or a delete (5%). */
     public Workload.WriteLine generateWrite(SplittableRandom random) {
+        WritePlan plan = planWrite(random);
+        return new Workload.WriteLine(
+                name,
+                plan.upsertedTicket() == NO_TICKET ? List.of() : List.of(generateUpsert(plan)),
+                plan.deletedTicket() == NO_TICKET ? List.of() : List.of(formatId(plan.deletedTicket())),
+                plan.readYourWrite());
+    }
+
+    /** Thread-safe. */
+    public Document generateUpsert(WritePlan plan) {
+        Document edited = generateTicket(plan.upsertedTicket(), plan.revision());
+        if (plan.deletedTicket() == NO_TICKET) {
+            return edited;
+        }
+        String deletedText =
+                generateTicket(plan.deletedTicket(), plan.deletedRevision()).text();
+        return new Document(edited.id(), edited.text() + "\n" + deletedText, edited.attributes());
+    }
+
+    /** Returns a create (25%), an edit (62%), a merge (8%) or a delete (5%). */
+    WritePlan planWrite(SplittableRandom random) {
         boolean readYourWrite = random.nextInt(100) == 0;
         int percentile = random.nextInt(100);
         int editedTicket = sampleEditedTicket(random);
         int removedTicket = random.nextInt(ticketCount);
-        boolean isRemovable = removedTicket != editedTicket && !deletedTickets.contains(removedTicket);
+        boolean isRemovable = removedTicket != editedTicket && !deletedTickets.get(removedTicket);
         if (percentile < 5 && isRemovable) {
-            return new Workload.WriteLine(name, List.of(), List.of(deleteTicket(removedTicket)), readYourWrite);
+            deletedTickets.set(removedTicket);
+            return new WritePlan(NO_TICKET, 0, shard.getTicket(removedTicket), 0, readYourWrite);
         }
-        if (percentile >= 75 || deletedTickets.contains(editedTicket)) {
-            return new Workload.WriteLine(
-                    name, List.of(generateShardTicket(ticketCount++, 0)), List.of(), readYourWrite);
+        if (percentile >= 75 || deletedTickets.get(editedTicket)) {
+            return new WritePlan(shard.getTicket(ticketCount++), 0, NO_TICKET, 0, readYourWrite);
         }
-        Document edited = generateShardTicket(editedTicket, revisions.merge(editedTicket, 1, Integer::sum));
+        int revision = ++getRevisionPage(editedTicket)[editedTicket % REVISIONS_PER_PAGE];
         if (percentile < 13 && isRemovable) {
-            String removedText = generateShardTicket(removedTicket, revisions.getOrDefault(removedTicket, 0))
-                    .text();
-            Document merged = new Document(edited.id(), edited.text() + "\n" + removedText, edited.attributes());
-            return new Workload.WriteLine(name, List.of(merged), List.of(deleteTicket(removedTicket)), readYourWrite);
+            deletedTickets.set(removedTicket);
+            int removedRevision = getRevisionPage(removedTicket)[removedTicket % REVISIONS_PER_PAGE];
+            return new WritePlan(
+                    shard.getTicket(editedTicket),
+                    revision,
+                    shard.getTicket(removedTicket),
+                    removedRevision,
+                    readYourWrite);
         }
-        return new Workload.WriteLine(name, List.of(edited), List.of(), readYourWrite);
+        return new WritePlan(shard.getTicket(editedTicket), revision, NO_TICKET, 0, readYourWrite);
+    }
+
+    /** A map with an entry for each of millions of tickets would pause the replay whenever it grew. */
+    private int[] getRevisionPage(int ticket) {
+        return revisionPages.computeIfAbsent(ticket / REVISIONS_PER_PAGE, _ -> new int[REVISIONS_PER_PAGE]);
     }
 
     /** A quarter of the query texts come from a Zipf-popular pool; the others are drawn afresh. */
@@ -286,11 +321,6 @@ public final class Tenant {
     private String generateCannedReply(int reply) {
         SplittableRandom random = deriveRandom(Purpose.CANNED_REPLY, reply, 0);
         return text.generateCannedReply(random, text.sampleTopic(random, index));
-    }
-
-    private String deleteTicket(int ticket) {
-        deletedTickets.add(ticket);
-        return formatId(shard.getTicket(ticket));
     }
 
     private SplittableRandom deriveRandom(Purpose purpose, long key, int revision) {

@@ -76,6 +76,7 @@ class GateTest {
                 0,
                 Map.of("class:hybrid/word/unfiltered", new TrialReport.Recall(40, recall, recall)));
         return new TrialReport(
-                500, 60, 1000, latencies, latencies, latencies, FAST, FAST, Map.of(), answers, backlog, Map.of(), 1);
+                500, 60, 1000, latencies, latencies, latencies, FAST, FAST, FAST, Map.of(), answers, backlog, Map.of(),
+                1);
     }
 }

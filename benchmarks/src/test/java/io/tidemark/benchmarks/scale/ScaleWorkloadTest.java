@@ -73,7 +73,8 @@ class ScaleWorkloadTest {
 
     @Test
     void mergedPercentilesCoverEveryClient() {
-        ClientTrial.Result result = ClientTrial.mergeTrials(List.of(recordTrial(0, 980, 10), recordTrial(1, 20, 400)));
+        ClientTrial.Result result =
+                ClientTrial.mergeTrials(List.of(recordTrial(0, 980, 10), recordTrial(1, 20, 400)), null);
         assertThat(result.measurements().writes().count()).isEqualTo(1000);
         assertThat(result.measurements().writes().p50Ms()).isCloseTo(10, Offset.offset(0.1));
         assertThat(result.measurements().writes().p99Ms()).isCloseTo(400, Offset.offset(1.0));
@@ -98,7 +99,9 @@ class ScaleWorkloadTest {
                 1,
                 1000,
                 recorder.encodeLatencies(),
-                TrialReport.Backlog.of(List.of(), Duration.ZERO));
+                TrialReport.Backlog.of(List.of(), Duration.ZERO),
+                List.of(),
+                0);
         return Json.MAPPER.readValue(Json.MAPPER.writeValueAsString(trial), ClientTrial.class);
     }
 

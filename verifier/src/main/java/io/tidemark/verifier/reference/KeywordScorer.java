@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** BM25 and the match modes. One thread uses an instance. */
 final class KeywordScorer implements LaneScorer {
@@ -21,9 +23,8 @@ final class KeywordScorer implements LaneScorer {
     private final int[] termIndexByTokenId;
 
     private final int[] frequencies;
-    private final int[] documentFrequencies;
+    private final QueryStatistics statistics;
     private final double[] idfs;
-    private final double averageLength;
     private final BitSet documentsWithTerm = new BitSet();
 
     KeywordScorer(
@@ -31,7 +32,8 @@ final class KeywordScorer implements LaneScorer {
             Map<String, Integer> tokenIds,
             ReferenceQuery query,
             MatchMode matchMode,
-            DocumentConditions conditions) {
+            DocumentConditions conditions,
+            @Nullable QueryStatistics externalStatistics) {
         this.snapshot = snapshot;
         this.query = query;
         this.matchMode = matchMode;
@@ -51,7 +53,7 @@ final class KeywordScorer implements LaneScorer {
             }
         }
         frequencies = new int[terms.size()];
-        documentFrequencies = new int[terms.size()];
+        long[] documentFrequencies = new long[terms.size()];
         int documentCount = snapshot.liveRows().length;
 
         for (int index = 0; index < documentCount; index++) {
@@ -63,10 +65,13 @@ final class KeywordScorer implements LaneScorer {
                 }
             }
         }
-        averageLength = snapshot.computeAverageLength();
-        idfs = Arrays.stream(documentFrequencies)
-                .mapToDouble(count -> StrictMath.log(1 + (documentCount - count + 0.5) / (count + 0.5)))
-                .toArray();
+        statistics = Objects.requireNonNullElseGet(
+                externalStatistics,
+                () -> new QueryStatistics(
+                        documentCount,
+                        snapshot.computeAverageLength(),
+                        Arrays.stream(documentFrequencies).boxed().toList()));
+        idfs = statistics.computeIdfs();
     }
 
     @Override
@@ -98,7 +103,7 @@ final class KeywordScorer implements LaneScorer {
                 .mapToObj(term -> new Hit.TermScore(
                         terms.get(term),
                         frequencies[term],
-                        documentFrequencies[term],
+                        statistics.documentFrequencies().get(term),
                         idfs[term],
                         scoreTerm(index, term)))
                 .toList();
@@ -107,9 +112,7 @@ final class KeywordScorer implements LaneScorer {
     }
 
     private double scoreTerm(int index, int term) {
-        return idfs[term]
-                * frequencies[term]
-                / (frequencies[term] + 1.2 * (0.25 + 0.75 * getLength(index) / averageLength));
+        return statistics.scoreTerm(idfs[term], frequencies[term], getLength(index));
     }
 
     private int getLength(int index) {

@@ -41,12 +41,19 @@ public final class ReferenceCollection {
     private final Map<String, Operation> histories = new HashMap<>();
     private VersionTable table = new VersionTable();
     private final Analyzer analyzer;
+    /** Set in an excerpt of a {@link StreamedReference}. */
+    private final @Nullable QueryStatistics externalStatistics;
 
     public ReferenceCollection() {
         this(Analyzer.MULTILINGUAL);
     }
 
     public ReferenceCollection(Analyzer analyzer) {
+        this(analyzer, null);
+    }
+
+    ReferenceCollection(Analyzer analyzer, @Nullable QueryStatistics externalStatistics) {
+        this.externalStatistics = externalStatistics;
         this.analyzer = analyzer;
     }
 
@@ -95,7 +102,11 @@ public final class ReferenceCollection {
     /** Prepares the exact answer to {@code request} at {@code snapshotTs}, from the writes applied so far. */
     public ReferenceSearch search(SearchRequest request, long snapshotTs) {
         return new ReferenceSearch(
-                request, ReferenceQuery.parseQuery(request, analyzer), takeSnapshot(snapshotTs), tokenIds);
+                request,
+                ReferenceQuery.parseQuery(request, analyzer),
+                takeSnapshot(snapshotTs),
+                tokenIds,
+                externalStatistics);
     }
 
     private synchronized VersionTable.Snapshot takeSnapshot(long snapshotTs) {

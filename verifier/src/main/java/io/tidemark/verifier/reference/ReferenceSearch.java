@@ -40,14 +40,20 @@ public final class ReferenceSearch {
             SearchRequest request,
             ReferenceQuery query,
             VersionTable.Snapshot snapshot,
-            Map<String, Integer> tokenIds) {
+            Map<String, Integer> tokenIds,
+            @Nullable QueryStatistics externalStatistics) {
         this.request = request;
         this.query = query;
         this.snapshot = snapshot;
         conditions = new DocumentConditions(snapshot, tokenIds, query, request.filter());
         if (request.mode() != SearchMode.VECTOR) {
             KeywordScorer scorer = new KeywordScorer(
-                    snapshot, tokenIds, query, Objects.requireNonNullElse(request.match(), MatchMode.ANY), conditions);
+                    snapshot,
+                    tokenIds,
+                    query,
+                    Objects.requireNonNullElse(request.match(), MatchMode.ANY),
+                    conditions,
+                    externalStatistics);
 
             lanes.put(SearchMode.KEYWORD, new LaneScores(snapshot, conditions, scorer, request.explain()));
         }

@@ -113,7 +113,7 @@ class AnswerCheckTest {
                 List.of(new SearchResponse(
                         snapshotTs,
                         1,
-                        "cursor",
+                        neighbors.size() > 10 ? "cursor" : null,
                         server.search(query.toRequest(), snapshotTs).listHits(10),
                         true)),
                 new AnswerSampler.Probe(neighbors.stream().limit(5).toList(), neighbors));

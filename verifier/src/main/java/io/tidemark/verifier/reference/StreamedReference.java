@@ -99,6 +99,9 @@ public final class StreamedReference {
     private final double[] querySquaredNorms;
     private final List<BestVersions> keywordBest;
     private final List<BestVersions> vectorBest;
+    /** One live version for each answer, so that the excerpt knows the fields of a filter without matches. */
+    private final Version[] arbitraryVersions;
+
     private final Map<String, Queue<Version>> versionsByHitId = new HashMap<>();
 
     private StreamedReference(List<? extends Answer> unsortedAnswers) {
@@ -108,6 +111,7 @@ public final class StreamedReference {
         firstUses = new int[answers.size() + 1];
         queryVectors = new int[ReferenceEmbedding.embedTokens(List.of()).length][answers.size()];
         querySquaredNorms = new double[answers.size()];
+        arbitraryVersions = new Version[answers.size()];
         keywordBest = Stream.generate(BestVersions::new).limit(answers.size()).toList();
         vectorBest = Stream.generate(BestVersions::new).limit(answers.size()).toList();
         for (int answer = 0; answer < answers.size(); answer++) {
@@ -196,6 +200,9 @@ public final class StreamedReference {
             addProducts(queryVectors[component], vector[component], dotProducts);
         }
         for (int answer = row.firstAnswer(); answer < row.endAnswer(); answer++) {
+            if (arbitraryVersions[answer] == null) {
+                arbitraryVersions[answer] = row.version();
+            }
             if (sums[answer] > 0) {
                 keywordBest.get(answer).offerVersion(row.version(), (float) sums[answer], answers.get(answer));
             }
@@ -214,12 +221,12 @@ public final class StreamedReference {
         Map<String, Long> claimedTimestamps = new HashMap<>();
         streamHits(answer).forEach(hit -> claimedTimestamps.put(hit.id(), hit.commitTs()));
         ReferenceCollection excerpt = new ReferenceCollection(Analyzer.STANDARD, statistics);
-        Stream.concat(
-                        Stream.of(keywordBest, vectorBest)
-                                .flatMap(best -> best.get(answer).worstFirst.stream())
-                                .map(ScoredVersion::version),
-                        claimedTimestamps.keySet().stream()
-                                .flatMap(id -> Objects.requireNonNull(versionsByHitId.get(id)).stream()))
+        List<Version> versions =
+                new ArrayList<>(Stream.ofNullable(arbitraryVersions[answer]).toList());
+        keywordBest.get(answer).worstFirst.forEach(scored -> versions.add(scored.version()));
+        vectorBest.get(answer).worstFirst.forEach(scored -> versions.add(scored.version()));
+        claimedTimestamps.keySet().forEach(id -> versions.addAll(Objects.requireNonNull(versionsByHitId.get(id))));
+        versions.stream()
                 .filter(version -> version.commitTs() <= snapshots[answer] && snapshots[answer] < version.endTs())
                 .distinct()
                 .forEach(version -> excerpt.applyWrite(

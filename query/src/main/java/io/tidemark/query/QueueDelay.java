@@ -7,7 +7,7 @@ import java.time.Duration;
  * short pause barely raises it. See journal/read-queue.md. Not thread-safe.
  */
 public final class QueueDelay {
-    /** The delay that brokers keep a saturated queue at: 2% of the default {@code timeout_ms}. */
+    /** The delay from which a queue counts as congested: 2% of the default {@code timeout_ms}. */
     public static final long TARGET_NANOS = Duration.ofMillis(20).toNanos();
 
     private static final double TIME_CONSTANT_NANOS = 2.5 * TARGET_NANOS;

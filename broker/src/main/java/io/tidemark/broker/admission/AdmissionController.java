@@ -59,7 +59,7 @@ public final class AdmissionController {
         return new Permit(ticket);
     }
 
-    /** Throws {@code overloaded} if the collection's reads are shed, and it has as many writes in flight as it may have reads. */
+    /** Throws {@code overloaded} if the collection's reads are shed, and it has two writes in flight for each allowed read. */
     public WritePermit admitWrite(long collectionId) {
         long nowNanos = System.nanoTime();
         return queue.hasSheddingCollection(nowNanos) ? admitWriteWhileShedding(collectionId, nowNanos) : () -> {};

@@ -10,11 +10,22 @@ import java.time.Duration;
 final class CongestionWindow {
     static final int MAX_SIZE = 4_096;
 
-    /** Reads without delay raise the size by this share in each round trip. */
-    private static final double GAIN = 0.25;
+    /** A burst drains faster from the readers' queues, where it makes larger batches, than from the broker's. */
+    private static final long BURST_TARGET_NANOS = 2 * QueueDelay.TARGET_NANOS;
 
-    /** Lowers the size by at most half in each round trip. */
-    private static final double MIN_ERROR = -2;
+    /** Under overload the queues never drain, so they need only be long enough to keep the readers busy. */
+    private static final long SHEDDING_TARGET_NANOS = QueueDelay.TARGET_NANOS / 2;
+
+    /** A refused write costs its client more than a refused read, so a mild overload sheds only reads. */
+    private static final int WRITES_PER_READ = 2;
+
+    private static final int MIN_WRITE_LIMIT = 32;
+
+    /** Reads without delay raise the size by this share in each round trip. */
+    private static final double GAIN = 0.125;
+
+    /** Lowers the size by at most three quarters in each round trip, so that reads keep starting. */
+    private static final double MIN_ERROR = -6;
 
     /** Shedding ends after one {@code Retry-After} interval without a refusal. */
     private static final long SHEDDING_NANOS = Duration.ofSeconds(1).toNanos();
@@ -41,6 +52,10 @@ final class CongestionWindow {
         return readCount >= getSize();
     }
 
+    boolean hasRoomForWrite() {
+        return writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * size);
+    }
+
     /** Returns true if a read has waited in vain, and requests have been refused ever since. */
     boolean isShedding(long nowNanos) {
         return nowNanos - sheddingEndNanos < 0;
@@ -55,10 +70,11 @@ final class CongestionWindow {
     }
 
     /** Call it while the read still counts in {@link #readCount}. */
-    void recordDelay(long delayNanos) {
-        double error = Math.max(MIN_ERROR, 1 - (double) delayNanos / QueueDelay.TARGET_NANOS);
+    void recordDelay(long delayNanos, long nowNanos) {
+        long targetNanos = isShedding(nowNanos) ? SHEDDING_TARGET_NANOS : BURST_TARGET_NANOS;
+        double error = Math.max(MIN_ERROR, 1 - (double) delayNanos / targetNanos);
         if (error < 0) {
-            size = Math.min(size, Math.max(readCount, writeCount) + 1);
+            size = Math.min(size, Math.max(readCount, writeCount / WRITES_PER_READ) + 1);
         }
         // The additive term makes the windows of several brokers converge.
         size = Math.clamp(size + GAIN * error + 1 / size, minSize, MAX_SIZE);

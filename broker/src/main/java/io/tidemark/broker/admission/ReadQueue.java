@@ -35,7 +35,7 @@ final class ReadQueue {
 
     /** The collections with a waiting read and room in their own window. Slow reads run longer, so the order is fair by cost. */
     private final NavigableSet<CollectionReads> readyCollections =
-            new TreeSet<>(Comparator.<CollectionReads>comparingInt(reads -> reads.window.readCount)
+            new TreeSet<>(Comparator.<CollectionReads>comparingInt(reads -> reads.window.readCount / 2)
                     .thenComparing(reads -> reads.recent.isEmpty())
                     .thenComparingLong(reads -> reads.sequenceNumber));
 
@@ -109,7 +109,7 @@ final class ReadQueue {
             shedRead(reads, ticket, nowNanos);
         } else if (hasRoom) {
             startRead(reads, ticket);
-        } else if (isShedding(reads, nowNanos) && reads.recent.size() > reads.window.readCount / 2) {
+        } else if (isShedding(reads, nowNanos) && reads.recent.size() > reads.window.readCount) {
             // It would be refused after its wait.
             shedRead(reads, ticket, nowNanos);
         } else {
@@ -149,9 +149,9 @@ final class ReadQueue {
         ticket.state = State.FINISHED;
         CollectionReads reads = detachCollection(ticket.collectionId);
         schedulingDelay.recordWait(delays.getSchedulingNanos(), nowNanos);
-        reads.window.recordDelay(delays.getCollectionNanos());
+        reads.window.recordDelay(delays.getCollectionNanos(), nowNanos);
         sharedWindow.recordDelay(
-                delays.getSharedNanos() + schedulingDelay.computeSustainedNanos(delays.getSchedulingNanos()));
+                delays.getSharedNanos() + schedulingDelay.computeSustainedNanos(delays.getSchedulingNanos()), nowNanos);
         reads.window.readCount--;
         sharedWindow.readCount--;
         updateCollection(reads);
@@ -177,8 +177,7 @@ final class ReadQueue {
     /** Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. */
     boolean tryStartWrite(long collectionId, long nowNanos) {
         CongestionWindow window = Objects.requireNonNull(collections.get(collectionId)).window;
-        if (window.writeCount >= Math.max(MIN_SHARED_WINDOW, window.getSize())
-                || sharedWindow.writeCount >= sharedWindow.getSize()) {
+        if (!window.hasRoomForWrite() || !sharedWindow.hasRoomForWrite()) {
             recordRefusal(window, nowNanos);
             return false;
         }

@@ -118,16 +118,20 @@ public record CollectionRoutes(
 
     private JsonBody searchCollection(Exchange exchange) {
         String name = exchange.getCollectionName();
-        SearchRequest request = ReadParser.parseSearch(exchange.readBody());
-        return Responses.describePage(searches.searchCollection(
-                name, request, exchange.createDeadline(request.timeoutMs()), exchange.memory()));
+        return Responses.describePage(ReadRunner.runRead(
+                exchange,
+                ReadParser::parseSearch,
+                SearchRequest::timeoutMs,
+                (request, deadline) -> searches.searchCollection(name, request, deadline, exchange.memory())));
     }
 
     private JsonBody getDocuments(Exchange exchange) {
         String name = exchange.getCollectionName();
-        GetRequest request = ReadParser.parseGet(exchange.readBody());
-        return Responses.describeDocuments(
-                documents.getDocuments(name, request, exchange.createDeadline(request.timeoutMs()), exchange.memory()));
+        return Responses.describeDocuments(ReadRunner.runRead(
+                exchange,
+                ReadParser::parseGet,
+                GetRequest::timeoutMs,
+                (request, deadline) -> documents.getDocuments(name, request, deadline, exchange.memory())));
     }
 
     private JsonBody scanCollection(Exchange exchange) {

@@ -11,7 +11,7 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.broker.admission.AdmissionController.Permit;
-import io.tidemark.broker.admission.LongQueryExecutor;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.ReadDelays;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
@@ -115,10 +115,8 @@ final class SnapshotRead implements AutoCloseable {
     }
 
     SearchRequest bindRequest(SearchRequest request) {
-        return request.query().size() < LongQueryExecutor.MIN_QUERY_BYTES
-                ? request.bindCollection(collection)
-                : LongQueryExecutor.runTask(
-                        collection.getId(), deadline, getDelays(), () -> request.bindCollection(collection));
+        return LargeRequestParser.parseText(
+                collection.getName(), request.query().size(), deadline, () -> request.bindCollection(collection));
     }
 
     /** Blocks until the queries so far may have responses of any size. */

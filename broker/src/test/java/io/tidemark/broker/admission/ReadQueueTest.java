@@ -38,10 +38,10 @@ class ReadQueueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2,180", "150,60", "450,60"})
-    void aPauseRefusesNothingAtSevenTenthsOfTheCapacity(int roundTripMs, int pauseMs) {
+    @ValueSource(ints = {2, 150, 450})
+    void aPauseRefusesNothingAtSevenTenthsOfTheCapacity(int roundTripMs) {
         server.roundTripNanos = roundTripMs * MS;
-        simulation.scheduleEvent(1_000 * MS, () -> server.busyUntilNanos = (1_000 + pauseMs) * MS);
+        simulation.scheduleEvent(1_000 * MS, () -> server.busyUntilNanos = 1_180 * MS);
         List<Outcome> outcomes = addLoad(CAPACITY * 7 / 10, 0, 5_000);
         simulation.runEvents();
         assertThat(listAnswers(outcomes, 0).size()).isEqualTo(outcomes.size());

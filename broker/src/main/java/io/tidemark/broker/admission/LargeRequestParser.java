@@ -1,0 +1,63 @@
+package io.tidemark.broker.admission;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Striped;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.platform.BackgroundThreads;
+import io.tidemark.query.Deadline;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Parses large inputs on platform threads, on which collections take turns. Virtual threads are not preempted, so a batch of long
+ * queries would otherwise hold every carrier thread for seconds. The threads are daemons that the process shares.
+ */
+public final class LargeRequestParser {
+    /** Smaller inputs take less time than the change of threads. */
+    private static final int MIN_JSON_BYTES = 32 << 10;
+
+    private static final int MIN_TEXT_BYTES = 4 << 10;
+
+    private static final int THREAD_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    private static final Striped<Semaphore> COLLECTION_PERMITS = Striped.semaphore(1_024, THREAD_COUNT);
+    private static final Executor THREADS =
+            Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createSearchFactory("large-request-"));
+
+    private LargeRequestParser() {}
+
+    /** Returns the result of {@code parser}. Throws {@code overloaded} if it cannot start in half of the remaining time. */
+    public static <T> T parseJson(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
+        return sizeBytes < MIN_JSON_BYTES ? parser.get() : runParser(collectionName, deadline, parser);
+    }
+
+    /** As {@link #parseJson}, for the analysis of a query's text. */
+    public static <T> T parseText(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
+        return sizeBytes < MIN_TEXT_BYTES ? parser.get() : runParser(collectionName, deadline, parser);
+    }
+
+    private static <T> T runParser(String collectionName, Deadline deadline, Supplier<T> parser) {
+        Semaphore permits = COLLECTION_PERMITS.get(collectionName);
+        if (!Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofNanos(deadline.getRemainingNanos() / 2))) {
+            throw new TidemarkException(
+                    ErrorCode.OVERLOADED,
+                    "This broker has too many large requests for collection '" + collectionName
+                            + "'; retry, or send fewer at a time");
+        }
+        try {
+            return CompletableFuture.supplyAsync(parser, THREADS).join();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw e;
+        } finally {
+            permits.release();
+        }
+    }
+}

@@ -51,7 +51,9 @@ public final class BrokerMain {
                 "",
                 view.partitionCount(),
                 settings);
-        LogClient log = Reflection.newProxy(LogClient.class, (_, method, _) -> refuseCall(method));
+        LogClient log = Reflection.newProxy(
+                LogClient.class,
+                (_, method, _) -> method.getName().equals("setStageListener") ? null : refuseCall(method));
         try (NodeContext context = new NodeContext(config);
                 EventLoop cuts = new EventLoop("cuts");
                 Broker broker = Broker.start(context, createController(view, cuts), log)) {

@@ -91,7 +91,7 @@ final class AndMatcher extends CompoundMatcher {
     @Override
     boolean listMatches(RowConsumer consumer) {
         if (listedChild == null) {
-            return super.listMatches(consumer);
+            return listAscending(consumer);
         }
         List<RowMatcher> testedChildren = new ArrayList<>(children);
         testedChildren.remove(listedChild);

@@ -12,6 +12,11 @@ final class FieldMatcher extends RowMatcher {
     /** Bounds that are within this fraction of each other need no sample. */
     private static final double MAX_UNSAMPLED_ERROR = 0.5;
 
+    /** Reading this many postings takes about as long as testing one row that a sketch does not decide. */
+    private static final int POSTINGS_PER_UNDECIDED_ROW = 32;
+
+    private final FieldColumn column;
+    private final OrdinalSet ordinals;
     private final FieldPostings postings;
     private final FieldShape shape;
     private final ColumnPredicate predicate;
@@ -30,9 +35,11 @@ final class FieldMatcher extends RowMatcher {
 
     FieldMatcher(FieldIndex field, OrdinalSet ordinals, RowRange range) {
         super(range);
+        column = field.column();
+        this.ordinals = ordinals;
         postings = field.postings();
-        shape = field.column().shape;
-        predicate = new ColumnPredicate(field.column(), ordinals);
+        shape = column.shape;
+        predicate = new ColumnPredicate(column, ordinals);
         slices = ordinals.members == null
                 ? new FieldPostings.Slice[] {postings.slicePostings(ordinals.firstOrdinal, ordinals.endOrdinal)}
                 : postings.slicePostings(ordinals.members);
@@ -46,7 +53,7 @@ final class FieldMatcher extends RowMatcher {
     private void countPostings() {
         int outsideRowCount = shape.spanRowCount() - countSpanRows(range.startRow(), range.endRow());
         for (FieldPostings.Slice slice : slices) {
-            long listLength = slice.listEnd() - slice.listStart();
+            long listLength = slice.getListLength();
             long bitCount = postings.countBitmapPostings(slice);
             listPostingCount += listLength;
             bitmapPostingCount += bitCount;
@@ -109,7 +116,7 @@ final class FieldMatcher extends RowMatcher {
     void addMatches(int startRow, FixedBitSet bits) {
         int endRow = startRow + bits.length();
         if (estimateScanCost(startRow, endRow) < estimatePostingCost(bits.length())) {
-            predicate.addMatches(startRow, bits);
+            scanColumn(startRow, bits);
             return;
         }
         postings.prefetchLists(slices);
@@ -117,6 +124,22 @@ final class FieldMatcher extends RowMatcher {
         for (FieldPostings.Slice slice : slices) {
             postings.addRows(isWholeRange ? slice : postings.narrowSlice(slice, startRow, endRow), startRow, bits);
         }
+    }
+
+    private void scanColumn(int startRow, FixedBitSet bits) {
+        if (ordinals.members != null
+                || column.sketchShift == 0
+                || bits.length() < shape.spanRowCount() / POSTINGS_PER_UNDECIDED_ROW) {
+            predicate.addMatches(startRow, bits);
+            return;
+        }
+        // The sketch alone decides the aligned part of the range.
+        OrdinalSet aligned = ordinals.alignRange(column.sketchShift);
+        if (!aligned.isEmpty()) {
+            new ColumnPredicate(column, aligned).addMatches(startRow, bits);
+        }
+        postings.addRows(postings.slicePostings(ordinals.firstOrdinal, aligned.firstOrdinal), startRow, bits);
+        postings.addRows(postings.slicePostings(aligned.endOrdinal, ordinals.endOrdinal), startRow, bits);
     }
 
     private double estimateScanCost(int startRow, int endRow) {
@@ -139,7 +162,7 @@ final class FieldMatcher extends RowMatcher {
     @Override
     boolean listMatches(RowConsumer consumer) {
         if (super.estimateListCost() < estimatePostingListCost()) {
-            return super.listMatches(consumer);
+            return listAscending(consumer);
         }
         postings.prefetchLists(slices);
         RowBatch batch = new RowBatch(consumer);

@@ -31,7 +31,11 @@ final class FieldPostings {
      *
      * @param isAscending true for one ordinal
      */
-    record Slice(long listStart, long listEnd, int firstBitmap, int endBitmap, boolean isAscending) {}
+    record Slice(long listStart, long listEnd, int firstBitmap, int endBitmap, boolean isAscending) {
+        long getListLength() {
+            return listEnd - listStart;
+        }
+    }
 
     FieldPostings(FieldShape shape, PartReader reader) {
         this.shape = shape;
@@ -104,8 +108,10 @@ final class FieldPostings {
         long[] words = bits.getBits();
         int bitCount = bits.length();
         int firstBit = shape.firstRow() - startRow;
-        for (long index = slice.listStart(); index < slice.listEnd(); index++) {
-            int bit = firstBit + lists.getInt(index);
+        int length = Math.toIntExact(slice.getListLength());
+        long address = lists.getRangeAddress(slice.listStart(), length);
+        for (int i = 0; i < length; i++) {
+            int bit = firstBit + lists.getUncheckedInt(address, i);
             if (Integer.compareUnsigned(bit, bitCount) < 0) {
                 words[bit >>> 6] |= 1L << bit;
             }
@@ -136,9 +142,10 @@ final class FieldPostings {
         int firstRow = shape.firstRow();
         for (long index = slice.listStart(); index < slice.listEnd() && batch.reserveSpace(); ) {
             int length = (int) Math.min(slice.listEnd() - index, RowBatch.CAPACITY - batch.count);
+            long address = lists.getRangeAddress(index, length);
             int count = batch.count;
             for (int i = 0; i < length; i++) {
-                int row = firstRow + lists.getInt(index + i);
+                int row = firstRow + lists.getUncheckedInt(address, i);
                 batch.rows[count] = row;
                 count += (~(row - startRow) & (row - endRow)) >>> 31;
             }
@@ -154,17 +161,20 @@ final class FieldPostings {
         }
     }
 
-    /** Counts the slice's postings whose rows are set in {@code offsets}, which covers the field's span. */
-    int countRows(Slice slice, FixedBitSet offsets) {
-        long[] words = offsets.getBits();
+    /** Counts one ordinal's rows that are set in {@code words}, whose bit 0 is offset {@code 64 * firstWord}. */
+    int countRows(Slice slice, int firstWord, long[] words) {
+        int startRow = shape.firstRow() + Long.SIZE * firstWord;
+        Slice window = narrowSlice(slice, startRow, startRow + Long.SIZE * words.length);
+        int length = (int) window.getListLength();
+        long address = lists.getRangeAddress(window.listStart(), length);
         int count = 0;
-        for (int i = 0, length = (int) (slice.listEnd() - slice.listStart()); i < length; i++) {
-            int offset = lists.getInt(slice.listStart() + i);
-            count += (int) (words[offset >>> 6] >>> offset) & 1;
+        for (int i = 0; i < length; i++) {
+            int offset = lists.getUncheckedInt(address, i);
+            count += (int) (words[(offset >>> 6) - firstWord] >>> offset) & 1;
         }
         for (long bitmap = slice.firstBitmap(); bitmap < slice.endBitmap(); bitmap++) {
-            for (int index = 0; index < bitmapWordCount; index++) {
-                count += Long.bitCount(words[index] & bitmaps.getLong(bitmap * bitmapWordCount + index));
+            for (int index = 0; index < words.length; index++) {
+                count += Long.bitCount(words[index] & bitmaps.getLong(bitmap * bitmapWordCount + firstWord + index));
             }
         }
         return count;

@@ -2,6 +2,7 @@ package io.tidemark.index.filter;
 
 import static io.tidemark.index.filter.RowMatcher.RANDOM_READ_COST;
 
+import io.tidemark.index.filter.RowBatch.RowConsumer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class LaneFilter {
     /** Looking up the position of one of many ascending rows, and setting its bit. */
     private static final double POSITION_COST = 8;
+
+    /** From this share of matches, ascending rows read the map of positions sequentially. */
+    private static final double MIN_ASCENDING_SHARE = 1.0 / 32;
 
     private final RowMatches matches;
     private final RowOrder order;
@@ -57,11 +61,17 @@ public final class LaneFilter {
     public PositionSet getPositions() {
         if (positions == null) {
             PositionSetBuilder builder = new PositionSetBuilder(order.getPositionCount(), matches.estimateRowCount());
-            matches.getMatcher().listMatches((values, count) -> {
+            RowConsumer consumer = (values, count) -> {
                 order.convertToPositions(values, count);
                 builder.addPositions(values, count);
                 return true;
-            });
+            };
+            RowMatcher matcher = matches.getMatcher();
+            if (matcher.estimateShare() >= MIN_ASCENDING_SHARE) {
+                matcher.listAscending(consumer);
+            } else {
+                matcher.listMatches(consumer);
+            }
             positions = builder.build();
             FilterCache.putMatches(cacheKey, positions);
         }

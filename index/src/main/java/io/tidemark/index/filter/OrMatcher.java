@@ -57,7 +57,7 @@ final class OrMatcher extends CompoundMatcher {
     @Override
     boolean listMatches(RowConsumer consumer) {
         return super.estimateListCost() < sumChildren(RowMatcher::estimateListCost)
-                ? super.listMatches(consumer)
+                ? listAscending(consumer)
                 : children.stream().allMatch(child -> child.listMatches(consumer));
     }
 

@@ -20,11 +20,11 @@ final class OrdinalSet {
     /** Has the bit of each of the {@link #members}, modulo its size. Empty until the first test. */
     private long[] table = {};
 
-    private OrdinalSet(int firstOrdinal, int endOrdinal, int @Nullable [] members, KeyDictionary dictionary) {
+    private OrdinalSet(int firstOrdinal, int endOrdinal, int @Nullable [] members, int missingOrdinal) {
         this.firstOrdinal = firstOrdinal;
         this.endOrdinal = endOrdinal;
         this.members = members;
-        missingOrdinal = dictionary.size();
+        this.missingOrdinal = missingOrdinal;
     }
 
     static OrdinalSet findKeys(KeyDictionary dictionary, Condition.AnyKey condition) {
@@ -35,14 +35,22 @@ final class OrdinalSet {
             count += ~ordinal >>> 31;
         }
         return count <= 1
-                ? new OrdinalSet(ordinals[0], ordinals[0] + count, null, dictionary)
-                : new OrdinalSet(ordinals[0], ordinals[count - 1] + 1, Arrays.copyOf(ordinals, count), dictionary);
+                ? new OrdinalSet(ordinals[0], ordinals[0] + count, null, dictionary.size())
+                : new OrdinalSet(
+                        ordinals[0], ordinals[count - 1] + 1, Arrays.copyOf(ordinals, count), dictionary.size());
     }
 
     /** Selects the integers in [minimum, maximum] from the dictionary of an integer field. */
     static OrdinalSet findRange(KeyDictionary dictionary, long minimum, long maximum) {
         KeyDictionary.Integers integers = (KeyDictionary.Integers) dictionary;
-        return new OrdinalSet(integers.countBelow(minimum), integers.countThrough(maximum), null, dictionary);
+        return new OrdinalSet(integers.countBelow(minimum), integers.countThrough(maximum), null, dictionary.size());
+    }
+
+    /** Returns the part of a range that consists of whole groups of {@code 1 << shift} ordinals. The last group can be smaller. */
+    OrdinalSet alignRange(int shift) {
+        int first = Math.min(endOrdinal, (((firstOrdinal - 1) >> shift) + 1) << shift);
+        int end = endOrdinal == missingOrdinal ? endOrdinal : Math.max(first, endOrdinal >> shift << shift);
+        return new OrdinalSet(first, end, null, missingOrdinal);
     }
 
     boolean isEmpty() {

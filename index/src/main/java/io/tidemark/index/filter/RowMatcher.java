@@ -61,6 +61,11 @@ abstract class RowMatcher {
 
     /** Passes each match to {@code consumer} at least once, in any order. Returns false if the consumer stopped. */
     boolean listMatches(RowConsumer consumer) {
+        return listAscending(consumer);
+    }
+
+    /** As {@link #listMatches}, once each and in ascending order. The time follows the size of the range. */
+    final boolean listAscending(RowConsumer consumer) {
         RowBatch batch = new RowBatch(consumer);
         for (int row = range.startRow(); row < range.endRow() && batch.flush(); ) {
             int windowRowCount = Math.clamp(row - range.startRow(), MIN_WINDOW_ROW_COUNT, MAX_WINDOW_ROW_COUNT);

@@ -113,6 +113,11 @@ final class UnsignedColumn {
         return address + Objects.checkFromIndexSize(index, count, size) * widthBytes;
     }
 
+    /** Returns number {@code index} of a range that {@link #getRangeAddress} has checked. */
+    int getUncheckedInt(long rangeAddress, int index) {
+        return MEMORY.get(Columns.INT, (rangeAddress + (long) index * widthBytes) & ADDRESS_MASK) & (int) mask;
+    }
+
     /** Returns the index of the first number that is at least {@code value} in the ascending [start, end), or {@code end}. */
     long findLowerBound(long start, long end, long value) {
         long low = start;

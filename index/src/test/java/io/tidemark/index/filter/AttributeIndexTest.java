@@ -123,7 +123,7 @@ class AttributeIndexTest {
 
     @Test
     void countsTheRowsOfEachValue() {
-        for (int iteration = 0; iteration < 50; iteration++) {
+        for (int iteration = 0; iteration < 150; iteration++) {
             Field field = GeneratedAttributes.FIELDS.get(iteration % GeneratedAttributes.FIELDS.size());
             int[][] values = DATA.getValues(field);
             FieldIndex index = INDEX.findField(field.getPrefix());
@@ -137,7 +137,11 @@ class AttributeIndexTest {
                     });
             int[] actual = new int[expected.length];
 
-            OrdinalCounter.countOrdinals(index, rowSet, (ordinal, rowCount, _) -> actual[ordinal] += rowCount);
+            OrdinalCounter.countOrdinals(
+                    index,
+                    rowSet,
+                    random.nextInt(1000, ROW_COUNT),
+                    (ordinal, rowCount, _) -> actual[ordinal] += rowCount);
 
             assertThat(actual).as("iteration %d", iteration).isEqualTo(expected);
         }

@@ -42,7 +42,7 @@ final class GeneratedAttributes {
             new Field("skewed", false, (random, _) -> IntStream.of(random.nextInt(1 << random.nextInt(16)))),
             new Field("sparse", false, (random, _) -> random.ints(random.nextInt(40) == 0 ? 1 : 0, -50, 500)),
             new Field("clustered", false, (random, row) -> random.ints(row / 3001 % 7 == 2 ? 1 : 0, 0, 9)),
-            new Field("tags", true, (random, _) -> random.ints(random.nextInt(4), 0, 1 << random.nextInt(9))),
+            new Field("tags", true, (random, _) -> random.ints(random.nextInt(4), 0, 1 << random.nextInt(6))),
             new Field("groups", true, (random, _) -> random.ints(random.nextInt(7), 0, 20_000)),
             new Field("sparse_array", true, (random, _) -> random.ints(random.nextInt(50) == 0 ? 6 : 0, 0, 30)));
 

@@ -1,5 +1,6 @@
 package io.tidemark.integrity;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Striped;
@@ -9,17 +10,19 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.ReportDamage;
+import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.storage.ObjectCache;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -53,13 +56,17 @@ public final class VerifiedStore {
         return new ObjectCache(store, directory);
     }
 
-    /** Uploads files of {@code directory} and reads them back, which covers the local disk, the network and the store. */
+    /** Uploads files of {@code directory}, and verifies what the store received, which covers the local disk and the network. */
     public void uploadObjects(List<SegmentObject> objects, Path directory) throws IOException {
-        store.putObjects(
-                objects.stream().map(SegmentObject::getKey).collect(Collectors.toMap(key -> key, directory::resolve)));
-        for (SegmentObject object : objects) {
-            verifyObject(object, _ -> {});
-        }
+        Map<String, SegmentFile> filesByKey =
+                objects.stream().collect(Collectors.toMap(SegmentObject::getKey, SegmentObject::file));
+        store.putVerifiedObjects(Maps.toMap(filesByKey.keySet(), directory::resolve), (key, content) -> {
+            try {
+                SegmentFiles.verifyContent(Path.of(key), content, Objects.requireNonNull(filesByKey.get(key)), _ -> {});
+            } catch (CorruptSegmentException e) {
+                throw new IOException("The upload of object " + key + " is damaged: " + e.getReason(), e);
+            }
+        });
     }
 
     /**
@@ -178,7 +185,7 @@ public final class VerifiedStore {
     private void verifyObject(SegmentObject object, IntConsumer chunkListener) throws IOException {
         String key = object.getKey();
         try (InputStream content = store.openObject(key)) {
-            SegmentFiles.verifyContent(Path.of(key), Channels.newChannel(content), object.file(), chunkListener);
+            SegmentFiles.verifyContent(Path.of(key), content, object.file(), chunkListener);
         } catch (NoSuchFileException _) {
             throw new DamagedObjectException(key, "it is missing");
         } catch (CorruptSegmentException e) {

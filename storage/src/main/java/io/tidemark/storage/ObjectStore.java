@@ -29,6 +29,26 @@ public interface ObjectStore extends AutoCloseable {
      */
     void putObjects(Map<String, Path> sourceByKey) throws IOException;
 
+    /** As {@link #putObjects}, and returns only if {@code verifier} has accepted the content that the store has received. */
+    default void putVerifiedObjects(Map<String, Path> sourceByKey, ContentVerifier verifier) throws IOException {
+        putObjects(sourceByKey);
+        for (String key : sourceByKey.keySet()) {
+            verifyObject(key, verifier);
+        }
+    }
+
+    /** Passes the stored object to {@code verifier}; fails as {@link #openObject} does. */
+    default void verifyObject(String key, ContentVerifier verifier) throws IOException {
+        try (InputStream content = openObject(key)) {
+            verifier.verifyContent(key, content);
+        }
+    }
+
+    interface ContentVerifier {
+        /** Reads {@code content} to its end, and throws unless it is that of {@code key}. */
+        void verifyContent(String key, InputStream content) throws IOException;
+    }
+
     /**
      * Streams the object. The caller may read slowly, and may close the stream before its end. Throws {@code
      * NoSuchFileException} only if the object is known to be absent.

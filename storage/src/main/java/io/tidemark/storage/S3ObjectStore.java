@@ -1,6 +1,8 @@
 package io.tidemark.storage;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.CountingInputStream;
@@ -74,24 +76,53 @@ final class S3ObjectStore implements ObjectStore {
     @Override
     public void putObjects(Map<String, Path> sources) throws IOException {
         for (Map.Entry<String, Path> source : sources.entrySet()) {
-            putObject(source.getKey(), source.getValue());
+            var _ = putObject(source.getKey(), source.getValue(), (_, _) -> {});
         }
     }
 
-    private void putObject(String key, Path source) throws IOException {
-        ByteSource content = MoreFiles.asByteSource(source);
-        long sizeBytes = content.size();
-        runRequests("upload " + key, () -> {
-            if (sizeBytes > PART_BYTES) {
-                return uploadParts(key, content);
+    /** Verifies the bytes that Content-MD5 is computed from, so an object whose ETag repeats that digest is not read back. */
+    @Override
+    public void putVerifiedObjects(Map<String, Path> sources, ContentVerifier verifier) throws IOException {
+        for (Map.Entry<String, Path> source : sources.entrySet()) {
+            if (!putObject(source.getKey(), source.getValue(), verifier)) {
+                verifyObject(source.getKey(), verifier);
             }
-            String md5 = computeMd5(content);
-            return client.putObject(
-                    request -> request.bucket(bucket).key(keyPrefix + key).contentMD5(md5), createBody(content));
-        });
+        }
     }
 
-    private CompleteMultipartUploadResponse uploadParts(String key, ByteSource content) throws IOException {
+    /** Returns true if the ETag confirms the content. With some kinds of server-side encryption, it is not an MD5. */
+    private boolean putObject(String key, Path source, ContentVerifier verifier) throws IOException {
+        ByteSource content = MoreFiles.asByteSource(source);
+        List<HashCode> digests;
+        try (PartDigestInputStream stream = new PartDigestInputStream(content.openStream(), PART_BYTES)) {
+            verifier.verifyContent(key, stream);
+            digests = stream.finishDigests();
+        }
+        String eTag = runRequests(
+                "upload " + key,
+                () -> digests.size() > 1
+                        ? uploadParts(key, content, digests).eTag()
+                        : client.putObject(
+                                        request -> request.bucket(bucket)
+                                                .key(keyPrefix + key)
+                                                .contentMD5(formatMd5(digests.getFirst())),
+                                        createBody(content))
+                                .eTag());
+        return computeETag(digests).equals(Objects.requireNonNullElse(eTag, "").replace("\"", ""));
+    }
+
+    @SuppressWarnings("deprecation")
+    private static String computeETag(List<HashCode> partDigests) {
+        if (partDigests.size() == 1) {
+            return partDigests.getFirst().toString();
+        }
+        Hasher hasher = Hashing.md5().newHasher();
+        partDigests.forEach(digest -> hasher.putBytes(digest.asBytes()));
+        return hasher.hash() + "-" + partDigests.size();
+    }
+
+    private CompleteMultipartUploadResponse uploadParts(String key, ByteSource content, List<HashCode> digests)
+            throws IOException {
         abortOwnUpload(key);
         String objectKey = keyPrefix + key;
         String uploadId = client.createMultipartUpload(
@@ -99,10 +130,10 @@ final class S3ObjectStore implements ObjectStore {
                 .uploadId();
         unfinishedUploadIdsByKey.put(key, uploadId);
         List<CompletedPart> parts = new ArrayList<>();
-        for (long offset = 0; offset < content.size(); offset += PART_BYTES) {
+        for (HashCode digest : digests) {
             int partNumber = parts.size() + 1;
-            ByteSource part = content.slice(offset, PART_BYTES);
-            String md5 = computeMd5(part);
+            ByteSource part = content.slice(parts.size() * PART_BYTES, PART_BYTES);
+            String md5 = formatMd5(digest);
             String eTag = client.uploadPart(
                             request -> request.bucket(bucket)
                                     .key(objectKey)
@@ -134,10 +165,8 @@ final class S3ObjectStore implements ObjectStore {
                 "application/octet-stream");
     }
 
-    /** Content-MD5 is the only checksum that every S3 server verifies. */
-    @SuppressWarnings("deprecation")
-    private static String computeMd5(ByteSource content) throws IOException {
-        return Base64.getEncoder().encodeToString(content.hash(Hashing.md5()).asBytes());
+    private static String formatMd5(HashCode digest) {
+        return Base64.getEncoder().encodeToString(digest.asBytes());
     }
 
     @Override

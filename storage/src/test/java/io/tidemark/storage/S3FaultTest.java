@@ -80,6 +80,35 @@ class S3FaultTest {
     }
 
     @Test
+    void verifiedUploadIsReadBackUnlessItsETagIsItsMd5() throws IOException {
+        List<String> requests = new CopyOnWriteArrayList<>();
+        server.addHandler("/", exchange -> {
+            String key =
+                    Path.of(exchange.getRequestURI().getPath()).getFileName().toString();
+            requests.add(exchange.getRequestMethod() + " " + key);
+            exchange.getResponseHeaders()
+                    .add("ETag", key.equals("confirmed") ? "\"900150983cd24fb0d6963f7d28e17f72\"" : "\"other\"");
+            sendResponse(exchange, 200, exchange.getRequestMethod().equals("GET") ? "abd" : "");
+        });
+        ObjectStore.ContentVerifier verifier = (_, content) -> {
+            String text = new String(content.readAllBytes(), StandardCharsets.UTF_8);
+            if (!text.equals("abc")) {
+                throw new IOException("Unexpected " + text);
+            }
+        };
+        Path source = Files.writeString(directory.resolve("source"), "abc");
+        Path damagedSource = Files.writeString(directory.resolve("damaged"), "xbc");
+        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
+            store.putVerifiedObjects(Map.of("confirmed", source), verifier);
+            assertThatThrownBy(() -> store.putVerifiedObjects(Map.of("changed", source), verifier))
+                    .hasMessage("Unexpected abd");
+            assertThatThrownBy(() -> store.putVerifiedObjects(Map.of("damaged", damagedSource), verifier))
+                    .hasMessage("Unexpected xbc");
+        }
+        assertThat(requests).containsExactly("PUT confirmed", "PUT changed", "GET changed");
+    }
+
+    @Test
     void deletionReportsTheKeysThatFailInASuccessfulResponse() {
         server.addHandler(
                 "/",

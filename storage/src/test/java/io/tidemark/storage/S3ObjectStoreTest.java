@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -94,7 +96,12 @@ class S3ObjectStoreTest {
         Path source = Files.write(directory.resolve("large"), content);
         Path target = Files.writeString(directory.resolve("large-copy"), "old");
         try (ObjectStore store = openStore("s3://test/multipart")) {
-            store.putObjects(Map.of("a1-0.text", source));
+            List<Boolean> matches = new ArrayList<>();
+            store.putVerifiedObjects(
+                    Map.of("a1-0.text", source),
+                    (_, stream) -> matches.add(Arrays.equals(stream.readAllBytes(), content)));
+            // A second element would be a read back, after an ETag that is not derived from the parts.
+            assertThat(matches).containsExactly(true);
             store.getObject("a1-0.text", target);
         }
         assertThat(Files.mismatch(source, target)).isEqualTo(-1);

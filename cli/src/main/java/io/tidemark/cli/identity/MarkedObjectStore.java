@@ -42,6 +42,13 @@ final class MarkedObjectStore implements ObjectStore {
     }
 
     @Override
+    public void putVerifiedObjects(Map<String, Path> sourceByKey, ContentVerifier verifier) throws IOException {
+        checkMarker();
+        delegate.putVerifiedObjects(sourceByKey, verifier);
+        checkMarker();
+    }
+
+    @Override
     public void deleteObjects(List<String> keys) throws IOException {
         checkMarker();
         delegate.deleteObjects(keys);

@@ -7,6 +7,7 @@ import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.platform.HugePageOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -33,6 +34,10 @@ public final class SegmentFiles {
     private static final int CRC32_ALGORITHM_ID = 0;
     private static final int BUFFER_BYTES = 1 << 15;
     private static final long CHECKSUM_CHUNK_BYTES = 1 << 17;
+
+    /** A scrub sleeps after each report, and a wake-up costs more than verifying one chunk. */
+    private static final int PROGRESS_REPORT_BYTES = 2 << 20;
+
     private static final String MISSING_FILE_REASON = "the file does not exist";
 
     private SegmentFiles() {}
@@ -75,41 +80,67 @@ public final class SegmentFiles {
     /**
      * Checks one file's size and checksum. It reads instead of mapping, so a disk error or a truncation is an exception.
      *
-     * @param chunkListener gets the size of each chunk that was read, and may block
+     * @param chunkListener gets the number of bytes read since its last call, and may block
      */
     public static void verifyFile(Path path, SegmentFile file, IntConsumer chunkListener) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
+        try (FileChannel channel = FileChannel.open(path);
+                Arena arena = Arena.ofConfined()) {
             checkSize(path, channel, file);
-            verifyContent(path, channel, file, chunkListener);
+            verifyChunks(path, arena.allocate(getChunkBytes(file)).asByteBuffer(), channel::read, file, chunkListener);
         }
     }
 
-    /** As {@link #verifyFile}, for the content of {@code channel}; {@code path} only names it in an exception. */
-    public static void verifyContent(
-            Path path, ReadableByteChannel channel, SegmentFile file, IntConsumer chunkListener) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            long length = file.getSizeBytes() - Long.BYTES;
-            ByteBuffer chunk = arena.allocate(Math.min(CHECKSUM_CHUNK_BYTES, file.getSizeBytes()))
-                    .asByteBuffer();
-            CRC32 crc = new CRC32();
-            for (long offset = 0; offset < length; offset += chunk.limit()) {
-                crc.update(readChunk(path, channel, chunk, (int) Math.min(chunk.capacity(), length - offset)));
-                chunkListener.accept(chunk.limit());
+    /** As {@link #verifyFile}, for {@code content}; {@code path} only names it in an exception. */
+    public static void verifyContent(Path path, InputStream content, SegmentFile file, IntConsumer chunkListener)
+            throws IOException {
+        // Channels.newChannel would read 8 KiB at a time.
+        verifyChunks(
+                path,
+                ByteBuffer.allocate(getChunkBytes(file)),
+                chunk -> {
+                    int count = content.read(chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.remaining());
+                    chunk.position(chunk.position() + Math.max(0, count));
+                    return count;
+                },
+                file,
+                chunkListener);
+    }
+
+    private static int getChunkBytes(SegmentFile file) {
+        return (int) Math.min(CHECKSUM_CHUNK_BYTES, file.getSizeBytes());
+    }
+
+    /** As {@link ReadableByteChannel#read}. */
+    private interface ChunkReader {
+        int read(ByteBuffer chunk) throws IOException;
+    }
+
+    private static void verifyChunks(
+            Path path, ByteBuffer chunk, ChunkReader channel, SegmentFile file, IntConsumer chunkListener)
+            throws IOException {
+        long length = file.getSizeBytes() - Long.BYTES;
+        int unreportedBytes = 0;
+        CRC32 crc = new CRC32();
+        for (long offset = 0; offset < length; offset += chunk.limit()) {
+            crc.update(readChunk(path, channel, chunk, (int) Math.min(chunk.capacity(), length - offset)));
+            unreportedBytes += chunk.limit();
+            if (unreportedBytes >= PROGRESS_REPORT_BYTES || offset + chunk.limit() == length) {
+                chunkListener.accept(unreportedBytes);
+                unreportedBytes = 0;
             }
-            long stored = readChunk(path, channel, chunk, Long.BYTES).getLong();
-            if (crc.getValue() != file.getChecksum() || stored != file.getChecksum()) {
-                throw new CorruptSegmentException(
-                        path,
-                        "computed checksum " + crc.getValue() + ", footer " + stored + ", expected "
-                                + file.getChecksum());
-            }
-            if (channel.read(chunk.clear()) >= 0) {
-                throw new CorruptSegmentException(path, "it is longer than " + file.getSizeBytes() + " bytes");
-            }
+        }
+        long stored = readChunk(path, channel, chunk, Long.BYTES).getLong();
+        if (crc.getValue() != file.getChecksum() || stored != file.getChecksum()) {
+            throw new CorruptSegmentException(
+                    path,
+                    "computed checksum " + crc.getValue() + ", footer " + stored + ", expected " + file.getChecksum());
+        }
+        if (channel.read(chunk.clear()) >= 0) {
+            throw new CorruptSegmentException(path, "it is longer than " + file.getSizeBytes() + " bytes");
         }
     }
 
-    private static ByteBuffer readChunk(Path path, ReadableByteChannel channel, ByteBuffer chunk, int sizeBytes)
+    private static ByteBuffer readChunk(Path path, ChunkReader channel, ByteBuffer chunk, int sizeBytes)
             throws IOException {
         chunk.clear().limit(sizeBytes);
         while (chunk.hasRemaining()) {

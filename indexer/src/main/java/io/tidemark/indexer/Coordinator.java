@@ -303,15 +303,26 @@ final class Coordinator {
         schedule.setDue(slice.partition(), false);
         loadingPartitions.set(slice.partition(), slice.isBulkLoad(manifest.getSegmentsList()));
         String name = createSegmentName(slice.partition());
-        ManifestEdit.Builder edit = createEdit(slice.partition(), List.of())
+        MergePolicy.Merge merge = reserveFlushMerge(manifest, slice);
+        ManifestEdit.Builder edit = createEdit(slice.partition(), merge.inputs())
                 .setExpectedFlushedTs(slice.afterTs())
                 .setFlushedTs(slice.throughTs());
         Task task = addTask(new Task(Task.Kind.FLUSH, name, edit, olderSegments, () -> source.removeSlice(slice)));
         if (slice.mutations().isEmpty()) {
             committer.addTask(task);
         } else {
-            runTask(task, () -> builder.flushSlice(name, slice, olderSegments));
+            runTask(task, () -> builder.flushSlice(name, slice, olderSegments, merge));
         }
+    }
+
+    private MergePolicy.Merge reserveFlushMerge(PartitionManifest manifest, LogBuffer.Slice slice) {
+        Retention retention = builder.getRetention();
+        return states.get(slice.partition())
+                .selectFlushMerge(manifest.getSegmentsList(), slice, retention, isMergedLazily(slice.partition()))
+                .filter(merge -> !view.isIndexingPaused()
+                        && getMergeKind(merge) == Task.Kind.SMALL_MERGE
+                        && diskBudget.tryReserveSpace(slice.partition(), merge, retention))
+                .orElse(MergePolicy.Merge.NONE);
     }
 
     /** The partitions with the most segments go first, because their queries gain the most. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The unfinished tasks and retry delays of one partition. Confined to the coordinator thread. */
 final class PartitionState {
@@ -82,6 +83,25 @@ final class PartitionState {
                         ? MergePolicy.selectLazyMerge(candidates, retention)
                         : MergePolicy.selectMerge(candidates, retention))
                 .map(merge -> new MergePolicy.Merge(merge.inputs(), merge.includesOldest() && mergingThroughTs == 0));
+    }
+
+    /**
+     * Returns the segments that would be merged with the slice's segment as soon as that is committed. The flush merges them
+     * itself, which saves writing, uploading and downloading that segment. A retry merges none, so that no input can block it.
+     */
+    Optional<MergePolicy.Merge> selectFlushMerge(
+            List<SegmentInfo> segments, LogBuffer.Slice slice, Retention retention, boolean isLazy) {
+        if (slice.mutations().isEmpty() || backoffs.containsKey(Task.Kind.FLUSH)) {
+            return Optional.empty();
+        }
+        SegmentInfo flushed = SegmentInfo.newBuilder()
+                .setThroughTs(slice.throughTs())
+                .setKeyCount(slice.mutations().size())
+                .build();
+        return selectMerge(Stream.concat(segments.stream(), Stream.of(flushed)).toList(), retention, isLazy)
+                .filter(merge -> merge.inputs().getLast().equals(flushed))
+                .map(merge -> new MergePolicy.Merge(
+                        merge.inputs().subList(0, merge.inputs().size() - 1), merge.includesOldest()));
     }
 
     /** Returns a merge with one input for each legacy segment that can be migrated now. */

@@ -50,8 +50,12 @@ final class SegmentBuilder {
         this.failedUploadConsumer = failedUploadConsumer;
     }
 
-    /** @param olderSegments newest first; what the slice's conditional mutations are resolved against */
-    List<SegmentInfo> flushSlice(String name, LogBuffer.Slice slice, List<SegmentInfo> olderSegments)
+    /**
+     * @param olderSegments newest first; what the slice's conditional mutations are resolved against
+     * @param merge the newest segments, which the result replaces
+     */
+    List<SegmentInfo> flushSlice(
+            String name, LogBuffer.Slice slice, List<SegmentInfo> olderSegments, MergePolicy.Merge merge)
             throws IOException {
         int partition = slice.partition();
         List<Segment> olderSources = new ArrayList<>();
@@ -59,9 +63,20 @@ final class SegmentBuilder {
             for (SegmentInfo info : olderSegments) {
                 olderSources.add(cache.acquireSegment(partition, info));
             }
-            List<SegmentInfo> outputs = createWriter(partition)
-                    .flushMutations(
-                            name, slice.mutations(), slice.afterTs(), slice.throughTs(), getRetention(), olderSources);
+            List<SegmentInfo> outputs = cache.readSegments(
+                    partition,
+                    merge.inputs(),
+                    SegmentCache.COMPONENTS,
+                    () -> createWriter(partition)
+                            .flushMutations(
+                                    name,
+                                    slice.mutations(),
+                                    slice.afterTs(),
+                                    slice.throughTs(),
+                                    getRetention(),
+                                    olderSources,
+                                    merge));
+            cache.verifyCopies(SegmentObject.listObjects(partition, merge.inputs()));
             cache.verifyCopies(SegmentObject.listObjects(partition, olderSegments).stream()
                     .filter(object -> object.file().getSizeBytes() <= MAX_VERIFIED_FLUSH_INPUT_BYTES)
                     .toList());

@@ -121,7 +121,7 @@ final class SegmentRepair {
             SegmentInfo segment = pending.removeFirst();
             if (segment.getAfterTs() >= view.getLogTruncatedTs()) {
                 steps.add(rebuild -> rebuild.addLogRange(context.log(), segment.getAfterTs(), segment.getThroughTs()));
-            } else if (!segment.equals(info) && tryFetchSegment(segment)) {
+            } else if (!segment.equals(info) && segment.getFilesCount() > 0 && tryFetchSegment(segment)) {
                 steps.add(rebuild -> rebuild.addSegment(segment));
             } else if (!pending.addAll(0, inputsByOutput.getOrDefault(segment.getName(), List.of()))) {
                 return null;

@@ -63,13 +63,17 @@ final class Task {
     }
 
     boolean hasFiles() {
-        return kind == Kind.REPAIR || edit.getAddedSegmentsCount() > 0 || !readSegments.isEmpty();
+        return kind == Kind.REPAIR
+                || edit.getAddedSegmentsCount() > 0
+                || !readSegments.isEmpty()
+                || !getInputNames().isEmpty();
     }
 
     /** Returns true if the task reads or writes the local file with this name. A repair chooses its inputs as it runs. */
     boolean usesFile(String key) {
         return kind == Kind.REPAIR
                 || ObjectKeys.isOutputOf(key, segmentName)
+                || getInputNames().contains(ObjectKeys.getSegmentName(key))
                 || readSegments.stream().map(SegmentInfo::getName).anyMatch(ObjectKeys.getSegmentName(key)::equals);
     }
 

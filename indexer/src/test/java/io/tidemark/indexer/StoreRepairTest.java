@@ -181,6 +181,26 @@ class StoreRepairTest {
         verifyRepair();
     }
 
+    @Test
+    void doesNotRebuildAMergingFlushFromItsInputsWithoutItsLog() throws Exception {
+        SegmentInfo input = writeNewerSegment();
+        stopIndexer();
+        cluster.writeRecords(8);
+        startIndexer();
+        waitUntilMerged();
+        SegmentInfo output = listSegments().getLast();
+        assertThat(controller.commands)
+                .flatMap(command -> command.getEditManifests().getEditsList())
+                .anyMatch(edit -> edit.getFlushedTs() > 0
+                        && edit.getRemovedSegmentsList().contains(input.getName())
+                        && edit.getAddedSegmentsList().contains(output));
+        truncateLog();
+        wipeIndexer();
+        Files.delete(getObject(output, "rows"));
+        startIndexer();
+        waitUntilLost();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"keyword", "vec"})
     void rebuildsAnIndexFileFromRowsAndText(String extension) throws Exception {

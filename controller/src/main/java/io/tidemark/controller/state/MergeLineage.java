@@ -42,6 +42,13 @@ final class MergeLineage {
         if (inputs.isEmpty() || edit.getIsLoss()) {
             return;
         }
+        // A flush that also merges has one more input, without files: its range of the log.
+        List<SegmentInfo> logRange = edit.getFlushedTs() == 0
+                ? List.of()
+                : List.of(SegmentInfo.newBuilder()
+                        .setAfterTs(edit.getExpectedFlushedTs())
+                        .setThroughTs(edit.getFlushedTs())
+                        .build());
         for (SegmentInfo output : edit.getAddedSegmentsList()) {
             if (output.getExpiresTs() == 0) {
                 recordsByOutput.put(
@@ -49,6 +56,7 @@ final class MergeLineage {
                         MergeRecord.newBuilder()
                                 .setOutputName(output.getName())
                                 .addAllInputs(inputs)
+                                .addAllInputs(logRange)
                                 .setTs(ts)
                                 .build());
             }

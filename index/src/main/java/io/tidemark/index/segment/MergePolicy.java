@@ -55,6 +55,8 @@ public final class MergePolicy {
      * @param includesOldest true if no older segment exists, so that tombstones can be discarded
      */
     public record Merge(List<SegmentInfo> inputs, boolean includesOldest) {
+        public static final Merge NONE = new Merge(List.of(), false);
+
         public Merge {
             inputs = List.copyOf(inputs);
         }

@@ -77,8 +77,23 @@ public final class SegmentWriter {
             Retention retention,
             List<? extends RowSource> olderSources)
             throws IOException {
+        return flushMutations(name, mutations, afterTs, throughTs, retention, olderSources, MergePolicy.Merge.NONE);
+    }
+
+    /** @param merge the partition's newest segments, whose files are in the directory; the result replaces them */
+    public List<SegmentInfo> flushMutations(
+            String name,
+            List<Mutation> mutations,
+            long afterTs,
+            long throughTs,
+            Retention retention,
+            List<? extends RowSource> olderSources,
+            MergePolicy.Merge merge)
+            throws IOException {
+        List<Segment> mergedSegments = new ArrayList<>();
         try (FlushInputs inputs =
                 new FlushInputs(directory, name, components, retention, maxFlushHeapBytes, olderSources)) {
+            openInputs(merge, mergedSegments);
             long previousTs = afterTs + 1;
             for (Mutation mutation : mutations) {
                 long commitTs = mutation.commitTs();
@@ -89,10 +104,21 @@ public final class SegmentWriter {
                 previousTs = commitTs;
                 inputs.appendMutation(mutation);
             }
-            List<RowSource> sources = inputs.listSources();
-            return sources.isEmpty()
-                    ? List.of()
-                    : inputs.verifyRuns(writeSegments(new Job(name, sources, afterTs, throughTs, 1, retention)));
+            List<RowSource> sources = new ArrayList<>(mergedSegments);
+            sources.addAll(inputs.listSources());
+            long mergedAfterTs = mergedSegments.isEmpty()
+                    ? afterTs
+                    : mergedSegments.getFirst().getAfterTs();
+            Job job = new Job(name, sources, mergedAfterTs, throughTs, merge.includesOldest() ? 0 : 1, retention);
+            return sources.isEmpty() ? List.of() : inputs.verifyRuns(writeSegments(job));
+        } finally {
+            mergedSegments.forEach(Segment::close);
+        }
+    }
+
+    private void openInputs(MergePolicy.Merge merge, List<Segment> opened) throws IOException {
+        for (SegmentInfo info : merge.inputs()) {
+            opened.add(Segment.openSegment(directory, info, components));
         }
     }
 
@@ -101,9 +127,7 @@ public final class SegmentWriter {
             throws IOException {
         List<Segment> inputs = new ArrayList<>();
         try {
-            for (SegmentInfo info : merge.inputs()) {
-                inputs.add(Segment.openSegment(directory, info, components));
-            }
+            openInputs(merge, inputs);
             return writeSegments(Job.coverInputs(name, inputs, 0, merge.includesOldest() ? 0 : 1, retention));
         } finally {
             inputs.forEach(Segment::close);

@@ -2,6 +2,8 @@ package io.tidemark.index.keyword;
 
 import com.google.common.collect.ImmutableList;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.keyword.block.BlockSnapshot;
+import io.tidemark.index.keyword.head.HeadBlock;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.util.ArrayList;
@@ -16,7 +18,10 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
 
     private final Map<Long, List<HeadBlock>> blocksByCollection = new ConcurrentHashMap<>();
     private final List<HeadBlock> blocksByRow = new ArrayList<>();
-    private final EndLogCursor endLogCursor = new EndLogCursor();
+
+    /** The number of entries of the head's end log that their blocks have received. */
+    private volatile int distributedCount;
+
     private long termCount;
 
     HeadIndex(Rows rows) {
@@ -25,28 +30,28 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
 
     @Override
     public void appendRow(long collectionId, Operation upsert) {
-        List<HeadBlock> blocks = listBlocks(collectionId);
-        if (blocks.isEmpty() || blocks.getLast().isFull()) {
-            blocks = ImmutableList.<HeadBlock>builder()
-                    .addAll(blocks)
-                    .add(new HeadBlock(rows))
-                    .build();
-            blocksByCollection.put(collectionId, blocks);
-        }
-        HeadBlock block = blocks.getLast();
+        HeadBlock block = findOpenBlock(collectionId);
         termCount -= block.getTermCount();
         block.appendRow(assignRow(block), upsert.getAnalyzer(), upsert.getText());
+        termCount += block.getTermCount();
+    }
+
+    /** A segment cannot list a row's terms, so only a row of a head is copied without tokenizing. */
+    @Override
+    public void appendCopy(long collectionId, Operation upsert, KeywordIndex source, int sourceRow) {
+        if (!(source instanceof HeadIndex sourceHead)) {
+            appendRow(collectionId, upsert);
+            return;
+        }
+        HeadBlock block = findOpenBlock(collectionId);
+        termCount -= block.getTermCount();
+        block.appendCopy(assignRow(block), sourceHead.findBlock(sourceRow), sourceRow);
         termCount += block.getTermCount();
     }
 
     @Override
     public long estimateHeapBytes() {
         return termCount * HEAP_BYTES_PER_TERM;
-    }
-
-    private synchronized int assignRow(HeadBlock block) {
-        blocksByRow.add(block);
-        return blocksByRow.size() - 1;
     }
 
     @Override
@@ -60,12 +65,49 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
     }
 
     @Override
-    EndLogCursor getEndLogCursor(List<? extends Block> blocks) {
-        return endLogCursor;
+    BlockSnapshot[] createSnapshots(long collectionId, long snapshotTs) {
+        List<HeadBlock> blocks = listBlocks(collectionId);
+        if (blocks.isEmpty()) {
+            return NO_BLOCKS;
+        }
+        int endedCount = rows.countEndedRows(collectionId, snapshotTs);
+        if (distributedCount < endedCount) {
+            distributeEndedRows(rows.getRange(collectionId), endedCount);
+        }
+        BlockSnapshot[] snapshots = new BlockSnapshot[blocks.size()];
+        for (int index = 0; index < snapshots.length; index++) {
+            snapshots[index] = blocks.get(index).captureSnapshot(snapshotTs, endedCount);
+        }
+        return snapshots;
     }
 
-    @Override
-    synchronized Block findBlock(int sourceRow) {
+    private synchronized void distributeEndedRows(Rows.RowRange range, int endedCount) {
+        int index = distributedCount;
+        for (; index < endedCount; index++) {
+            int sourceRow = rows.getEndedRow(range, index);
+            blocksByRow.get(sourceRow).addEndedRow(index, sourceRow);
+        }
+        distributedCount = index;
+    }
+
+    private HeadBlock findOpenBlock(long collectionId) {
+        List<HeadBlock> blocks = listBlocks(collectionId);
+        if (blocks.isEmpty() || blocks.getLast().isFull()) {
+            blocks = ImmutableList.<HeadBlock>builder()
+                    .addAll(blocks)
+                    .add(new HeadBlock(rows))
+                    .build();
+            blocksByCollection.put(collectionId, blocks);
+        }
+        return blocks.getLast();
+    }
+
+    private synchronized int assignRow(HeadBlock block) {
+        blocksByRow.add(block);
+        return blocksByRow.size() - 1;
+    }
+
+    private synchronized HeadBlock findBlock(int sourceRow) {
         return blocksByRow.get(sourceRow);
     }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.index.keyword;
 
+import com.google.common.base.Preconditions;
+import io.tidemark.index.keyword.segment.KeywordFile;
 import io.tidemark.index.spi.IndexComponent;
-import io.tidemark.index.spi.IndexComponent.Head;
-import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -22,12 +22,7 @@ public final class KeywordComponent implements IndexComponent<KeywordIndex> {
 
     @Override
     public int getFormatVersion() {
-        return 2;
-    }
-
-    @Override
-    public int getMinFormatVersion() {
-        return 1;
+        return 3;
     }
 
     @Override
@@ -37,21 +32,27 @@ public final class KeywordComponent implements IndexComponent<KeywordIndex> {
 
     @Override
     public void writeSegment(Rows rows, List<Input<KeywordIndex>> inputs, IndexOutput output) throws IOException {
-        new SegmentWriter(inputs, output).writeRows(rows);
+        KeywordFile.writeFile(
+                rows,
+                inputs.stream()
+                        .map(input -> new Input<KeywordFile.BlockSource>(input.index()::listBlocks, input.rowMap()))
+                        .toList(),
+                output);
     }
 
     @Override
     public void processEndedRows(KeywordIndex index, long collectionId) {
-        index.subtractEndedRows(collectionId);
+        index.processEndedRows(collectionId);
     }
 
     @Override
     @SuppressWarnings("restricted")
     public KeywordIndex openSegment(Rows rows, MemorySegment body) throws IOException {
+        Preconditions.checkArgument(body.isNative(), "The body of a keyword file must be in native memory");
         // The caller keeps the file mapped while it is in use, so no access needs to load the arena's state.
         SegmentIndex index =
                 new SegmentIndex(rows, MemorySegment.ofAddress(body.address()).reinterpret(body.byteSize()));
-        index.subtractEndedRows();
+        index.prepareLargeBlocks();
         return index;
     }
 }

@@ -1,11 +1,15 @@
 package io.tidemark.index.keyword;
 
+import io.tidemark.index.keyword.block.Block;
+import io.tidemark.index.keyword.block.BlockSnapshot;
 import io.tidemark.index.spi.Rows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keyword index of one head or segment. {@link KeywordSearch} searches it from any number of threads. */
 public abstract sealed class KeywordIndex permits HeadIndex, SegmentIndex {
+    static final BlockSnapshot[] NO_BLOCKS = {};
+
     final Rows rows;
 
     // Brokers move to a new snapshot at different times. A race only repeats work: a record publishes its fields
@@ -26,10 +30,8 @@ public abstract sealed class KeywordIndex permits HeadIndex, SegmentIndex {
 
     abstract List<? extends Block> listBlocks(long collectionId);
 
-    abstract Block findBlock(int sourceRow);
-
-    /** Returns the cursor of the end log that has the rows of {@code blocks}, a result of {@link #listBlocks}. */
-    abstract EndLogCursor getEndLogCursor(List<? extends Block> blocks);
+    /** Returns the blocks of {@link #listBlocks} at {@code snapshotTs}. */
+    abstract BlockSnapshot[] createSnapshots(long collectionId, long snapshotTs);
 
     /** Returns the collection's blocks at {@code snapshotTs}, in a read-only array that later queries can share. */
     final BlockSnapshot[] captureBlocks(long collectionId, long snapshotTs) {
@@ -38,14 +40,8 @@ public abstract sealed class KeywordIndex permits HeadIndex, SegmentIndex {
         if (cached != null && cached.hasKey(collectionId, snapshotTs)) {
             return cached.blocks();
         }
-        List<? extends Block> blocks = listBlocks(collectionId);
-        BlockSnapshot[] snapshots = new BlockSnapshot[blocks.size()];
-        if (!blocks.isEmpty()) {
-            int endedCount = rows.countEndedRows(collectionId, snapshotTs);
-            getEndLogCursor(blocks).distributeEndedRows(this, collectionId, endedCount);
-            for (int index = 0; index < snapshots.length; index++) {
-                snapshots[index] = BlockSnapshot.captureBlock(blocks.get(index), snapshotTs, endedCount);
-            }
+        BlockSnapshot[] snapshots = createSnapshots(collectionId, snapshotTs);
+        if (snapshots.length > 0) {
             previousSnapshot = latest;
             latestSnapshot = new CachedSnapshot(collectionId, snapshotTs, snapshots);
         }
@@ -53,17 +49,9 @@ public abstract sealed class KeywordIndex permits HeadIndex, SegmentIndex {
     }
 
     /** Does the work for the collection's rows that have already ended, which a query would otherwise wait for. */
-    final void subtractEndedRows(long collectionId) {
-        List<? extends Block> blocks = listBlocks(collectionId);
-        if (blocks.isEmpty()) {
-            return;
-        }
-        int endedCount = rows.countEndedRows(collectionId, Long.MAX_VALUE);
-        getEndLogCursor(blocks).distributeEndedRows(this, collectionId, endedCount);
-        for (Block block : blocks) {
-            synchronized (block) {
-                block.liveCounts.subtractEndedRows(block, endedCount);
-            }
+    final void processEndedRows(long collectionId) {
+        for (BlockSnapshot snapshot : createSnapshots(collectionId, Long.MAX_VALUE)) {
+            snapshot.processEndedRows();
         }
     }
 }

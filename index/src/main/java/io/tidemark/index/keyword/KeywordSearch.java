@@ -9,6 +9,13 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.index.keyword.block.BlockTerms;
+import io.tidemark.index.keyword.condition.ConditionalSearch;
+import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.scan.BlockFilter;
+import io.tidemark.index.keyword.scan.Bm25;
+import io.tidemark.index.keyword.scan.QueryBlock;
+import io.tidemark.index.keyword.scan.QueryScan;
 import io.tidemark.index.spi.PartitionSources;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +32,7 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             List<ByteString> terms) {
-        return countVisibleRows(SourceTerms.findTerms(partitions, collectionId, snapshotTs, terms), terms.size());
+        return countVisibleRows(TermLookup.findTerms(partitions, collectionId, snapshotTs, terms), terms.size());
     }
 
     /** Returns the best hits of all partitions, scored with the request's statistics or else with their own. */
@@ -51,9 +58,8 @@ public final class KeywordSearch {
             LongConsumer responseSizeCheck) {
         int termCount = request.getTermsCount();
 
-        List<SourceTerms> sources = SourceTerms.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
-        Statistics statistics =
-                request.hasStatistics() ? request.getStatistics() : countVisibleRows(sources, termCount);
+        List<BlockTerms> blocks = TermLookup.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
+        Statistics statistics = request.hasStatistics() ? request.getStatistics() : countVisibleRows(blocks, termCount);
         checkArgument(
                 statistics.getDocumentFrequenciesCount() == termCount,
                 "The request has %s terms but %s document frequencies",
@@ -62,12 +68,13 @@ public final class KeywordSearch {
         Hits hits;
         if (KeywordRequests.computesAllMatches(request)) {
             hits = ConditionalSearch.searchHits(
-                    sources, collectionId, new Bm25(statistics), request, isAbandoned, responseSizeCheck);
+                    blocks, collectionId, new Bm25(statistics), request, isAbandoned, responseSizeCheck);
         } else if (statistics.getTotalLength() == 0 || termCount == 0 || request.getHitCount() == 0) {
             return Hits.getDefaultInstance();
         } else {
-            hits = QueryScan.findTopHits(
-                            listQueryBlocks(sources, collectionId, request), new Bm25(statistics), request, isAbandoned)
+            hits = new QueryScan(
+                            listQueryBlocks(blocks, collectionId, request), new Bm25(statistics), request, isAbandoned)
+                    .findTopHits()
                     .toHits();
         }
         return request.getReturnsStatistics()
@@ -84,40 +91,50 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             KeywordRequest request) {
-        List<SourceTerms> sources = SourceTerms.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
-        Statistics statistics = countVisibleRows(sources, request.getTermsCount());
-        Candidates candidates = QueryScan.findCandidates(
-                listQueryBlocks(sources, collectionId, request), new Bm25(request.getStatistics()), request);
+        List<BlockTerms> blocks = TermLookup.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
+        Statistics statistics = countVisibleRows(blocks, request.getTermsCount());
+        Candidates candidates = new QueryScan(
+                        listQueryBlocks(blocks, collectionId, request),
+                        new Bm25(request.getStatistics()),
+                        request,
+                        () -> false)
+                .findCandidates();
         return ReaderResponse.newBuilder().setStatistics(statistics).setCandidates(candidates.toByteString());
     }
 
-    private static Statistics countVisibleRows(List<SourceTerms> sources, int termCount) {
-        CollectionCounts counts = new CollectionCounts(termCount);
-        for (SourceTerms source : sources) {
-            for (BlockTerms terms : source.blocks()) {
-                counts.prefetchResult += terms.block.liveCounts.prefetchFrequencies(terms);
+    private static Statistics countVisibleRows(List<BlockTerms> blocks, int termCount) {
+        long documentCount = 0;
+        long totalLength = 0;
+        long[] documentFrequencies = new long[termCount];
+        for (BlockTerms terms : blocks) {
+            documentCount += terms.snapshot().countDocuments();
+            totalLength += terms.snapshot().sumLengths();
+            for (int term = 0; term < termCount; term++) {
+                Postings postings = terms.postings()[term];
+                documentFrequencies[term] +=
+                        postings == null ? 0 : terms.snapshot().countDocuments(postings);
             }
         }
-        for (SourceTerms source : sources) {
-            for (BlockTerms terms : source.blocks()) {
-                terms.block.liveCounts.countVisibleRows(terms, counts);
-            }
+        Statistics.Builder statistics =
+                Statistics.newBuilder().setDocumentCount(documentCount).setTotalLength(totalLength);
+        for (long frequency : documentFrequencies) {
+            statistics.addDocumentFrequencies(frequency);
         }
-        return counts.toStatistics();
+        return statistics.build();
     }
 
     /** Returns the blocks that can have a hit. */
     private static List<QueryBlock> listQueryBlocks(
-            List<SourceTerms> sources, long collectionId, KeywordRequest request) {
-        List<QueryBlock> blocks = new ArrayList<>();
-        for (SourceTerms source : sources) {
-            SourceFilter filter = source.createFilter(collectionId, request);
-            for (BlockTerms terms : source.blocks()) {
-                if (terms.rowCount > 0 && !filter.isEmpty()) {
-                    filter.addBlock(terms, blocks);
+            List<BlockTerms> blocks, long collectionId, KeywordRequest request) {
+        List<QueryBlock> queryBlocks = new ArrayList<>(blocks.size());
+        for (BlockTerms terms : blocks) {
+            if (terms.hasPostings()) {
+                BlockFilter filter = BlockFilter.createFilter(terms.getBlock(), collectionId, request);
+                if (filter == null || !filter.isEmpty()) {
+                    queryBlocks.add(new QueryBlock(terms, filter, null));
                 }
             }
         }
-        return blocks;
+        return queryBlocks;
     }
 }

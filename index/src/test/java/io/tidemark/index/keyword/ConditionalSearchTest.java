@@ -78,9 +78,13 @@ class ConditionalSearchTest {
             for (int query = 0; query < 20; query++) {
                 KeywordRequest.Builder request = generateRequest(random, AnalyzerKind.STANDARD, 100);
                 if (query % 4 == 0) {
-                    IntStream.range(0, LongQueryScanner.MIN_TERM_COUNT)
+                    IntStream.range(0, 1025)
                             .forEach(term -> request.addTerms(ByteString.copyFromUtf8("absent" + term)));
                     request.clearSort().getConditionsBuilder().setMatch(TextConditions.Match.ANY);
+                    if (!KeywordRequests.computesAllMatches(request.build())) {
+                        // Only a request with conditions has candidate ids.
+                        request.clearCandidateIds();
+                    }
                 } else {
                     request.getSortBuilder().setField("mixed").setIsAscending(random.nextBoolean());
                 }

@@ -1,21 +1,24 @@
 package io.tidemark.index.keyword;
 
 import static io.tidemark.index.keyword.NaiveScorer.createRequest;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Limits;
 import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.index.spi.FakeRows;
+import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.RowVersion;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeywordSearchTest {
     private static final int MAX_TS = 1000;
     private static final int GC_HORIZON_TS = 100;
+
+    static IntStream listLargeSeeds() {
+        return listSeeds().filter(seed -> seed % 6 == 0);
+    }
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("keyword.seedCount", 6));
@@ -71,9 +78,9 @@ class KeywordSearchTest {
     }
 
     @Test
-    void ranksTiedDuplicatesByIdAcrossBlocks() throws IOException {
+    void ranksTiedDuplicatesByIdAcrossRanges() throws IOException {
         assertExactInHeadAndSegment(
-                70_000,
+                80_000,
                 row -> row % 1000 == 0 ? "thanks thanks" + row : row % 7 == 0 ? "reply thanks" : "thanks for writing",
                 List.of(List.of("thanks"), List.of("writing", "thanks69000", "reply")));
     }
@@ -120,14 +127,83 @@ class KeywordSearchTest {
         }
     }
 
-    /** Only a block of this size has sparse lists that are long enough to be searched after the sums are scanned. */
+    /** Long-tailed lengths and repeated words give many ranges, every kind of tier, and saturated frequencies. */
+    @ParameterizedTest
+    @MethodSource("listLargeSeeds")
+    void equalsNaiveScorerOnManyRanges(int seed) throws IOException {
+        Random random = new Random(5 + seed);
+        List<List<String>> texts = new ArrayList<>();
+        while (texts.size() < 40_000) {
+            List<String> tokens =
+                    new ArrayList<>(generateTokens(random, (int) Math.exp(random.nextGaussian(2.5, 0.9)), 3000));
+            if (!tokens.isEmpty() && random.nextInt(4) == 0) {
+                tokens.addAll(
+                        Collections.nCopies(random.nextInt(random.nextInt(100) == 0 ? 200 : 6), tokens.getFirst()));
+            }
+            texts.add(texts.size() > 3 && random.nextInt(10) == 0 ? texts.get(random.nextInt(3)) : tokens);
+        }
+        List<List<String>> queries = new ArrayList<>(texts.subList(0, 5));
+        IntStream.of(1, 2, 3, 60).forEach(termCount -> queries.add(generateTokens(random, termCount, 3000)));
+        assertExactInHeadAndSegment(texts.size(), row -> String.join(" ", texts.get(row)), queries);
+    }
+
+    /** Among many copies of a text are rows of its length that differ in one frequency, and so must not be skipped with them. */
     @Test
-    void equalsNaiveScorerOnFullBlocks() throws IOException {
-        Random random = new Random(5);
-        List<List<String>> texts = Stream.generate(() -> generateTokens(random, 4 + random.nextInt(24), 3000))
-                .limit(131_000)
+    void skipsOnlyCopiesWithEqualFrequencies() throws IOException {
+        List<String> variants = List.of("a a b b c x", "a b b b c x", "a b b c c x", "a b b c d x");
+        assertExactInHeadAndSegment(
+                12_000,
+                row -> row % 1001 == 1000
+                        ? variants.get(row / 1001 % 4)
+                        : row % 9 == 0 ? "a b b c x x" : "y y y y y " + (row % 4 == 0 ? "a" : "x"),
+                List.of(List.of("a", "b", "c", "d"), List.of("a", "y")));
+    }
+
+    @Test
+    void copiesTheTermsOfAPatchedRowFromAnyHead() {
+        String text = IntStream.range(0, 300)
+                .mapToObj(term -> "longertoken" + term + " a ")
+                .collect(Collectors.joining());
+        List<Version> versions = IntStream.rangeClosed(1, 3)
+                .mapToObj(commitTs -> new Version(1, ByteString.copyFromUtf8("d"), text, 0, commitTs, commitTs + 1))
                 .toList();
-        assertExactInHeadAndSegment(texts.size(), row -> String.join(" ", texts.get(row)), texts.subList(0, 3));
+        Source<KeywordIndex> original = KeywordSources.createHead(versions.subList(0, 1));
+        FakeRows rows = new FakeRows(versions.subList(1, 3), true);
+        IndexComponent.Head<KeywordIndex> head = KeywordComponent.INSTANCE.createHead(rows);
+        // The operations have no text to tokenize.
+        head.appendCopy(1, Operation.getDefaultInstance(), original.index(), 0);
+        head.appendCopy(1, Operation.getDefaultInstance(), head.getIndex(), 0);
+        for (long snapshotTs = 1; snapshotTs <= 4; snapshotTs++) {
+            new NaiveScorer(versions)
+                    .assertSearchIsExact(
+                            List.of(new PartitionSources<>(List.of(original, new Source<>(rows, head.getIndex())))),
+                            1,
+                            snapshotTs,
+                            createRequest(5, List.of("a", "longertoken299")));
+        }
+    }
+
+    @Test
+    void movesCachedCountsAlongTheEndLogInBothDirections() throws IOException {
+        Random random = new Random(6);
+        List<Version> versions = IntStream.range(0, 10_000)
+                .mapToObj(row -> new Version(
+                        1,
+                        ByteString.copyFromUtf8("d" + row),
+                        String.join(" ", generateTokens(random, 1 + random.nextInt(40), 100)),
+                        0,
+                        1,
+                        2 + random.nextInt(10_000)))
+                .toList();
+        NaiveScorer scorer = new NaiveScorer(versions);
+        Source<KeywordIndex> head = KeywordSources.createHead(versions);
+        List<String> terms = generateTokens(random, 8, 100);
+        for (Source<KeywordIndex> source : List.of(head, KeywordSources.writeSegment(List.of(head), _ -> true))) {
+            for (long snapshotTs : new long[] {3000, 3003, 3001, 3010, 3008, 3040, 10, 3041}) {
+                scorer.assertSearchIsExact(
+                        List.of(new PartitionSources<>(List.of(source))), 1, snapshotTs, createRequest(10, terms));
+            }
+        }
     }
 
     @Test
@@ -140,7 +216,7 @@ class KeywordSearchTest {
 
     @Test
     void supportsAnyFrequencyAndTermLength() throws IOException {
-        int[] frequencies = {0, 1, 254, 255, 256, 510, 65_534, 65_535, 65_536, 200_000};
+        int[] frequencies = {0, 1, 126, 127, 128, 254, 255, 256, 510, 65_534, 65_535, 65_536, 200_000};
         String longTerm = "x".repeat(70_000);
         assertExactInHeadAndSegment(
                 frequencies.length,
@@ -155,30 +231,12 @@ class KeywordSearchTest {
     }
 
     @Test
-    void cachedLookupsEqualDirectOnes() throws IOException {
-        List<Version> versions = generateVersions(new Random(3), 0, 500);
-        KeywordIndex index = KeywordSources.writeSegment(List.of(KeywordSources.createHead(versions)), _ -> true)
-                .index();
-        Random random = new Random(4);
-        for (int query = 0; query < 50; query++) {
-            List<ByteString> terms = createRequest(1, generateTokens(random, 1 + random.nextInt(8), 1000))
-                    .getTermsList();
-            List<? extends Block> blocks = LongStream.of(1, 2, 3)
-                    .mapToObj(id -> index.listBlocks(id).getFirst())
-                    .toList();
-            int[][] expected = BlockTerms.allocateResults(terms.size(), blocks.size());
-            TermLookup.findTerms(TermBatch.copyOf(terms), BlockTerms.createForBlocks(blocks, MAX_TS, 0, expected));
-            assertThat(TermLookup.findCachedTerms(terms, blocks)).isDeepEqualTo(expected);
-        }
-    }
-
-    @Test
     void searchesLongListsForFewCandidates() throws IOException {
         // "clustered" is far from evenly spread, so the first position that a search tries is far off.
         assertExactInHeadAndSegment(
-                130_000,
+                40_000,
                 row -> (row % 1301 == 0 ? "rare ".repeat(1 + row % 5) : "")
-                        + (row % 65_000 < 2500 || row % 97 == 0 ? "clustered " : "")
+                        + (row % 20_000 < 700 || row % 97 == 0 ? "clustered " : "")
                         + (row % 19 == 0 ? "even " : "")
                         + "filler".repeat(row % 3)
                         + " common".repeat(row % 4),
@@ -186,7 +244,7 @@ class KeywordSearchTest {
     }
 
     @Test
-    void scoresSoleTermFromItsImpactAtAnyFrequencyAndLength() throws IOException {
+    void scoresOneTermAtAnyFrequencyAndLength() throws IOException {
         assertExactInHeadAndSegment(
                 3000,
                 row -> "a ".repeat(row % 50) + "b ".repeat(row % 20 == 0 ? 1 + row / 20 : 0) + "c ".repeat(row % 61),
@@ -194,7 +252,7 @@ class KeywordSearchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {LongQueryScanner.MIN_TERM_COUNT - 1, Limits.MAX_QUERY_TOKEN_COUNT})
+    @ValueSource(ints = {1024, Limits.MAX_QUERY_TOKEN_COUNT})
     void supportsLongQueriesAndEmptyTexts(int termCount) throws IOException {
         List<String> terms =
                 IntStream.range(0, termCount).mapToObj(term -> "t" + term).toList();
@@ -228,7 +286,7 @@ class KeywordSearchTest {
         }
     }
 
-    /** Each batch has its own mean length, so that a block's reference length differs from the collection's. */
+    /** Each batch has its own mean length, so that a block's average length differs from the collection's. */
     private static List<Version> generateVersions(Random random, int firstId, int vocabularySize) {
         int maxLength = 4 << random.nextInt(5);
         String duplicateText = String.join(" ", generateTokens(random, 3, vocabularySize));

@@ -3,6 +3,7 @@ package io.tidemark.index.keyword;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.index.keyword.term.TermBatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +11,7 @@ class TermHashTest {
     private static final int SLOT_COUNT = 128;
 
     @Test
-    void spreadsTermsThatShareASlotUnderTheSeedOfFormatVersion1() {
+    void spreadsTermsThatShareASlotUnderAKnownSeed() {
         TermBatch terms = TermBatch.copyOf(IntStream.range(0, 1000 * SLOT_COUNT)
                 .mapToObj(index -> ByteString.copyFromUtf8("term" + index))
                 .toList());

@@ -3,6 +3,7 @@ package io.tidemark.index.keyword;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.text.UnicodeVersion;
 import java.io.IOException;
@@ -23,7 +24,7 @@ class UnicodeVersionTest {
         MemorySegment body = MemorySegment.ofArray(bytes.toArrayCopy());
         assertThat(new SegmentIndex(rows, body).listBlocks(1)).isEmpty();
 
-        body.set(SegmentBlock.INT, 0, 99);
+        body.set(Columns.INT, Integer.BYTES, 99);
 
         assertThatThrownBy(() -> new SegmentIndex(rows, body))
                 .hasMessageContainingAll("tokens of Unicode 99.", "has Unicode " + UnicodeVersion.CURRENT);

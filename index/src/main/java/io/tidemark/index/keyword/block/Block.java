@@ -1,0 +1,79 @@
+package io.tidemark.index.keyword.block;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.filter.RowOrder;
+import io.tidemark.index.keyword.postings.LengthRange;
+import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.term.TermBatch;
+import io.tidemark.index.memory.Prefetcher;
+import io.tidemark.index.spi.Rows;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An inverted index of rows of one collection, with its own dictionary. A <i>row</i> is the block's own number, from 0. A
+ * <i>source row</i> is the number in {@link Rows}, and a <i>rank</i> numbers the block's rows in that order.
+ */
+public abstract class Block {
+    public final Rows rows;
+    final LiveCounts liveCounts = new LiveCounts();
+
+    protected Block(Rows rows) {
+        this.rows = rows;
+    }
+
+    /** Returns null unless the block is immutable and has all of a collection's rows in a segment. */
+    public abstract @Nullable RowOrder getRowOrder();
+
+    /** Returns true if a higher source row never has a lower id. */
+    public final boolean hasSourceRowsInIdOrder() {
+        return getRowOrder() != null;
+    }
+
+    /**
+     * Returns the ranges of the <i>searched rows</i>: the leading ones that include all that {@code snapshotTs} has. A later
+     * snapshot can only extend the last range.
+     */
+    public abstract LengthRange[] listRanges(long snapshotTs);
+
+    /** Returns the sum of the lengths of the searched rows, visible or not. */
+    public abstract long sumLengths(int searchedRowCount);
+
+    /** Returns the searched rows that were committed after {@code snapshotTs}, or null if there can be none. */
+    public abstract @Nullable FixedBitSet findUncommittedRows(long snapshotTs);
+
+    /** Writes the rows of {@code count} entries of the block's end log, from {@code firstEntry}. */
+    public abstract void readEndLog(int firstEntry, int count, int[] endedRows);
+
+    public abstract int getRowCount();
+
+    public abstract int getLength(int row);
+
+    public abstract int toRank(int row);
+
+    public abstract int fromRank(int rank);
+
+    public abstract int getSourceRowAtRank(int rank);
+
+    public final int toSourceRow(int row) {
+        return getSourceRowAtRank(toRank(row));
+    }
+
+    /** Writes the source rows and the lengths of {@code blockRows[start, end)} to the same indexes. */
+    public abstract void readRows(int[] blockRows, int start, int end, int[] sourceRows, int[] lengths);
+
+    /** Starts to load the dictionary slots of {@code keys} into the CPU cache. */
+    public abstract void prefetchSlots(TermBatch keys, Prefetcher prefetcher);
+
+    /** Follows {@link #prefetchSlots}, and starts to load what the slots refer to. */
+    public abstract void prefetchTerms(TermBatch keys, Prefetcher prefetcher);
+
+    /** Returns the postings of each key in the searched {@code ranges}, or null if it has none. */
+    public abstract @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] ranges);
+
+    /** Sets the bits of the rows below {@code bits.length()} that have a term with {@code prefix}. Returns the number of such terms. */
+    public abstract int addPrefixRows(ByteString prefix, FixedBitSet bits);
+
+    /** No thread may append to the block while the result is in use. */
+    public abstract TermCursor iterateTerms();
+}

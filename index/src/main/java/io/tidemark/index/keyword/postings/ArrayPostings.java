@@ -1,0 +1,141 @@
+package io.tidemark.index.keyword.postings;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/** Postings on the heap, all in the counted tier: those of a head, or the decoded {@link ShortList} of a segment. */
+public final class ArrayPostings extends Postings {
+
+    private final int[] postings;
+    private final int rowCount;
+    private final IntUnaryOperator largeFrequencies;
+
+    /** Views {@code postings[start, start + rowCount)} as the list of a block's only range. */
+    public ArrayPostings(
+            int[] postings,
+            int start,
+            int rowCount,
+            int maxFrequency,
+            int counterIndex,
+            IntUnaryOperator largeFrequencies) {
+        super(1, counterIndex);
+        this.postings = postings;
+        this.rowCount = rowCount;
+        this.largeFrequencies = largeFrequencies;
+        directory[0] = maxFrequency;
+        directory[COUNTED_START] = start;
+        directory[DIRECTORY_STRIDE + COUNTED_START] = start + rowCount;
+    }
+
+    public ArrayPostings(ShortList list, LengthRange[] ranges) {
+        super(ranges.length, NO_COUNTER);
+        rowCount = list.size();
+        postings = new int[rowCount];
+        // A short list has no saturated frequency.
+        largeFrequencies = _ -> SATURATED_FREQUENCY;
+        int range = 0;
+        for (int i = 0; i < rowCount; i++) {
+            long entry = list.readEntry(i);
+            int row = list.getRow(entry);
+            while (row >= ranges[range].getEndRow()) {
+                directory[DIRECTORY_STRIDE * ++range + COUNTED_START] = i;
+            }
+            int frequency = list.getFrequency(entry);
+            postings[i] = createPosting(row - ranges[range].startRow(), frequency);
+            directory[DIRECTORY_STRIDE * range] = Math.max(directory[DIRECTORY_STRIDE * range], frequency);
+        }
+        while (range < ranges.length) {
+            directory[DIRECTORY_STRIDE * ++range + COUNTED_START] = rowCount;
+        }
+    }
+
+    /** {@code row} is relative to its range. */
+    public static int createPosting(int row, int saturatedFrequency) {
+        return (row << Byte.SIZE) | saturatedFrequency;
+    }
+
+    public static int getRow(int posting) {
+        return posting >>> Byte.SIZE;
+    }
+
+    public static int getFrequency(int posting) {
+        return posting & SATURATED_FREQUENCY;
+    }
+
+    @Override
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public int getCountedBytes() {
+        return Integer.BYTES * rowCount;
+    }
+
+    @Override
+    public int getSingleBytes() {
+        return 0;
+    }
+
+    @Override
+    public int decodeCountedList(LengthRange range, GainWeights weights, int[] output, int start) {
+        int first = getCountedStart(range);
+        int size = getCountedListSize(range);
+        for (int i = 0; i < size; i++) {
+            output[start + i] =
+                    weights.weighPosting(range, getRow(postings[first + i]), getFrequency(postings[first + i]));
+        }
+        return start + size;
+    }
+
+    @Override
+    public void findFrequencies(LengthRange range, int[] rows, int count, int[] frequencies, int start) {
+        int size = getCountedListSize(range);
+        if (size == 0) {
+            Arrays.fill(frequencies, start, start + count, 0);
+            return;
+        }
+        int first = getCountedStart(range);
+        for (int i = 0; i < count; i++) {
+            int key = createPosting(rows[i] - range.startRow(), 0xFF);
+            int index = first;
+            // Without a branch on the data, consecutive searches overlap.
+            for (int width = size; width > 1; width -= width >>> 1) {
+                index += (width >>> 1) & ~((key - postings[index + (width >>> 1)]) >> 31);
+            }
+            int posting = postings[index];
+            frequencies[start + i] = getFrequency(posting) & ((getRow(posting ^ key) - 1) >> 31);
+        }
+    }
+
+    @Override
+    public int findLargeFrequency(int row) {
+        return largeFrequencies.applyAsInt(row);
+    }
+
+    @Override
+    void addFrequencyRows(LengthRange range, int frequency, long[] rangeWords) {
+        for (int i = getCountedStart(range), end = i + getCountedListSize(range); i < end; i++) {
+            int row = getRow(postings[i]);
+            rangeWords[row >>> 6] |= getFrequency(postings[i]) == frequency ? 1L << row : 0;
+        }
+    }
+
+    @Override
+    void addRows(LengthRange range, long[] words, int startWord) {
+        for (int i = getCountedStart(range), end = i + getCountedListSize(range); i < end; i++) {
+            int row = getRow(postings[i]);
+            words[startWord + (row >>> 6)] |= 1L << row;
+        }
+    }
+
+    @Override
+    public int countRows(LengthRange range, long[] rangeWords) {
+        int count = 0;
+        for (int i = getCountedStart(range), end = i + getCountedListSize(range); i < end; i++) {
+            int row = getRow(postings[i]);
+            count += (int) (rangeWords[row >>> 6] >>> row) & 1;
+        }
+        return count;
+    }
+}

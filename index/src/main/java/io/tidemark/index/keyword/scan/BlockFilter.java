@@ -1,0 +1,70 @@
+package io.tidemark.index.keyword.scan;
+
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.index.filter.CompiledFilter;
+import io.tidemark.index.filter.LaneFilter;
+import io.tidemark.index.filter.PositionSet;
+import io.tidemark.index.filter.RowMatches;
+import io.tidemark.index.filter.RowOrder;
+import io.tidemark.index.keyword.block.Block;
+import org.jspecify.annotations.Nullable;
+
+/** One query's attribute filter on the rows of one block. Not thread-safe. */
+public final class BlockFilter {
+    private final Block block;
+    private final long collectionId;
+    private final CompiledFilter filter;
+
+    /** Null in a head. */
+    private final @Nullable LaneFilter laneFilter;
+
+    /** A head's matches are found on first use, because it often has no candidate. */
+    private @Nullable RowMatches matches;
+
+    private BlockFilter(Block block, long collectionId, CompiledFilter filter) {
+        this.block = block;
+        this.collectionId = collectionId;
+        this.filter = filter;
+        RowOrder order = block.getRowOrder();
+        laneFilter = order == null ? null : getMatches().toLaneFilter(order);
+    }
+
+    /** Returns null if the request has no filter. */
+    public static @Nullable BlockFilter createFilter(Block block, long collectionId, KeywordRequest request) {
+        return request.hasFilter()
+                ? new BlockFilter(block, collectionId, CompiledFilter.compileFilter(request.getFilter()))
+                : null;
+    }
+
+    public RowMatches getMatches() {
+        if (matches == null) {
+            matches = RowMatches.findMatches(block.rows, collectionId, filter);
+        }
+        return matches;
+    }
+
+    /** Returns true only if no row matches. */
+    public boolean isEmpty() {
+        return laneFilter != null && getMatches().estimateRowCount() == 0;
+    }
+
+    /** Returns 0 for a head, whose share is unknown. */
+    double estimateShare() {
+        return laneFilter == null ? 0 : (double) getMatches().estimateRowCount() / block.getRowCount();
+    }
+
+    /** Returns the matching rows if they are cached, or cheaper than {@code expectedTestCount} tests of candidates. */
+    @Nullable
+    PositionSet findRows(long expectedTestCount) {
+        return laneFilter == null ? null : laneFilter.findPositions(expectedTestCount);
+    }
+
+    /** Sets bit {@code i} of the result if candidate {@code i} matches. */
+    long testCandidates(CandidateBatch batch) {
+        if (laneFilter != null) {
+            return laneFilter.testPositions(batch.rows, 0, batch.count);
+        }
+        block.readRows(batch.rows, 0, batch.count, batch.sourceRows, batch.values);
+        return getMatches().testRows(batch.sourceRows, 0, batch.count);
+    }
+}

@@ -1,0 +1,331 @@
+package io.tidemark.index.keyword.scan;
+
+import io.tidemark.index.keyword.postings.GainWeights;
+import io.tidemark.index.keyword.postings.LengthRange;
+import io.tidemark.index.keyword.postings.Postings;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the tiers that a scan adds up in one range, and bounds the others. Not thread-safe.
+ *
+ * <p>A row's <i>sum</i> is {@code scale} times the sum of {@code idf * gain} over the added tiers, rounded up. That hardly depends on the
+ * row's length, which enters when the sum is divided by {@code 1 + norm}. A term is <i>open</i> if none of its tiers is added, and
+ * <i>half open</i> if only its counted tier is. Every row is then assumed to have it once, so that tier adds only the excess.
+ *
+ * <p>A cost is in postings of a single list.
+ */
+final class RangePlan {
+
+    /** The most that the postings of a range can carry into a sparse sum. */
+    static final int MAX_CARRY = 4096;
+
+    private static final int MAX_SUM = 32_700 - MAX_CARRY;
+
+    /** Leaves a {@link GainCurve} its headroom. */
+    private static final int MAX_TERM_SUM = 16_000;
+
+    private static final int TYPICAL_ROWS_PER_DENSE_POSTING = 8;
+    private static final int COUNTED_POSTING_COST = 2;
+    private static final int BITMAP_ROWS_PER_COST = SumKernels.LANES * 3 / 4;
+    private static final int COLUMN_ROWS_PER_COST = SumKernels.LANES / 4;
+
+    /** The cost of refining one candidate and looking it up in one term. */
+    static final int LOOKUP_COST = 40;
+
+    /** A tier that is not essential is added for the margin only if it costs at most this many times as much as those before it. */
+    private static final int MAX_COST_RATIO = 4;
+
+    /** The margin grows while the lookups of a range cost more than this share of its tiers. */
+    private static final double MAX_LOOKUP_SHARE = 0.25;
+
+    private static final double MARGIN_FACTOR = 1.15;
+    private static final double MIN_MARGIN = 0.05;
+    private static final double INITIAL_MARGIN = 0.45;
+
+    /** A {@link GainCurve} usually adds at most this share of its term's maximum score to a bound. */
+    private static final double COLUMN_EXCESS = 0.03;
+
+    private static final byte CLOSED = 0;
+    private static final byte HALF_OPEN = 1;
+    private static final byte OPEN = 2;
+
+    /** The terms that the range has, in query order. */
+    final int[] presentTerms;
+
+    int presentCount;
+
+    /** The added tiers that are lists. */
+    final int[] listTiers;
+
+    int listCount;
+
+    /** The terms whose bitmap or column is added. */
+    final int[] denseTerms;
+
+    int denseCount;
+    int addedCost;
+
+    /** The result of {@link #listLookupTerms}. */
+    final int[] lookupTerms;
+
+    private int lookupTermCount;
+
+    /** The query's terms, with the most selective first. */
+    private final int[] lookupOrder;
+
+    private double columnScore;
+
+    private final Bm25 bm25;
+    private final int[] tierOrder;
+    private final byte[] states;
+
+    /** By term, its highest score in the range. */
+    private final double[] maxScores;
+
+    private double scale;
+    private double inverseScale;
+
+    /** What a sum of 1 scores in the range's shortest row. */
+    private double scorePerSum;
+
+    /** The sum of the maximum scores of the open terms. */
+    private double openScore;
+
+    /** The sum of the single weights of the half-open terms. */
+    private int assumedSum;
+
+    /** The share of the threshold that a candidate must obtain from the added tiers. It follows the results of earlier ranges. */
+    private double margin = INITIAL_MARGIN;
+
+    RangePlan(Bm25 bm25, int[] tierOrder) {
+        this.bm25 = bm25;
+        this.tierOrder = tierOrder;
+        int termCount = bm25.getTermCount();
+        presentTerms = new int[termCount];
+        listTiers = new int[2 * termCount];
+        denseTerms = new int[termCount];
+        lookupOrder = new int[termCount];
+        lookupTerms = new int[termCount];
+        states = new byte[termCount];
+        maxScores = new double[termCount];
+
+        int count = 0;
+        for (int tier : tierOrder) {
+            if (TierOrder.isSingle(tier)) {
+                lookupOrder[count++] = TierOrder.getTerm(tier);
+            }
+        }
+    }
+
+    /** Moves to a range, with all of its terms open. Returns false if none of its rows can reach {@code minBound}. */
+    boolean selectRange(@Nullable Postings[] postings, LengthRange range, double minBound) {
+        float minNorm = bm25.approximateNorm((float) range.minLength());
+        presentCount = 0;
+        openScore = 0;
+        for (int term = 0; term < postings.length; term++) {
+            Postings termPostings = postings[term];
+            int maxFrequency = termPostings == null ? 0 : termPostings.getMaxFrequency(range);
+            int presentBit = -maxFrequency >>> 31;
+            maxScores[term] = bm25.getIdf(term) * GainWeights.computeImpact(maxFrequency, minNorm);
+            openScore += maxScores[term];
+            states[term] = (byte) (OPEN * presentBit);
+            presentTerms[presentCount] = term;
+            presentCount += presentBit;
+        }
+        return presentCount > 0 && openScore >= minBound;
+    }
+
+    /**
+     * Chooses the tiers. Without {@code candidateCount}, they include the <i>essential</i> ones: a row that has none of those misses
+     * {@code minBound}.
+     *
+     * @param candidateCount the number of candidates if the caller supplies them, or else -1
+     */
+    void chooseTiers(@Nullable Postings[] postings, LengthRange range, double minBound, int candidateCount) {
+        computeScale(postings, range);
+        scorePerSum = inverseScale / (1 + bm25.approximateNorm((float) range.minLength()));
+        assumedSum = 0;
+
+        listCount = 0;
+        addedCost = 0;
+        denseCount = 0;
+        lookupTermCount = -1;
+        columnScore = 0;
+        for (int tier : tierOrder) {
+            int term = TierOrder.getTerm(tier);
+            if (states[term] != (TierOrder.isSingle(tier) ? HALF_OPEN : OPEN)) {
+                continue;
+            }
+            Postings termPostings = Objects.requireNonNull(postings[term]);
+            int cost = estimateCost(termPostings, range, tier);
+            double missingScore = minBound - (openScore + assumedSum * scorePerSum);
+            if (candidateCount >= 0 && cost > LOOKUP_COST / 2 * candidateCount) {
+                continue;
+            }
+            if (missingScore > 0
+                    && cost > 0
+                    && (missingScore > margin * minBound || cost > (long) MAX_COST_RATIO * addedCost)
+                    && cost
+                            > LOOKUP_COST
+                                    * countSufficientPostings(
+                                            postings, range, missingScore / scorePerSum, candidateCount)) {
+                break;
+            }
+            addTier(termPostings, range, tier, cost);
+        }
+    }
+
+    /** Scales the weights so that no sum overflows. Each term rounds up by at most 1. */
+    private void computeScale(@Nullable Postings[] postings, LengthRange range) {
+        float maxNorm = bm25.approximateNorm((float) range.maxLength());
+        double total = 0;
+        double saturatedTotal = 0;
+        double maxTermTotal = 0;
+        double maxIdf = 0;
+        for (int i = 0; i < presentCount; i++) {
+            int maxFrequency = Objects.requireNonNull(postings[presentTerms[i]]).getMaxFrequency(range);
+            double idf = bm25.getIdf(presentTerms[i]);
+            double termTotal = idf * GainWeights.computeGain(maxFrequency, maxNorm);
+
+            total += termTotal;
+            saturatedTotal += termTotal * ((maxFrequency + 1) >>> 7);
+            maxTermTotal = Math.max(maxTermTotal, termTotal);
+            maxIdf = Math.max(maxIdf, idf);
+        }
+        // A gain is at most its frequency, which bounds the sum of a row that is shorter than a long query.
+        double maxTotal = Math.min(total, maxIdf * range.maxLength() + saturatedTotal);
+        int rounding = presentCount + (maxTotal < total ? range.maxLength() : 0);
+        scale = Math.max((MAX_SUM - presentCount) / total, (MAX_SUM - rounding) / maxTotal);
+        scale = Math.min(scale, MAX_TERM_SUM / maxTermTotal);
+        inverseScale = 1 / scale;
+    }
+
+    /** Returns the cost of all tiers of the selected range. */
+    long estimateFullCost(@Nullable Postings[] postings, LengthRange range) {
+        long cost = 0;
+        for (int i = 0; i < presentCount; i++) {
+            Postings termPostings = Objects.requireNonNull(postings[presentTerms[i]]);
+            cost += estimateCost(termPostings, range, 2 * presentTerms[i]);
+            cost += estimateCost(termPostings, range, 2 * presentTerms[i] + 1);
+        }
+        return cost;
+    }
+
+    private static int estimateCost(Postings postings, LengthRange range, int tier) {
+        if (TierOrder.isSingle(tier)) {
+            return postings.hasBitmap(range)
+                    ? 1 + range.rowCount() / BITMAP_ROWS_PER_COST
+                    : postings.getSingleListSize(range);
+        }
+        return postings.hasColumn(range)
+                ? 1 + range.rowCount() / COLUMN_ROWS_PER_COST
+                : COUNTED_POSTING_COST * postings.getCountedListSize(range);
+    }
+
+    /** Estimates the postings of the added tiers that make a row a candidate by themselves, because they reach {@code missingSum}. */
+    private long countSufficientPostings(
+            @Nullable Postings[] postings, LengthRange range, double missingSum, int candidateCount) {
+        float typicalGain = GainWeights.computeGain(2, bm25.approximateNorm((float) range.minLength()));
+        long count = 0;
+        for (int i = 0; i < listCount; i++) {
+            int term = TierOrder.getTerm(listTiers[i]);
+            boolean isSingle = TierOrder.isSingle(listTiers[i]);
+            if (getWeight(term) * (isSingle ? 1 : typicalGain - states[term]) >= missingSum) {
+                Postings termPostings = Objects.requireNonNull(postings[term]);
+                count += isSingle ? termPostings.getSingleListSize(range) : termPostings.getCountedListSize(range);
+            }
+        }
+        for (int i = 0; i < denseCount; i++) {
+            count += getWeight(denseTerms[i]) >= missingSum ? range.rowCount() / TYPICAL_ROWS_PER_DENSE_POSTING : 0;
+        }
+        return candidateCount < 0 ? count : count * candidateCount / range.rowCount();
+    }
+
+    private void addTier(Postings postings, LengthRange range, int tier, int cost) {
+        int term = TierOrder.getTerm(tier);
+        states[term] = CLOSED;
+        if (TierOrder.isSingle(tier)) {
+            assumedSum -= getSingleWeight(term);
+
+        } else {
+            openScore -= maxScores[term];
+
+            if (postings.hasColumn(range)) {
+                columnScore += maxScores[term];
+            } else if (postings.hasBitmap(range) || postings.getSingleListSize(range) > 0) {
+                states[term] = HALF_OPEN;
+                assumedSum += getSingleWeight(term);
+            }
+        }
+        if (TierOrder.isSingle(tier) ? postings.hasBitmap(range) : postings.hasColumn(range)) {
+            denseTerms[denseCount++] = term;
+        } else {
+            listTiers[listCount] = tier;
+            listCount += Integer.signum(cost);
+        }
+        addedCost = Math.min(addedCost + cost, Integer.MAX_VALUE / 2);
+    }
+
+    /** Adapts the next plans to the number of lookups that the candidates of this one needed. */
+    void recordLookups(long lookupCount) {
+        margin = LOOKUP_COST * lookupCount > MAX_LOOKUP_SHARE * addedCost + LOOKUP_COST
+                ? Math.min(1, margin * MARGIN_FACTOR)
+                : Math.max(MIN_MARGIN, margin / MARGIN_FACTOR);
+    }
+
+    /** Lists the open and half-open terms, with the most selective first, and returns their number. */
+    int listLookupTerms() {
+        if (lookupTermCount < 0) {
+            lookupTermCount = 0;
+            for (int term : lookupOrder) {
+                lookupTerms[lookupTermCount] = term;
+                lookupTermCount += Integer.signum(states[term]);
+            }
+        }
+        return lookupTermCount;
+    }
+
+    /** Returns about how much rounding and the curves of columns raise a bound. */
+    float getTypicalExcess() {
+        return (float) (presentCount * scorePerSum / 4 + COLUMN_EXCESS * columnScore);
+    }
+
+    boolean hasColumns() {
+        return columnScore > 0;
+    }
+
+    boolean isHalfOpen(int term) {
+        return states[term] == HALF_OPEN;
+    }
+
+    double getMaxScore(int term) {
+        return maxScores[term];
+    }
+
+    /** Returns what a gain of 1 adds to a sum, before rounding. */
+    float getWeight(int term) {
+        return (float) (scale * bm25.getIdf(term));
+    }
+
+    /** Returns what a single occurrence adds to a sum. */
+    int getSingleWeight(int term) {
+        return (int) getWeight(term) + 1;
+    }
+
+    /** Returns the idf, rounded up, with which a bound assumes one occurrence of a half-open term. */
+    double getAssumedIdf(int term) {
+        return getSingleWeight(term) * inverseScale;
+    }
+
+    /** Returns the upper bound of a row's score, without the prefix score. */
+    double computeBound(int sum, float minNorm) {
+        return (sum + assumedSum) * inverseScale * (1 / (1 + minNorm)) + openScore;
+    }
+
+    /** Returns a sum below which a row of at least {@code minLength} tokens misses {@code minBound}. */
+    int computeCutoff(double minBound, float minLength) {
+        double sum = (minBound - openScore) * (1 + bm25.approximateNorm(minLength)) * scale - assumedSum;
+        return Math.max(0, Math.min(Short.MAX_VALUE, (int) sum));
+    }
+}

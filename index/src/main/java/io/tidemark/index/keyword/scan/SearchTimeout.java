@@ -1,0 +1,17 @@
+package io.tidemark.index.keyword.scan;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import java.util.function.BooleanSupplier;
+
+/** Ends a long step of a search whose caller no longer waits, so that it frees its worker thread. */
+public final class SearchTimeout {
+    private SearchTimeout() {}
+
+    /** {@code step} completes the sentence "The search exceeded timeout_ms while it". */
+    public static void checkTimeout(BooleanSupplier isAbandoned, String step) {
+        if (isAbandoned.getAsBoolean()) {
+            throw new TidemarkException(ErrorCode.DEADLINE_EXCEEDED, "The search exceeded timeout_ms while it " + step);
+        }
+    }
+}

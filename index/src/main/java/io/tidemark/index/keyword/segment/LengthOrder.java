@@ -1,0 +1,118 @@
+package io.tidemark.index.keyword.segment;
+
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.keyword.block.Block;
+import io.tidemark.index.keyword.postings.PostingBuffer;
+import io.tidemark.index.spi.IndexComponent.Input;
+import io.tidemark.index.spi.Rows;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** Sorts the rows of a new block by length, and maps the rows of its inputs to them. Its tables are in native memory. */
+final class LengthOrder {
+    private final Rows.RowRange sourceRange;
+    private final int rowBits;
+
+    /** For each new row, {@code length << rowBits | rank}. */
+    private final MemorySegment rowEntries;
+
+    /** For each rank its new row; until the sort, its length. */
+    private final MemorySegment rowsByRank;
+
+    /** For the rows of all input blocks in order, the new row or -1; until the sort, the new rank. */
+    private final MemorySegment newRows;
+
+    private final long[] inputStarts;
+    private long totalLength;
+
+    LengthOrder(Rows.RowRange sourceRange, List<Input<Block>> inputs, Arena arena) {
+        this.sourceRange = sourceRange;
+        rowBits = SegmentBlock.computeRowBits(sourceRange.getRowCount());
+        inputStarts = new long[inputs.size() + 1];
+        for (int input = 0; input < inputs.size(); input++) {
+            inputStarts[input + 1] =
+                    inputStarts[input] + inputs.get(input).index().getRowCount();
+        }
+        rowEntries = arena.allocate(Columns.LONG, sourceRange.getRowCount());
+        rowsByRank = arena.allocate(Columns.INT, sourceRange.getRowCount());
+        newRows = arena.allocate(Columns.INT, inputStarts[inputs.size()]);
+        int maxLength = 0;
+        for (int input = 0; input < inputs.size(); input++) {
+            maxLength = Math.max(maxLength, readLengths(inputs.get(input), inputStarts[input]));
+        }
+        sortRows(maxLength);
+        for (long index = 0; index < inputStarts[inputs.size()]; index++) {
+            int rank = Columns.getInt(newRows, index);
+            newRows.setAtIndex(Columns.INT, index, rank < 0 ? -1 : fromRank(rank));
+        }
+    }
+
+    /** Returns the maximum length of the input's retained rows. */
+    private int readLengths(Input<Block> input, long inputStart) {
+        Block block = input.index();
+        int maxLength = 0;
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            int sourceRow = input.rowMap()[block.toSourceRow(row)];
+            int rank = sourceRow < 0 ? -1 : sourceRow - sourceRange.startRow();
+            newRows.setAtIndex(Columns.INT, inputStart + row, rank);
+            if (rank >= 0) {
+                int length = block.getLength(row);
+                rowsByRank.setAtIndex(Columns.INT, rank, length);
+                totalLength += length;
+                maxLength = Math.max(maxLength, length);
+            }
+        }
+        return maxLength;
+    }
+
+    /** A counting sort, which keeps the rows of one length in id order. */
+    private void sortRows(int maxLength) {
+        int[] nextRows = new int[maxLength + 2];
+        for (int rank = 0; rank < sourceRange.getRowCount(); rank++) {
+            nextRows[Columns.getInt(rowsByRank, rank) + 1]++;
+        }
+        for (int length = 1; length <= maxLength; length++) {
+            nextRows[length] += nextRows[length - 1];
+        }
+        for (int rank = 0; rank < sourceRange.getRowCount(); rank++) {
+            int length = Columns.getInt(rowsByRank, rank);
+            int row = nextRows[length]++;
+            rowsByRank.setAtIndex(Columns.INT, rank, row);
+            rowEntries.setAtIndex(Columns.LONG, row, ((long) length << rowBits) | rank);
+        }
+    }
+
+    long getTotalLength() {
+        return totalLength;
+    }
+
+    long getRowEntry(int row) {
+        return Columns.getLong(rowEntries, row);
+    }
+
+    int getLength(int row) {
+        return (int) (getRowEntry(row) >>> rowBits);
+    }
+
+    int fromRank(int rank) {
+        return Columns.getInt(rowsByRank, rank);
+    }
+
+    /** Replaces the rows of an input's postings with the new ones, and removes the postings of rows that are not retained. */
+    void mapPostings(int input, PostingBuffer buffer) {
+        long inputStart = inputStarts[input];
+        int[] rows = buffer.rows;
+        for (int i = 0; i < buffer.count; i++) {
+            rows[i] = Columns.getInt(newRows, inputStart + rows[i]);
+        }
+        int count = 0;
+        for (int i = 0; i < buffer.count; i++) {
+            int row = rows[i];
+            rows[count] = row;
+            buffer.frequencies[count] = buffer.frequencies[i];
+            count += ~row >>> 31;
+        }
+        buffer.count = count;
+    }
+}

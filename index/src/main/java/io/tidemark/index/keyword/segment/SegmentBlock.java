@@ -1,0 +1,202 @@
+package io.tidemark.index.keyword.segment;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.filter.RowOrder;
+import io.tidemark.index.filter.RowSet;
+import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.keyword.block.Block;
+import io.tidemark.index.keyword.block.TermCursor;
+import io.tidemark.index.keyword.postings.LengthRange;
+import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.term.TermBatch;
+import io.tidemark.index.memory.Prefetcher;
+import io.tidemark.index.spi.Rows;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One collection's rows in a segment, ordered by length and then by id. Its sections are:
+ *
+ * <pre>
+ * rows     {@link PackedColumn}: for each row, {@code length << rowBits | rank}
+ * ranks    {@link PackedColumn}: for each rank, its row
+ * records  the terms in byte order, each with its postings: see {@link TermDictionary}
+ * slots    a hash table of the records: see {@link SlotFormat}
+ * samples  {@link PackedColumn}: the offset of every 32nd record
+ * footer   {@link BlockFooter}
+ * </pre>
+ */
+public final class SegmentBlock extends Block {
+    private static final AtomicLong NEXT_BLOCK_ID = new AtomicLong();
+
+    /** Unique in the process. */
+    public final long blockId = NEXT_BLOCK_ID.getAndIncrement();
+
+    private final Rows.RowRange sourceRange;
+    private final int startRow;
+    private final int rowBits;
+    private final long totalLength;
+    private final PackedColumn rowEntries;
+    private final PackedColumn rowsByRank;
+    private final LengthRange[] ranges;
+    private final TermDictionary dictionary;
+    private final RowOrder rowOrder = new LengthRowOrder();
+
+    /** The ranks that were committed after recentRanksTs, the oldest snapshot so far. The monitor guards both. */
+    private FixedBitSet recentRanks = new FixedBitSet(0);
+
+    private long recentRanksTs = Long.MAX_VALUE;
+
+    SegmentBlock(Rows rows, Rows.RowRange sourceRange, MemorySegment body, BlockFooter footer, long hashSeed) {
+        super(rows);
+        this.sourceRange = sourceRange;
+        startRow = sourceRange.startRow();
+        rowBits = computeRowBits(sourceRange.getRowCount());
+        totalLength = footer.totalLength();
+        rowEntries = PackedColumn.openColumn(body.asSlice(footer.rowsOffset()));
+        rowsByRank = PackedColumn.openColumn(body.asSlice(footer.ranksOffset()));
+        ranges =
+                RangeLayout.createRanges(footer.rangeStarts(), sourceRange.getRowCount(), totalLength, this::getLength);
+        dictionary = new TermDictionary(body, footer, ranges, hashSeed);
+    }
+
+    /** Returns the number of bits that a row or a rank takes. */
+    static int computeRowBits(int rowCount) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(rowCount - 1);
+    }
+
+    @Override
+    public RowOrder getRowOrder() {
+        return rowOrder;
+    }
+
+    @Override
+    public LengthRange[] listRanges(long snapshotTs) {
+        return ranges;
+    }
+
+    @Override
+    public long sumLengths(int searchedRowCount) {
+        return totalLength;
+    }
+
+    @Override
+    public @Nullable FixedBitSet findUncommittedRows(long snapshotTs) {
+        if (snapshotTs >= rows.getMaxCommitTs()) {
+            return null;
+        }
+        FixedBitSet uncommittedRows = new FixedBitSet(getRowCount());
+        RowSet.visitBits(findRecentRanks(snapshotTs), rank -> {
+            if (rows.getCommitTs(startRow + rank) > snapshotTs) {
+                uncommittedRows.set(fromRank(rank));
+            }
+            return true;
+        });
+        return uncommittedRows.scanIsEmpty() ? null : uncommittedRows;
+    }
+
+    /** Returns a read-only superset of the ranks that were committed after {@code snapshotTs}. */
+    private synchronized FixedBitSet findRecentRanks(long snapshotTs) {
+        if (snapshotTs < recentRanksTs) {
+            FixedBitSet ranks = new FixedBitSet(getRowCount());
+            long[] words = ranks.getBits();
+            for (int rank = 0; rank < ranks.length(); rank++) {
+                words[rank >>> 6] |= ((snapshotTs - rows.getCommitTs(startRow + rank)) >>> 63) << rank;
+            }
+            recentRanks = ranks;
+            recentRanksTs = snapshotTs;
+        }
+        return recentRanks;
+    }
+
+    @Override
+    public void readEndLog(int firstEntry, int count, int[] endedRows) {
+        for (int i = 0; i < count; i++) {
+            endedRows[i] = rows.getEndedRow(sourceRange, firstEntry + i);
+        }
+        rowOrder.convertToPositions(endedRows, count);
+    }
+
+    @Override
+    public int getRowCount() {
+        return sourceRange.getRowCount();
+    }
+
+    @Override
+    public int getLength(int row) {
+        return (int) (rowEntries.getLong(row) >>> rowBits);
+    }
+
+    @Override
+    public int toRank(int row) {
+        return rowEntries.getInt(row) & ~(-1 << rowBits);
+    }
+
+    @Override
+    public int fromRank(int rank) {
+        return Objects.checkIndex(rowsByRank.getInt(rank), getRowCount());
+    }
+
+    @Override
+    public int getSourceRowAtRank(int rank) {
+        return startRow + rank;
+    }
+
+    @Override
+    public void readRows(int[] blockRows, int start, int end, int[] sourceRows, int[] lengths) {
+        for (int i = start; i < end; i++) {
+            long entry = rowEntries.getLong(blockRows[i]);
+            sourceRows[i] = startRow + ((int) entry & ~(-1 << rowBits));
+            lengths[i] = (int) (entry >>> rowBits);
+        }
+    }
+
+    @Override
+    public void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
+        dictionary.prefetchSlots(keys, prefetcher);
+    }
+
+    @Override
+    public void prefetchTerms(TermBatch keys, Prefetcher prefetcher) {
+        dictionary.prefetchRecords(keys, prefetcher);
+    }
+
+    @Override
+    public @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] searchedRanges) {
+        return dictionary.findTerms(keys);
+    }
+
+    @Override
+    public int addPrefixRows(ByteString prefix, FixedBitSet bits) {
+        return dictionary.addPrefixRows(prefix, bits);
+    }
+
+    @Override
+    public TermCursor iterateTerms() {
+        return dictionary.iterateTerms();
+    }
+
+    private final class LengthRowOrder extends RowOrder {
+        @Override
+        public int getPositionCount() {
+            return getRowCount();
+        }
+
+        @Override
+        public void convertToRows(int[] values, int count) {
+            for (int i = 0; i < count; i++) {
+                values[i] = startRow + toRank(values[i]);
+            }
+        }
+
+        @Override
+        public void convertToPositions(int[] values, int count) {
+            for (int i = 0; i < count; i++) {
+                values[i] = fromRank(values[i] - startRow);
+            }
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package io.tidemark.index.keyword.segment;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.keyword.block.TermCursor;
+import io.tidemark.index.keyword.postings.ArrayPostings;
+import io.tidemark.index.keyword.postings.LengthRange;
+import io.tidemark.index.keyword.postings.MappedPostings;
+import io.tidemark.index.keyword.postings.PostingBuffer;
+import io.tidemark.index.keyword.postings.Postings;
+import io.tidemark.index.keyword.postings.ShortList;
+import io.tidemark.index.keyword.term.TermBatch;
+import io.tidemark.index.keyword.term.TermWords;
+import io.tidemark.index.memory.Prefetcher;
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the records of a block's terms. A hash table serves whole terms, and samples of the sorted records serve prefixes. A
+ * record has these parts, of which the numbers are variable-length, as Lucene's {@code writeVLong} stores them:
+ *
+ * <pre>
+ * number   the term's size in bytes
+ * bytes    the term
+ * number   rowCount &lt;&lt; 4 | form: the frequencyBits of a {@link ShortList}, or {@link #MAPPED_FORM}
+ * then     the short list, or else a number, the counter index, and the {@link MappedPostings}
+ * </pre>
+ */
+final class TermDictionary {
+    static final int FORM_BITS = 4;
+    static final int MAPPED_FORM = 8;
+
+    /** The offset of one in this many records is sampled. */
+    static final int SAMPLE_INTERVAL = 32;
+
+    private final MemorySegment data;
+    private final LengthRange[] ranges;
+    private final long hashSeed;
+    private final long recordsOffset;
+    private final long slotsOffset;
+    private final long samplesOffset;
+    private final int slotCount;
+    private final int offsetBits;
+    private final int rowCount;
+
+    TermDictionary(MemorySegment data, BlockFooter footer, LengthRange[] ranges, long hashSeed) {
+        this.data = data;
+        this.ranges = ranges;
+        this.hashSeed = hashSeed;
+        recordsOffset = footer.recordsOffset();
+        slotsOffset = footer.slotsOffset();
+        samplesOffset = footer.samplesOffset();
+        slotCount = footer.slotCount();
+        Objects.checkFromToIndex(recordsOffset, slotsOffset, data.byteSize());
+        offsetBits = SlotFormat.computeOffsetBits(slotsOffset - recordsOffset);
+        rowCount = ranges[ranges.length - 1].getEndRow();
+    }
+
+    void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
+        int slotBytes = SlotFormat.computeSlotBytes(offsetBits);
+        for (int term = 0; term < keys.count; term++) {
+            long offset = slotsOffset
+                    + (long) slotBytes * TermBatch.getFirstSlot(keys.computeHash(term, hashSeed), slotCount);
+            // Most probe sequences end within four slots.
+            prefetcher.addLine(data, offset);
+            prefetcher.addLine(data, offset + 2 * Long.BYTES);
+        }
+    }
+
+    void prefetchRecords(TermBatch keys, Prefetcher prefetcher) {
+        for (int term = 0; term < keys.count; term++) {
+            long record = findRecord(keys, term, /* comparesBytes= */ false);
+            if (record >= 0) {
+                prefetcher.addLine(data, record);
+                prefetcher.addLine(data, record + Prefetcher.LINE_BYTES);
+            }
+        }
+    }
+
+    @Nullable
+    Postings[] findTerms(TermBatch keys) {
+        @Nullable Postings[] postings = new Postings[keys.count];
+        for (int term = 0; term < keys.count; term++) {
+            long record = findRecord(keys, term, /* comparesBytes= */ true);
+            if (record >= 0) {
+                long offset = record + countNumberBytes(keys.byteCounts[term]) + keys.byteCounts[term];
+                long header = readNumber(offset);
+                postings[term] = (header & MAPPED_FORM) != 0
+                        ? readMappedPostings(offset, header)
+                        : new ArrayPostings(readShortList(offset, header), ranges);
+            }
+        }
+        return postings;
+    }
+
+    /** Returns the offset of the term's record, or -1. Without {@code comparesBytes}, it can be that of another term. */
+    private long findRecord(TermBatch keys, int term, boolean comparesBytes) {
+        int hash = keys.computeHash(term, hashSeed);
+        long tag = SlotFormat.createTag(hash, offsetBits);
+        int slot = TermBatch.getFirstSlot(hash, slotCount);
+        for (int remaining = slotCount; remaining > 0; remaining--) {
+            long value = SlotFormat.readSlot(data, slotsOffset, slot, offsetBits);
+            if (value == 0) {
+                break;
+            }
+            long record = recordsOffset + (value ^ tag) - 1;
+            if ((value ^ tag) >>> offsetBits == 0 && (!comparesBytes || hasTerm(record, keys, term))) {
+                return record;
+            }
+            slot = TermBatch.getNextSlot(slot, slotCount);
+        }
+        return -1;
+    }
+
+    private boolean hasTerm(long record, TermBatch keys, int term) {
+        int byteCount = keys.byteCounts[term];
+        boolean isEqual = readNumber(record) == byteCount;
+        long offset = record + countNumberBytes(byteCount);
+        for (int i = 0; isEqual && i < TermBatch.countWords(byteCount); i++) {
+            isEqual = (data.get(Columns.LONG, offset + (long) Long.BYTES * i) & TermBatch.createWordMask(byteCount, i))
+                    == keys.getWord(term, i);
+        }
+        return isEqual;
+    }
+
+    private ShortList readShortList(long headerOffset, long header) {
+        return new ShortList(
+                data,
+                headerOffset + countNumberBytes(header),
+                getPostingCount(header),
+                SegmentBlock.computeRowBits(rowCount),
+                (int) header & (MAPPED_FORM - 1));
+    }
+
+    private MappedPostings readMappedPostings(long headerOffset, long header) {
+        long offset = headerOffset + countNumberBytes(header);
+        // The index sizes an array, and a valid one is below the number of earlier bytes.
+        int counterIndex = Math.toIntExact(Objects.checkIndex(readNumber(offset), offset - recordsOffset));
+        return new MappedPostings(
+                data, offset + countNumberBytes(counterIndex), getPostingCount(header), counterIndex, ranges);
+    }
+
+    private int getPostingCount(long header) {
+        return (int) Objects.checkIndex(header >>> FORM_BITS, rowCount + 1L);
+    }
+
+    private long readNumber(long offset) {
+        long word = data.get(Columns.LONG, offset);
+        long value = word & 0x7F;
+        for (int shift = 7; (word & 0x80) != 0; shift += 7) {
+            word >>>= Byte.SIZE;
+            value |= (word & 0x7F) << shift;
+        }
+        return value;
+    }
+
+    private static int countNumberBytes(long value) {
+        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    }
+
+    /** Copies the term of the record, and returns the offset after it. */
+    private long readTerm(long record, TermWords term) {
+        long byteCount = readNumber(record);
+        long start = record + countNumberBytes(byteCount);
+        Objects.checkFromIndexSize(start, byteCount, slotsOffset);
+        term.resize(Math.toIntExact(byteCount));
+        for (int i = 0; i < term.getWordCount(); i++) {
+            term.setWord(i, data.get(Columns.LONG, start + (long) Long.BYTES * i));
+        }
+        return start + byteCount;
+    }
+
+    TermCursor iterateTerms() {
+        return new RecordCursor(recordsOffset);
+    }
+
+    /** As {@link Block#addPrefixRows}. */
+    int addPrefixRows(ByteString prefixBytes, FixedBitSet bits) {
+        TermWords prefix = TermWords.copyOf(prefixBytes);
+        TermWords term = new TermWords();
+        PackedColumn samples = PackedColumn.openColumn(data.asSlice(samplesOffset));
+        int laterSample = Columns.findFirst(0, samples.size(), sample -> {
+            readTerm(recordsOffset + samples.getLong(sample), term);
+            return term.compareBytes(prefix) > 0;
+        });
+        RecordCursor cursor =
+                new RecordCursor(recordsOffset + (laterSample == 0 ? 0 : samples.getLong(laterSample - 1)));
+        PostingBuffer buffer = new PostingBuffer();
+        int termCount = 0;
+        while (cursor.advanceTerm(term)) {
+            if (term.hasPrefix(prefix)) {
+                cursor.addRows(buffer, bits);
+                termCount++;
+            } else if (term.compareBytes(prefix) > 0) {
+                break;
+            }
+        }
+        return termCount;
+    }
+
+    private final class RecordCursor implements TermCursor {
+        private long nextRecord;
+        private long headerOffset;
+        private long header;
+        private @Nullable MappedPostings mapped;
+
+        RecordCursor(long firstRecord) {
+            nextRecord = firstRecord;
+        }
+
+        @Override
+        public boolean advanceTerm(TermWords term) {
+            if (nextRecord >= slotsOffset) {
+                return false;
+            }
+            headerOffset = readTerm(nextRecord, term);
+            header = readNumber(headerOffset);
+            mapped = (header & MAPPED_FORM) != 0 ? readMappedPostings(headerOffset, header) : null;
+            nextRecord = mapped != null
+                    ? mapped.getEndOffset()
+                    : readShortList(headerOffset, header).getEndOffset();
+            return true;
+        }
+
+        @Override
+        public void visitPostings(PostingBuffer buffer, Consumer<PostingBuffer> consumer) {
+            MappedPostings postings = mapped;
+            if (postings == null) {
+                readShortList(headerOffset, header).readPostings(buffer);
+                consumer.accept(buffer);
+                return;
+            }
+            for (LengthRange range : ranges) {
+                if (postings.getMaxFrequency(range) > 0) {
+                    postings.readPostings(range, buffer);
+                    consumer.accept(buffer);
+                }
+            }
+        }
+
+        void addRows(PostingBuffer buffer, FixedBitSet bits) {
+            MappedPostings postings = mapped;
+            if (postings == null) {
+                readShortList(headerOffset, header).readPostings(buffer);
+                for (int i = 0; i < buffer.count; i++) {
+                    bits.set(buffer.rows[i]);
+                }
+                return;
+            }
+            for (LengthRange range : ranges) {
+                postings.addRows(range, bits.getBits());
+            }
+        }
+    }
+}

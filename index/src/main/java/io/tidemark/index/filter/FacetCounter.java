@@ -48,12 +48,15 @@ public final class FacetCounter {
         if (fieldIndex == null) {
             return;
         }
-        OrdinalCounter.countOrdinals(
-                fieldIndex,
-                rowSet,
-                (ordinal, rowCount, sampleRow) ->
-                        findCount(ByteString.copyFrom(fieldIndex.readTerm(prefix, ordinal)), rowSet.rows(), sampleRow)
-                                .rowCount += rowCount);
+        FieldPostings postings = fieldIndex.postings();
+        OrdinalCounter.countOrdinals(fieldIndex, rowSet, (ordinal, rowCount) -> {
+            byte[] term = fieldIndex.readTerm(prefix, ordinal);
+            // Only a long string is read from a row.
+            int row = term.length - prefix.length > AttributeTerms.MAX_STRING_BYTES
+                    ? postings.getFirstRow(postings.slicePostings(ordinal, ordinal + 1))
+                    : -1;
+            findCount(ByteString.copyFrom(term), rowSet.rows(), row).rowCount += rowCount;
+        });
     }
 
     /**

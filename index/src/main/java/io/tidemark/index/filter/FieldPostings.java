@@ -180,9 +180,9 @@ final class FieldPostings {
         return count;
     }
 
-    /** Returns the number of listed postings and bitmap words. */
-    long getElementCount() {
-        return lists.size() + bitmaps.size();
+    /** Returns the time to count the rows of all ordinals, in that of one bitmap word. */
+    long estimateCountCost() {
+        return 2 * lists.size() + bitmaps.size();
     }
 
     /** Returns the first row of one ordinal's slice. */

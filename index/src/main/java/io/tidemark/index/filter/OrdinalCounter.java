@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -11,26 +12,28 @@ final class OrdinalCounter {
     /** Each window chooses between the column and the postings. Its bitmap fits into the level 2 cache. */
     private static final int WINDOW_ROW_COUNT = 1 << 20;
 
-    // Reading this many postings takes about as long as reading one row from the column, or finding one ordinal's
-    // postings.
-    private static final int POSTINGS_PER_SCALAR_ROW = 4;
-    private static final int POSTINGS_PER_ARRAY_ROW = 14;
-    private static final int POSTINGS_PER_ORDINAL = 200;
+    // In the units of FieldPostings.estimateCountCost: reading one row from the column, and finding one ordinal's
+    // window.
+    private static final int SCALAR_ROW_COST = 2;
+    private static final int ARRAY_ROW_COST = 5;
+    private static final int ORDINAL_COST = 1000;
+
+    private static final int MAX_COPIED_BYTES = 4 * Long.BYTES;
 
     private final FieldColumn column;
     private final FieldPostings postings;
     private final CountVisitor visitor;
     private final int[] counts;
 
-    /** For each counter, its ordinal plus one, or 0. */
+    /** For each counter, its ordinal. Empty if each ordinal has its own counter. */
     private final int[] owners;
 
-    private final int[] sampleSlots;
+    private byte[] copiedOrdinals = {};
 
     @FunctionalInterface
     interface CountVisitor {
-        /** Can be called several times for an ordinal, with counts that add up. {@code sampleRow} has the ordinal. */
-        void visitCount(int ordinal, int rowCount, int sampleRow);
+        /** Can be called several times for an ordinal, with counts that add up. */
+        void visitCount(int ordinal, int rowCount);
     }
 
     private OrdinalCounter(FieldIndex field, long maxOrdinalCount, CountVisitor visitor) {
@@ -38,8 +41,7 @@ final class OrdinalCounter {
         postings = field.postings();
         this.visitor = visitor;
         counts = new int[BitUtil.nextHighestPowerOfTwo(Math.clamp(maxOrdinalCount, 1, MAX_COUNTER_COUNT))];
-        owners = new int[counts.length];
-        sampleSlots = new int[counts.length];
+        owners = new int[column.missingOrdinal < counts.length ? 0 : counts.length];
     }
 
     static void countOrdinals(FieldIndex field, RowSet rowSet, CountVisitor visitor) {
@@ -75,12 +77,12 @@ final class OrdinalCounter {
     private void countWindow(FixedBitSet bits, int startRow, int startBit, int endBit) {
         FieldShape shape = column.shape;
         int rowCount = bits.cardinality(startBit, endBit);
-        long postingCost = postings.getElementCount() * (endBit - startBit) / shape.spanRowCount()
-                + (long) POSTINGS_PER_ORDINAL * column.missingOrdinal;
-        if (postingCost
-                >= (long) rowCount * (shape.isMultiValued() ? POSTINGS_PER_ARRAY_ROW : POSTINGS_PER_SCALAR_ROW)) {
-            OrdinalReader reader = new OrdinalReader(column, Math.min(RowBatch.CAPACITY, rowCount));
-            RowBatch batch = new RowBatch((slots, count) -> countSlots(slots, count, reader));
+        long postingCost = postings.estimateCountCost() * (endBit - startBit) / shape.spanRowCount()
+                + (long) ORDINAL_COST * column.missingOrdinal;
+        if (postingCost >= (long) rowCount * (shape.isMultiValued() ? ARRAY_ROW_COST : SCALAR_ROW_COST)) {
+            ValueStarts starts = column.valueStarts;
+            RowBatch batch = new RowBatch(
+                    starts == null ? this::countScalars : (slots, count) -> countArrays(slots, count, starts));
             column.listSlots(
                     column.countSlotsBelow(startRow + startBit),
                     column.countSlotsBelow(startRow + endBit),
@@ -95,39 +97,68 @@ final class OrdinalCounter {
         FixedBitSet.orRange(bits, startBit, offsets, startOffset % Long.SIZE, endBit - startBit);
         for (int ordinal = 0; ordinal < column.missingOrdinal; ordinal++) {
             FieldPostings.Slice slice = postings.slicePostings(ordinal, ordinal + 1);
-            int count = postings.countRows(slice, startOffset / Long.SIZE, offsets.getBits());
-            if (count > 0) {
-                countOrdinal(ordinal, count, column.findSlot(postings.getFirstRow(slice)));
-            }
+            countOrdinal(ordinal, postings.countRows(slice, startOffset / Long.SIZE, offsets.getBits()));
         }
     }
 
-    private boolean countSlots(int[] slots, int slotCount, OrdinalReader reader) {
-        for (int i = 0; i < slotCount; i++) {
-            reader.slots[i] = slots[i];
+    private boolean countScalars(int[] slots, int count) {
+        for (int i = 0; i < count; i++) {
+            slots[i] = column.ordinals.getInt(slots[i]);
         }
-        reader.startBatch(slotCount);
-        for (int count = reader.readOrdinals(); count > 0; count = reader.readOrdinals()) {
-            for (int i = 0; i < count; i++) {
-                countOrdinal((int) reader.ordinals[i], 1, slots[reader.slotIndexes[i]]);
-            }
+        for (int i = 0; i < count; i++) {
+            countOrdinal(slots[i], 1);
         }
         return true;
     }
 
-    private void countOrdinal(int ordinal, int rowCount, int slot) {
+    /** Concatenates short arrays by copying whole words, because a loop over each one's values would be mispredicted. */
+    private boolean countArrays(int[] slots, int count, ValueStarts starts) {
+        UnsignedColumn ordinals = column.ordinals;
+        int widthBytes = ordinals.getWidthBytes();
+        copiedOrdinals = ArrayUtil.growNoCopy(copiedOrdinals, MAX_COPIED_BYTES * (count + 1));
+        byte[] bytes = copiedOrdinals;
+        int length = 0;
+        for (int i = 0; i < count; i++) {
+            long word = starts.lowBytes().getWord(slots[i]);
+            int valueCount = starts.decodeCount(word);
+            long address = ordinals.getRangeAddress(starts.decodeStart(slots[i], word), valueCount);
+            if ((long) valueCount * widthBytes > MAX_COPIED_BYTES) {
+                countLongArray(address, valueCount);
+                continue;
+            }
+            int offset = 0;
+            do {
+                BitUtil.VH_LE_LONG.set(bytes, length + offset, UnsignedColumn.readWord(address + offset));
+                offset += Long.BYTES;
+            } while (offset < valueCount * widthBytes);
+            length += valueCount * widthBytes;
+        }
+        int mask = -1 >>> (Integer.SIZE - Byte.SIZE * widthBytes);
+        for (int i = 0, valueCount = length / widthBytes; i < valueCount; i++) {
+            countOrdinal((int) BitUtil.VH_LE_INT.get(bytes, i * widthBytes) & mask, 1);
+        }
+        return true;
+    }
+
+    private void countLongArray(long address, int valueCount) {
+        for (int i = 0; i < valueCount; i++) {
+            countOrdinal(column.ordinals.getUncheckedInt(address, i), 1);
+        }
+    }
+
+    private void countOrdinal(int ordinal, int rowCount) {
         int index = ordinal & (counts.length - 1);
-        if (owners[index] != ordinal + 1) {
+        if (owners.length > 0 && owners[index] != ordinal) {
             flushCounter(index);
-            owners[index] = ordinal + 1;
-            sampleSlots[index] = slot;
+            owners[index] = ordinal;
         }
         counts[index] += rowCount;
     }
 
     private void flushCounter(int index) {
-        if (counts[index] > 0 && owners[index] - 1 != column.missingOrdinal) {
-            visitor.visitCount(owners[index] - 1, counts[index], column.getRow(sampleSlots[index]));
+        int ordinal = owners.length > 0 ? owners[index] : index;
+        if (counts[index] > 0 && ordinal != column.missingOrdinal) {
+            visitor.visitCount(ordinal, counts[index]);
         }
         counts[index] = 0;
     }

@@ -14,8 +14,8 @@ import org.apache.lucene.store.IndexOutput;
  * open, which would double the cost of a candidate test. A query's snapshot or a writer's arena keeps it open.
  */
 final class UnsignedColumn {
-    /** Every number is read as a long, so this many bytes must follow the column. */
-    static final int PADDING_BYTES = Long.BYTES - 1;
+    /** A whole word can be read at any number and at the end, so this many bytes must follow the column. */
+    static final int PADDING_BYTES = Long.BYTES;
 
     /** A constant, so that its checks are removed for an address that is ANDed with {@link #ADDRESS_MASK}. */
     @SuppressWarnings("restricted")
@@ -58,8 +58,22 @@ final class UnsignedColumn {
         return size;
     }
 
+    int getWidthBytes() {
+        return widthBytes;
+    }
+
+    /** {@code wordAddress} must be in or at the end of a range that {@link #getRangeAddress} has checked. */
+    static long readWord(long wordAddress) {
+        return MEMORY.get(Columns.LONG, wordAddress & ADDRESS_MASK);
+    }
+
+    /** Returns a number with the following bytes above it. */
+    long getWord(long index) {
+        return MEMORY.get(Columns.LONG, getAddress(index));
+    }
+
     long getLong(long index) {
-        return MEMORY.get(Columns.LONG, getAddress(index)) & mask;
+        return getWord(index) & mask;
     }
 
     int getInt(long index) {
@@ -78,7 +92,7 @@ final class UnsignedColumn {
 
     private void gatherWords(long[] indexes, long[] words, int count, long wordMask) {
         for (int i = 0; i < count; i++) {
-            words[i] = MEMORY.get(Columns.LONG, getAddress(indexes[i])) & wordMask;
+            words[i] = getWord(indexes[i]) & wordMask;
         }
     }
 

@@ -138,10 +138,7 @@ class AttributeIndexTest {
             int[] actual = new int[expected.length];
 
             OrdinalCounter.countOrdinals(
-                    index,
-                    rowSet,
-                    random.nextInt(1000, ROW_COUNT),
-                    (ordinal, rowCount, _) -> actual[ordinal] += rowCount);
+                    index, rowSet, random.nextInt(1000, ROW_COUNT), (ordinal, rowCount) -> actual[ordinal] += rowCount);
 
             assertThat(actual).as("iteration %d", iteration).isEqualTo(expected);
         }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +34,7 @@ final class DeltaBacklogScenario extends Scenario {
     private static final int BATCH_SIZE = 4000;
     private static final int FILL_PARALLELISM = 6;
     private static final int HEAP_SAMPLE_COUNT = 10;
+    private static final int IDLE_SAMPLE_COUNT = 3;
     private static final double MAX_CPU_RATIO = 2;
     private static final double MAX_HEAP_GROWTH_MEBIBYTES = 64;
     private static final long MAX_STEADY_RUN_BYTES = 128 << 20;
@@ -186,13 +188,18 @@ final class DeltaBacklogScenario extends Scenario {
                     .allMatch(partition -> partition.get("flushed_ts").asLong() >= backlogTs);
         });
         verdict.putFigure("drain_seconds", Testbed.computeSecondsSince(startNanos));
-        ManagedCluster.waitUntil("the replacement of the runs", CATCH_UP_TIMEOUT, () -> {
-            Testbed.waitFor(IDLE_INTERVAL);
-            return ResourceProbe.measureRunBytes(testbed.cluster)
-                    < Math.max(MAX_STEADY_RUN_BYTES, backlogRunBytes / 100);
-        });
+        long maxSteadyBytes = Math.max(MAX_STEADY_RUN_BYTES, backlogRunBytes / 100);
+        // The indexer's CPU time cannot show the end of the merges, because it also follows the write rate. Its disk
+        // holds
+        // large segments only while it merges them.
         ManagedCluster.waitUntil(
-                "an idle indexer", CATCH_UP_TIMEOUT, () -> measureCores(testbed.cluster, "indexer") < 0.1);
+                "the end of the large merges",
+                CATCH_UP_TIMEOUT,
+                () -> IntStream.range(0, IDLE_SAMPLE_COUNT).allMatch(_ -> {
+                    Testbed.waitFor(IDLE_INTERVAL);
+                    return ResourceProbe.measureRunBytes(testbed.cluster) < maxSteadyBytes
+                            && ResourceProbe.measureDiskBytes(testbed.cluster, "indexer") < maxSteadyBytes;
+                }));
         verdict.putFigure("merged_disk_mib", measureDiskMebibytes(testbed.cluster));
     }
 

@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
  * applied within about that time, whatever the readers' speed and the number of brokers. Not thread-safe.
  */
 final class PartitionCredits {
-    /** An eighth of the staleness limit. */
-    static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** A quarter of the staleness limit. It includes the commit. */
+    static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** The partitions of a reader share one log subscription, and so this much base credit. */
     private static final long READER_BASE_BYTES = 2 << 20;

@@ -10,7 +10,7 @@ import java.util.function.DoubleSupplier;
  */
 final class BulkCreditDelay {
     /** Twice the brokers' target delay, at which they reach their smallest limit. */
-    static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The least share of the subscription's time. Seals, merges and the other roles take several times as much again. */
     static final double MIN_TIME_SHARE = 1.0 / 16;

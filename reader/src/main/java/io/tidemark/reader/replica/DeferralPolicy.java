@@ -13,7 +13,7 @@ final class DeferralPolicy {
     /** Above the size of a full batch of small upserts, which is applied fastest in heads. */
     private static final long MAX_WORK_BYTES = 3 << 20;
 
-    /** Write credits aim at half of this lag, but every broker may send two requests of any size. */
+    /** Write credits aim below this lag, but every broker may send two requests of any size. */
     private static final long MAX_LAG_MICROS = 2 * LogFeed.MAX_LAG_MICROS;
 
     private static final long MAX_LAGGING_WORK_BYTES = 256 << 10;

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BulkCreditDelayTest {
     /** Ten batches start 80 ms apart. */
     @ParameterizedTest
-    @CsvSource({"0, 80, 0", "0.5, 40, 0", "0.5, 50, 200", "30, 5, 0", "30, 6, 160", "30, 80, 500"})
+    @CsvSource({"0, 80, 0", "0.5, 40, 0", "0.5, 50, 200", "30, 5, 0", "30, 6, 160", "30, 80, 1000"})
     void delayGrowsByTheTimeAboveTheShareThatSearchesLeave(double reservedCoreCount, int batchMs, int expectedDelayMs) {
         BulkCreditDelay delay = new BulkCreditDelay(() -> reservedCoreCount, 0);
 

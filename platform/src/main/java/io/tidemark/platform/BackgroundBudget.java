@@ -7,8 +7,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 
 /**
- * The CPU time of a process's flushes, merges, downloads and scrubbing: the cores that its searches leave, and at least
- * {@link #MIN_CORE_SHARE} of all. A task holds nothing while it waits for I/O or for the budget, so none can block another.
+ * Limits a process's flushes, merges, downloads and scrubbing to the share of CPU and disk time that its searches leave, which is
+ * at least {@link #MIN_SHARE}. A task holds nothing while it waits for I/O or for the budget, so none can block another.
  * See {@code journal/background-budget.md}. Thread-safe.
  */
 public final class BackgroundBudget {
@@ -18,36 +18,36 @@ public final class BackgroundBudget {
     /** Unused budget is kept for this long, so that a short task never pauses. */
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final double MIN_CORE_SHARE = 0.25;
+    private static final double MIN_SHARE = 1.0 / 8;
     private static final ScopedValue<Task> CURRENT_TASK = ScopedValue.newInstance();
 
     private final int coreCount;
-    private final DoubleSupplier reservedCoreCount;
+    private final DoubleSupplier spareTimeShare;
     private final Ticker ticker;
 
     /** When the budget covers all charges so far. Guarded by this. */
     private long resumeNanos;
 
-    /** @param reservedCoreCount returns the cores that the process's searches need now */
-    public BackgroundBudget(DoubleSupplier reservedCoreCount) {
-        this(Runtime.getRuntime().availableProcessors(), reservedCoreCount, Ticker.systemTicker());
+    /** @param spareTimeShare returns the share of the time, from 0 to 1, that the process's searches leave */
+    public BackgroundBudget(DoubleSupplier spareTimeShare) {
+        this(Runtime.getRuntime().availableProcessors(), spareTimeShare, Ticker.systemTicker());
     }
 
-    BackgroundBudget(int coreCount, DoubleSupplier reservedCoreCount, Ticker ticker) {
+    BackgroundBudget(int coreCount, DoubleSupplier spareTimeShare, Ticker ticker) {
         this.coreCount = coreCount;
-        this.reservedCoreCount = reservedCoreCount;
+        this.spareTimeShare = spareTimeShare;
         this.ticker = ticker;
         resumeNanos = ticker.read();
     }
 
     /** Runs {@code operation} on the calling thread, which may pause first and in {@link #chargeCurrentTask}. */
     public <T, X extends Throwable> T callTask(ScopedValue.CallableOp<T, X> operation) throws X {
-        LockSupport.parkNanos(chargeCpu(0));
+        LockSupport.parkNanos(chargeTime(0, 0));
         Task task = new Task();
         try {
             return ScopedValue.where(CURRENT_TASK, task).call(operation);
         } finally {
-            var _ = task.chargeThreadCpu();
+            var _ = task.chargeUsedTime();
         }
     }
 
@@ -59,30 +59,48 @@ public final class BackgroundBudget {
         });
     }
 
-    /** Within a task, pauses until the budget covers its CPU time so far. The caller must hold no lock that a search needs. */
+    /** Within a task, pauses until the budget covers its time so far. The caller must hold no lock that a search needs. */
     public static void chargeCurrentTask() {
         if (CURRENT_TASK.isBound()) {
-            LockSupport.parkNanos(CURRENT_TASK.get().chargeThreadCpu());
+            LockSupport.parkNanos(CURRENT_TASK.get().chargeUsedTime());
         }
     }
 
-    /** Returns the pause after which the budget covers {@code cpuNanos} that have just been used. */
-    synchronized long chargeCpu(long cpuNanos) {
+    /** Within a task, adds the time that it has waited for the disk to its next pause. */
+    static void recordDiskWait(long waitNanos) {
+        if (CURRENT_TASK.isBound()) {
+            CURRENT_TASK.get().diskNanos += waitNanos;
+        }
+    }
+
+    /** Returns the pause after which the budget covers the time that has just been used. */
+    synchronized long chargeTime(long cpuNanos, long diskNanos) {
         long nowNanos = ticker.read();
-        double allowedCoreCount = Math.max(MIN_CORE_SHARE * coreCount, coreCount - reservedCoreCount.getAsDouble());
+        double allowedCoreCount = getShare() * coreCount;
         long debtNanos =
                 Math.max(resumeNanos - nowNanos, -cpuNanos - MAX_CREDIT_NANOS) + (long) (cpuNanos / allowedCoreCount);
+        long diskPauseNanos = (long) (diskNanos / getShare()) - diskNanos;
+        if (diskPauseNanos > 0) {
+            debtNanos = Math.max(0, debtNanos) + diskPauseNanos;
+        }
         resumeNanos = nowNanos + Math.min(debtNanos, MAX_DEBT_NANOS);
         return Math.max(0, resumeNanos - nowNanos);
     }
 
+    private double getShare() {
+        return Math.max(MIN_SHARE, spareTimeShare.getAsDouble());
+    }
+
     private final class Task {
+        private long diskNanos;
         private long chargedCpuNanos = readThreadCpuNanos();
 
-        long chargeThreadCpu() {
+        long chargeUsedTime() {
             long cpuNanos = readThreadCpuNanos() - chargedCpuNanos;
             chargedCpuNanos += cpuNanos;
-            return chargeCpu(cpuNanos);
+            long pauseNanos = chargeTime(cpuNanos, diskNanos);
+            diskNanos = 0;
+            return pauseNanos;
         }
     }
 

@@ -75,7 +75,9 @@ public final class HugePageOutputStream extends OutputStream {
             file.write(bytes);
         }
         if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
+            long startNanos = System.nanoTime();
             file.force(false);
+            BackgroundBudget.recordDiskWait(System.nanoTime() - startNanos);
             unsyncedBytes = 0;
         }
         BackgroundBudget.chargeCurrentTask();

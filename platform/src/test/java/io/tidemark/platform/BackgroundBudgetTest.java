@@ -17,29 +17,36 @@ class BackgroundBudgetTest {
     private long nowNanos;
 
     @ParameterizedTest
-    @CsvSource({"8, 0, 8, 8", "8, 0, 1, 1", "8, 3, 8, 5", "8, 100, 8, 2", "1, 100, 1, 0.25"})
-    void tasksGetTheUnreservedCoresAndAtLeastAQuarter(
-            int coreCount, double reservedCount, int taskCount, double expectedCoreCount) {
-        BackgroundBudget budget = createBudget(coreCount, reservedCount);
+    @CsvSource({"8, 1, 8, 8", "8, 1, 1, 1", "8, 0.5, 8, 4", "8, 0, 8, 1", "1, 0, 1, 0.125"})
+    void tasksGetTheSpareShareOfTheCoresAndAtLeastAnEighth(
+            int coreCount, double spareShare, int taskCount, double expectedCoreCount) {
+        BackgroundBudget budget = createBudget(coreCount, spareShare);
         PriorityQueue<Long> stepEndNanos = new PriorityQueue<>(Collections.nCopies(taskCount, STEP_NANOS));
         int stepCount = 10_000;
 
         for (int step = 0; step < stepCount; step++) {
             nowNanos = stepEndNanos.remove();
-            stepEndNanos.add(nowNanos + budget.chargeCpu(STEP_NANOS) + STEP_NANOS);
+            stepEndNanos.add(nowNanos + budget.chargeTime(STEP_NANOS, 0) + STEP_NANOS);
         }
 
         assertThat((double) stepCount * STEP_NANOS / nowNanos).isCloseTo(expectedCoreCount, withinPercentage(3));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0.5, 1", "0, 7"})
+    void diskIsIdleOutsideTheSpareShare(double spareShare, int expectedPauseStepCount) {
+        assertThat(createBudget(8, spareShare).chargeTime(0, STEP_NANOS))
+                .isEqualTo(expectedPauseStepCount * STEP_NANOS);
+    }
+
     @Test
     void pauseIsBoundedAfterALongStep() {
-        assertThat(createBudget(1, 1).chargeCpu(TimeUnit.MINUTES.toNanos(1)))
+        assertThat(createBudget(1, 0).chargeTime(TimeUnit.MINUTES.toNanos(1), 0))
                 .isEqualTo(BackgroundBudget.MAX_DEBT_NANOS);
     }
 
-    private BackgroundBudget createBudget(int coreCount, double reservedCount) {
-        return new BackgroundBudget(coreCount, () -> reservedCount, new Ticker() {
+    private BackgroundBudget createBudget(int coreCount, double spareShare) {
+        return new BackgroundBudget(coreCount, () -> spareShare, new Ticker() {
             @Override
             public long read() {
                 return nowNanos;

@@ -38,6 +38,7 @@ final class DeltaBacklogScenario extends Scenario {
     private static final double MAX_CPU_RATIO = 2;
     private static final double MAX_HEAP_GROWTH_MEBIBYTES = 64;
     private static final long MAX_STEADY_RUN_BYTES = 128 << 20;
+    private static final long MAX_STEADY_FILE_BYTES = 32 << 20;
     private static final Duration STEADY_DURATION = Duration.ofSeconds(60);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofHours(1);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
@@ -198,7 +199,8 @@ final class DeltaBacklogScenario extends Scenario {
                 () -> IntStream.range(0, IDLE_SAMPLE_COUNT).allMatch(_ -> {
                     Testbed.waitFor(IDLE_INTERVAL);
                     return ResourceProbe.measureRunBytes(testbed.cluster) < maxSteadyBytes
-                            && ResourceProbe.measureDiskBytes(testbed.cluster, "indexer") < maxSteadyBytes;
+                            && ResourceProbe.measureLargestFileBytes(testbed.cluster, "indexer-0")
+                                    < MAX_STEADY_FILE_BYTES;
                 }));
         verdict.putFigure("merged_disk_mib", measureDiskMebibytes(testbed.cluster));
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /** Measures the disk and heap use of a local cluster from outside its processes. */
 final class ResourceProbe {
@@ -20,13 +21,20 @@ final class ResourceProbe {
     private ResourceProbe() {}
 
     /** Files may be deleted during the scan, which {@link File}, unlike {@link Files#walk}, tolerates. */
-    static long measureDirectoryBytes(File directory) {
+    private static LongStream listFileSizes(File directory) {
         File[] children = directory.listFiles();
         return children == null
-                ? directory.length()
-                : Arrays.stream(children)
-                        .mapToLong(ResourceProbe::measureDirectoryBytes)
-                        .sum();
+                ? LongStream.of(directory.length())
+                : Arrays.stream(children).flatMapToLong(ResourceProbe::listFileSizes);
+    }
+
+    static long measureDirectoryBytes(File directory) {
+        return listFileSizes(directory).sum();
+    }
+
+    static long measureLargestFileBytes(ManagedCluster cluster, String nodeName) {
+        return listFileSizes(new File(cluster.getNode(nodeName).dataDirectory()))
+                .reduce(0, Math::max);
     }
 
     static long measureObjectStoreBytes(ManagedCluster cluster) {

@@ -50,9 +50,7 @@ final class PartitionCredits {
      * size is added to the limit, so that a request of any size can commit while its predecessor is applied.
      */
     boolean canAdmit(WriteFlow flow, long bytes) {
-        long baseBytes =
-                Math.clamp(READER_BASE_BYTES / progress.countPartitionsPerReader(), MIN_BASE_BYTES, MAX_BASE_BYTES);
-        double limitBytes = baseBytes + grantedBytes + bytes;
+        double limitBytes = (flow.isBulk() ? MIN_BASE_BYTES : computeBurstBytes()) + grantedBytes + bytes;
         if (heldBytes < limitBytes) {
             return true;
         }
@@ -65,6 +63,11 @@ final class PartitionCredits {
             }
         }
         return countedBytes < limitBytes;
+    }
+
+    /** The base limit of small writes, so that a burst after an idle time need not wait for progress. */
+    private long computeBurstBytes() {
+        return Math.clamp(READER_BASE_BYTES / progress.countPartitionsPerReader(), MIN_BASE_BYTES, MAX_BASE_BYTES);
     }
 
     void takeCredits(WriteFlow flow, long bytes) {

@@ -15,19 +15,19 @@ final class BulkCreditDelay {
     /** The least share of the subscription's time. Seals, merges and the other roles take several times as much again. */
     static final double MIN_TIME_SHARE = 1.0 / 16;
 
-    private final DoubleSupplier reservedCoreCount;
+    private final DoubleSupplier spareTimeShare;
 
     /** When the virtual queue is empty. Guarded by this. */
     private long drainNanos;
 
-    BulkCreditDelay(DoubleSupplier reservedCoreCount, long nowNanos) {
-        this.reservedCoreCount = reservedCoreCount;
+    BulkCreditDelay(DoubleSupplier spareTimeShare, long nowNanos) {
+        this.spareTimeShare = spareTimeShare;
         drainNanos = nowNanos;
     }
 
     /** Records that a batch of the log was applied from {@code startNanos} to {@code endNanos}. */
     synchronized void recordBatch(long startNanos, long endNanos) {
-        double timeShare = Math.max(MIN_TIME_SHARE, 1 - reservedCoreCount.getAsDouble());
+        double timeShare = Math.max(MIN_TIME_SHARE, spareTimeShare.getAsDouble());
         long queuedNanos = Math.max(drainNanos - endNanos, startNanos - endNanos);
         drainNanos = endNanos + Math.min(MAX_DELAY_NANOS, queuedNanos + (long) ((endNanos - startNanos) / timeShare));
     }

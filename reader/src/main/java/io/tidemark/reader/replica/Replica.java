@@ -245,11 +245,15 @@ final class Replica {
         store.getCache(segmentDirectory).retainObjects(objectsByKey::containsKey);
         Set<Path> corruptFiles = new HashSet<>();
         while (!isRetired) {
-            // Only the download may pause, because the installation holds the partition's locks.
-            var _ = budget.callTask(() -> {
+            // A replica that does not serve yet may be the only one. The installation holds locks, so it never pauses.
+            if (isServing()) {
+                var _ = budget.callTask(() -> {
+                    fetchObjects(objectsByKey.values());
+                    return true;
+                });
+            } else {
                 fetchObjects(objectsByKey.values());
-                return true;
-            });
+            }
             try {
                 index.installManifest(manifest);
                 installedVersion = manifest.getVersion();

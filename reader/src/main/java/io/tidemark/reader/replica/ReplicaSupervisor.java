@@ -127,8 +127,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.store = new VerifiedStore(store, controller);
         Path directory = config.dataDirectory().resolve(role.getWireName());
         SearchLoad searchLoad = new SearchLoad(searchNanos, Ticker.systemTicker());
-        this.budget = new BackgroundBudget(searchLoad::getReservedCoreCount);
-        BulkCreditDelay creditDelay = new BulkCreditDelay(searchLoad::getReservedCoreCount, System.nanoTime());
+        this.budget = new BackgroundBudget(searchLoad::getSpareTimeShare);
+        BulkCreditDelay creditDelay = new BulkCreditDelay(searchLoad::getSpareTimeShare, System.nanoTime());
         replicas.setBulkCreditDelay(creditDelay);
         this.feeds = new LogFeeds(log, view, replayPool, creditDelay, progressListener);
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));

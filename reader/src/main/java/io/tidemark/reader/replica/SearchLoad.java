@@ -4,9 +4,9 @@ import com.google.common.base.Ticker;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** The cores that a reader keeps for its searches. Bulk writes and background work get the rest. Thread-safe. */
+/** Measures the time that a reader's searches leave to bulk writes and background work. Thread-safe. */
 final class SearchLoad {
-    /** Searches that use half of their cores rarely wait for one. */
+    /** A search that arrives while other work runs waits for it, so searches reserve twice their own time. */
     private static final int HEADROOM_FACTOR = 2;
 
     private static final long TIME_CONSTANT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -26,7 +26,8 @@ final class SearchLoad {
         sampleNanos = ticker.read();
     }
 
-    synchronized double getReservedCoreCount() {
+    /** Returns a value from 0 to 1. It ignores the core count, because other processes may be using the cores. */
+    synchronized double getSpareTimeShare() {
         long elapsedNanos = ticker.read() - sampleNanos;
         if (elapsedNanos > 0) {
             long newBusyNanos = busyNanos.getAsLong() - sampledBusyNanos;
@@ -35,6 +36,6 @@ final class SearchLoad {
             sampleNanos += elapsedNanos;
             sampledBusyNanos += newBusyNanos;
         }
-        return HEADROOM_FACTOR * meanRunningCount;
+        return Math.max(0, 1 - HEADROOM_FACTOR * meanRunningCount);
     }
 }

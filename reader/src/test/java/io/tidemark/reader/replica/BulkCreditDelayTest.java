@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BulkCreditDelayTest {
     /** Ten batches start 80 ms apart. */
     @ParameterizedTest
-    @CsvSource({"0, 80, 0", "0.5, 40, 0", "0.5, 50, 200", "30, 5, 0", "30, 6, 160", "30, 80, 1000"})
-    void delayGrowsByTheTimeAboveTheShareThatSearchesLeave(double reservedCoreCount, int batchMs, int expectedDelayMs) {
-        BulkCreditDelay delay = new BulkCreditDelay(() -> reservedCoreCount, 0);
+    @CsvSource({"1, 80, 0", "0.5, 40, 0", "0.5, 50, 200", "0, 5, 0", "0, 6, 160", "0, 80, 1000"})
+    void delayGrowsByTheTimeAboveTheShareThatSearchesLeave(double spareShare, int batchMs, int expectedDelayMs) {
+        BulkCreditDelay delay = new BulkCreditDelay(() -> spareShare, 0);
 
         for (long startMs = 0; startMs < 800; startMs += 80) {
             delay.recordBatch(MILLISECONDS.toNanos(startMs), MILLISECONDS.toNanos(startMs + batchMs));
@@ -23,7 +23,7 @@ class BulkCreditDelayTest {
 
     @Test
     void delayEndsWithoutFurtherBatches() {
-        BulkCreditDelay delay = new BulkCreditDelay(() -> 1, 0);
+        BulkCreditDelay delay = new BulkCreditDelay(() -> 0, 0);
         long endNanos = MILLISECONDS.toNanos(10_000);
 
         delay.recordBatch(0, endNanos);

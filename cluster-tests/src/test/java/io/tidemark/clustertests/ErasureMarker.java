@@ -18,17 +18,21 @@ import java.util.Random;
 /** A document whose text, token, attribute and vector can each be found in the bytes of a file. */
 record ErasureMarker(String id) {
     static final int DIMENSION_COUNT = 4;
+    private static final int TOKEN_LENGTH = 15;
 
     Document createDocument() {
         return new Document(id, "ticket " + getToken(), Map.of("email", getToken()))
                 .withVector(DenseVector.of(createVector()));
     }
 
-    /** Eleven letters, so that compression keeps them contiguous, as one literal or one dictionary entry. */
     private String getToken() {
-        StringBuilder token = new StringBuilder("q");
-        new Random(id.hashCode()).ints(9, 'a', 'z' + 1).forEach(token::appendCodePoint);
-        return token.append('q').toString();
+        return new String(
+                new Random(id.hashCode()).ints(TOKEN_LENGTH, 'a', 'z' + 1).toArray(), 0, TOKEN_LENGTH);
+    }
+
+    /** An LZ4 match of the surrounding bytes can extend into the token's ends. Its random middle remains a literal. */
+    private String getLiteral() {
+        return getToken().substring(3, TOKEN_LENGTH - 3);
     }
 
     private float[] createVector() {
@@ -46,7 +50,7 @@ record ErasureMarker(String id) {
         for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(root.toFile())) {
             try {
                 String content = file.isFile() ? Files.readString(file.toPath(), StandardCharsets.ISO_8859_1) : "";
-                if (content.contains(getToken()) || content.contains(vectorBytes)) {
+                if (content.contains(getLiteral()) || content.contains(vectorBytes)) {
                     paths.add(root.relativize(file.toPath()).toString());
                 }
             } catch (NoSuchFileException _) {

@@ -4,8 +4,8 @@ import io.tidemark.index.filter.AttributeIndexWriter;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.stored.Compression;
 import io.tidemark.index.stored.MergedValues;
-import io.tidemark.index.stored.SymbolSplitter;
 import io.tidemark.index.stored.ValueColumn;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -16,7 +16,6 @@ import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IORunnable;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the body of a rows file from keys in ascending order. Ids stream to the output and the other columns wait in
@@ -126,13 +125,12 @@ final class RowsFileWriter {
         }
     }
 
-    /** @param attributeSplitter null to leave the attributes uncompressed */
-    void finishFile(@Nullable SymbolSplitter attributeSplitter) throws IOException {
+    void finishFile(Compression attributeCompression) throws IOException {
         sectionBounds[2 * RowsSection.ID_BYTES.getIndex() + 1] = output.getFilePointer() - bodyStart;
         collectionFirstKeys.add(getKeyCount());
         writeKeySections();
         writeRowSections();
-        writeAttributeSections(attributeSplitter);
+        writeAttributeSections(attributeCompression);
         for (long bound : sectionBounds) {
             output.writeLong(bound);
         }
@@ -215,14 +213,14 @@ final class RowsFileWriter {
         return idOffsets.get(key + 1) - idOffsets.get(key);
     }
 
-    private void writeAttributeSections(@Nullable SymbolSplitter splitter) throws IOException {
+    private void writeAttributeSections(Compression compression) throws IOException {
         MergedValues attributes = new MergedValues(
                 getRowCount(),
                 inputs.stream()
                         .map(input -> input.getRowTable().getAttributeValues())
                         .toList(),
                 rowOrigins::get);
-        writeSection(RowsSection.ATTRIBUTES, () -> ValueColumn.writeColumn(attributes, splitter, output));
+        writeSection(RowsSection.ATTRIBUTES, () -> ValueColumn.writeColumn(attributes, compression, output));
         writeSection(
                 RowsSection.ATTRIBUTE_INDEX,
                 () -> AttributeIndexWriter.writeIndex(

@@ -5,7 +5,7 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
-import io.tidemark.index.stored.SymbolSplitter;
+import io.tidemark.index.stored.Compression;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -53,7 +53,7 @@ final class SegmentBuilder implements AutoCloseable {
     }
 
     SegmentInfo finishSegment(long afterTs, long throughTs, long expiresTs, long gcHorizonTs) throws IOException {
-        rowsWriter.finishFile(isRun ? null : SymbolSplitter.ATTRIBUTES);
+        rowsWriter.finishFile(isRun ? Compression.NONE : Compression.ATTRIBUTES);
         SegmentInfo.Builder info = SegmentInfo.newBuilder()
                 .setName(name)
                 .setAfterTs(afterTs)

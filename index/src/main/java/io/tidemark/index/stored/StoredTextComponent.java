@@ -9,7 +9,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.store.IndexOutput;
-import org.jspecify.annotations.Nullable;
 
 /** Creates, writes and opens the stored text and client vectors. */
 public final class StoredTextComponent implements IndexComponent<StoredText> {
@@ -34,16 +33,16 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
 
     @Override
     public void writeSegment(Rows rows, List<Input<StoredText>> inputs, IndexOutput output) throws IOException {
-        writeColumns(rows.getRowCount(), inputs, SymbolSplitter.TEXT, output);
+        writeColumns(rows.getRowCount(), inputs, Compression.TEXT, output);
     }
 
     @Override
     public void writeRun(Rows rows, List<Input<StoredText>> inputs, IndexOutput output) throws IOException {
-        writeColumns(rows.getRowCount(), inputs, null, output);
+        writeColumns(rows.getRowCount(), inputs, Compression.NONE, output);
     }
 
     private static void writeColumns(
-            int rowCount, List<Input<StoredText>> inputs, @Nullable SymbolSplitter splitter, IndexOutput output)
+            int rowCount, List<Input<StoredText>> inputs, Compression compression, IndexOutput output)
             throws IOException {
         long bodyStart = output.getFilePointer();
         try (Arena arena = Arena.ofConfined()) {
@@ -55,9 +54,9 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
                     rowCount,
                     inputs.stream().map(Input::index).map(column).toList(),
                     row -> Columns.getLong(origins, row));
-            ValueColumn.writeColumn(merger.apply(StoredText::getTexts), splitter, output);
+            ValueColumn.writeColumn(merger.apply(StoredText::getTexts), compression, output);
             long vectorsStart = output.getFilePointer() - bodyStart;
-            ValueColumn.writeColumn(merger.apply(StoredText::getVectors), null, output);
+            ValueColumn.writeColumn(merger.apply(StoredText::getVectors), Compression.NONE, output);
             output.writeLong(vectorsStart);
         }
     }

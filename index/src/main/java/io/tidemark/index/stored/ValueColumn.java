@@ -3,171 +3,87 @@ package io.tidemark.index.stored;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.index.io.Columns;
-import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.io.PackedColumn;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A byte string for each row: records, a dictionary of {@link SymbolTable} entries, a column of the records' offsets, and
- * the {@code long} offsets of the last two. A record is the value's length as a varint and its {@link SymbolCodes}, or the
- * value itself if that is no longer. An empty value has an empty record. Thread-safe.
+ * A byte string for each row: the data, four packed columns, and as {@code long}s their offsets and the number of
+ * dictionaries. docs/storage-format.md describes the data. Thread-safe.
  */
 public final class ValueColumn implements ValueReader {
-    private static final int TRAILER_BYTES = 2 * Long.BYTES;
-    private static final long VARINT_CONTINUATION_BITS = 0x8080808080808080L;
+    /** The location of a compressed value is its block's index above its offset in that block. */
+    static final int OFFSET_BITS = 12;
 
-    private final MemorySegment data;
-    private final MemorySegment dictionary;
-    private final PackedColumn offsets;
+    private static final int PACKED_COLUMN_COUNT = 4;
+    private static final AtomicLong NEXT_ID = new AtomicLong();
 
-    public ValueColumn(MemorySegment data) {
-        this.data = data;
-        MemorySegment trailer = data.asSlice(data.byteSize() - TRAILER_BYTES);
-        dictionary = data.asSlice(0, Columns.getLong(trailer, 1)).asSlice(Columns.getLong(trailer, 0));
-        offsets = PackedColumn.openColumn(data.asSlice(Columns.getLong(trailer, 1)));
+    private final long id = NEXT_ID.getAndIncrement();
+
+    final MemorySegment data;
+    final PackedColumn locations;
+    private final PackedColumn sizes;
+    final PackedColumn blockStarts;
+    final PackedColumn blockDictionaryStarts;
+
+    /** Zero if the values are not compressed. */
+    final long dictionaryCount;
+
+    public ValueColumn(MemorySegment content) {
+        MemorySegment trailer = content.asSlice(content.byteSize() - Long.BYTES * (PACKED_COLUMN_COUNT + 1L));
+        IntFunction<PackedColumn> opener =
+                index -> PackedColumn.openColumn(content.asSlice(Columns.getLong(trailer, index)));
+        data = content.asSlice(0, Columns.getLong(trailer, 0));
+        locations = opener.apply(0);
+        sizes = opener.apply(1);
+        blockStarts = opener.apply(2);
+        blockDictionaryStarts = opener.apply(3);
+        dictionaryCount = Columns.getLong(trailer, PACKED_COLUMN_COUNT);
     }
 
-    /** @param splitter null to write the values uncompressed */
-    public static void writeColumn(MergedValues values, @Nullable SymbolSplitter splitter, IndexOutput output)
+    public static void writeColumn(MergedValues values, Compression compression, IndexOutput output)
             throws IOException {
-        SymbolEncoder encoder = splitter == null ? null : new SymbolEncoder(values, splitter);
-        long start = output.getFilePointer();
-        BytesRefBuilder content = new BytesRefBuilder();
         try (Arena arena = Arena.ofConfined()) {
-            NativeLongList offsets = new NativeLongList(arena);
-            offsets.add(0);
-            for (int row = 0; row < values.rowCount(); row++) {
-                writeRecord(values, row, encoder, content, output);
-                offsets.add(output.getFilePointer() - start);
-            }
-            long dictionaryStart = output.alignFilePointer(SymbolTable.ENTRY_BYTES) - start;
-            if (encoder != null) {
-                encoder.writeDictionary(output);
-            }
-            long offsetsStart = output.getFilePointer() - start;
-            PackedColumn.writeColumn(offsets.size(), offsets::get, /* isAscending= */ true, output);
-            output.writeLong(dictionaryStart);
-            output.writeLong(offsetsStart);
+            new ValueColumnWriter(values, compression, output, arena).writeColumn();
         }
-    }
-
-    private static void writeRecord(
-            ValueReader values, int row, @Nullable SymbolEncoder encoder, BytesRefBuilder content, IndexOutput output)
-            throws IOException {
-        int sizeBytes = encoder == null ? 0 : encoder.encodeRow(row, content);
-        if (content.length() >= sizeBytes) {
-            values.copyValue(row, content);
-            sizeBytes = content.length();
-        }
-        if (sizeBytes > 0) {
-            output.writeVInt(sizeBytes);
-            output.writeBytes(content.bytes(), content.length());
-        }
-    }
-
-    int getSymbolCount() {
-        return (int) (dictionary.byteSize() / SymbolTable.ENTRY_BYTES);
-    }
-
-    long getLowWord(int symbolIndex) {
-        return Columns.getLong(dictionary, 2L * symbolIndex);
-    }
-
-    long getHighWord(int symbolIndex) {
-        return Columns.getLong(dictionary, 2L * symbolIndex + 1);
-    }
-
-    /** Copies the row's record without its length, which it returns. */
-    int copyContent(int row, BytesRefBuilder destination) {
-        long start = offsets.getLong(row);
-        long end = offsets.getLong(row + 1);
-        long header = data.get(Columns.LONG, start);
-        Columns.copyBytes(data, Math.min(end, start + measureVarint(header)), end, destination);
-        return start == end ? 0 : decodeVarint(header);
     }
 
     public ByteString getValue(int row) {
         BytesRefBuilder value = new BytesRefBuilder();
-        copyValue(row, value);
+        readValue(row, /* isSequential= */ false, value);
         return value.length() == 0
                 ? ByteString.EMPTY
                 : UnsafeByteOperations.unsafeWrap(value.bytes(), 0, value.length());
     }
 
-    /** Returns the value's uncompressed size, without decoding it. */
+    /** Returns the value's uncompressed size. */
     public int getSizeBytes(int row) {
-        long start = offsets.getLong(row);
-        return start == offsets.getLong(row + 1) ? 0 : decodeVarint(data.get(Columns.LONG, start));
+        return sizes.getInt(row);
     }
 
+    /** Fastest for ascending rows. */
     @Override
     public void copyValue(int row, BytesRefBuilder destination) {
-        long start = offsets.getLong(row);
-        long end = offsets.getLong(row + 1);
-        if (start == end) {
+        readValue(row, /* isSequential= */ true, destination);
+    }
+
+    private void readValue(int row, boolean isSequential, BytesRefBuilder destination) {
+        int sizeBytes = getSizeBytes(row);
+        long location = locations.getLong(row);
+        if (sizeBytes == 0) {
             destination.clear();
-            return;
+        } else if (dictionaryCount == 0) {
+            Columns.copyBytes(data, location, location + sizeBytes, destination);
+        } else {
+            int block = (int) (location >>> OFFSET_BITS);
+            int offset = (int) location & ((1 << OFFSET_BITS) - 1);
+            BlockDecompressor.forDictionary(id, data, blockDictionaryStarts.getLong(block))
+                    .copyValue(data, blockStarts.getLong(block), offset, sizeBytes, isSequential, destination);
         }
-        long header = data.get(Columns.LONG, start);
-        int sizeBytes = decodeVarint(header);
-        start += measureVarint(header);
-        if (end - start == sizeBytes) {
-            Columns.copyBytes(data, start, end, destination);
-            return;
-        }
-        // A malformed record must not cause a large allocation.
-        Objects.checkFromToIndex(start, end, data.byteSize());
-        Objects.checkIndex(sizeBytes, SymbolTable.ENTRY_BYTES * (end - start));
-        destination.growNoCopy(sizeBytes + SymbolTable.ENTRY_BYTES);
-        destination.setLength(decodeSymbols(start, end, destination.bytes()));
-        if (destination.length() != sizeBytes) {
-            throw new IllegalStateException(
-                    "Row " + row + " decodes to " + destination.length() + " bytes, expected " + sizeBytes);
-        }
-    }
-
-    private static int measureVarint(long bytes) {
-        return Long.numberOfTrailingZeros(~bytes & VARINT_CONTINUATION_BITS) / Byte.SIZE + 1;
-    }
-
-    private static int decodeVarint(long bytes) {
-        int value = 0;
-        for (int index = measureVarint(bytes) - 1; index >= 0; index--) {
-            value = (value << 7) | ((int) (bytes >>> (Byte.SIZE * index)) & 0x7F);
-        }
-        return value;
-    }
-
-    /** Copies 16 bytes for each symbol, of which the next symbol overwrites the excess. */
-    private int decodeSymbols(long start, long end, byte[] bytes) {
-        int length = 0;
-        for (long position = start; position < end; ) {
-            int code = data.get(Columns.INT, position);
-            long low;
-            long high;
-            int symbolLength = code & 0xFF;
-            if (symbolLength < SymbolCodes.FIRST_CODE) {
-                low = data.get(Columns.LONG, position + 1);
-                high = data.get(Columns.LONG, position + 1 + Long.BYTES);
-                position += 1 + symbolLength;
-            } else {
-                int symbolIndex = SymbolCodes.decodeIndex(code);
-                low = getLowWord(symbolIndex);
-                high = getHighWord(symbolIndex);
-                symbolLength = SymbolTable.getLength(high);
-                position += SymbolCodes.getLength(code);
-            }
-            BitUtil.VH_LE_LONG.set(bytes, length, low);
-            BitUtil.VH_LE_LONG.set(bytes, length + Long.BYTES, high);
-            length += symbolLength;
-        }
-        return length;
     }
 }

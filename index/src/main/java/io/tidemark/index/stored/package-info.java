@@ -1,6 +1,6 @@
 /**
- * Document text, client vectors and attributes by row. Each value is compressed by itself, with a dictionary that is built
- * only from the rows of its own file, so an erased row leaves nothing in a later dictionary. One writer, lock-free readers.
+ * Document text, client vectors and attributes by row. Values are compressed in small LZ4 blocks, with a dictionary that
+ * is sampled from rows of the same file, so an erased row leaves nothing in a later file. One writer, lock-free readers.
  * See {@code journal/stored-compression.md}.
  */
 @NullMarked

@@ -13,11 +13,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.NullSource;
 
 class ValueColumnTest {
     private static final List<String> WORDS =
@@ -25,8 +23,7 @@ class ValueColumnTest {
 
     @ParameterizedTest
     @EnumSource
-    @NullSource
-    void returnsRepetitiveRandomEmptyAndLargeValuesUnchanged(@Nullable SymbolSplitter splitter) throws IOException {
+    void returnsRepetitiveRandomEmptyAndLargeValuesUnchanged(Compression compression) throws IOException {
         Random random = new Random(1);
         List<ByteString> values = new ArrayList<>();
         for (int row = 0; row < 2000; row++) {
@@ -41,36 +38,44 @@ class ValueColumnTest {
             }
             values.add(value.toByteString());
         }
-        byte[] content = writeColumn(values, splitter);
+        byte[] content = writeColumn(values, compression);
         verifyValues(content, values);
 
         List<ValueReader> inputs = List.of(
                 new ValueColumn(MemorySegment.ofArray(content)),
-                new ValueColumn(MemorySegment.ofArray(writeColumn(values, SymbolSplitter.TEXT))),
+                new ValueColumn(MemorySegment.ofArray(writeColumn(values, Compression.TEXT))),
                 createReader(values));
         MergedValues merged = new MergedValues(
                 values.size(), inputs, row -> MergedValues.encodeOrigin(row % 3, values.size() - 1 - row));
-        verifyValues(writeColumn(merged, splitter), values.reversed());
+        verifyValues(writeColumn(merged, compression), values.reversed());
     }
 
     @Test
-    void everyCodeDecodesToItsIndexWhateverFollowsIt() {
-        assertThat(IntStream.range(0, SymbolCodes.MAX_SYMBOL_COUNT).filter(index -> {
-                    int code = SymbolCodes.encodeIndex(index);
-                    int padded = code | (-1 << (Byte.SIZE * SymbolCodes.getLength(code)));
-                    return (code & 0xFF) < SymbolCodes.FIRST_CODE || SymbolCodes.decodeIndex(padded) != index;
-                }))
-                .isEmpty();
-    }
-
-    @Test
-    void writesLiteralsOnceTheSampleAndTheDictionaryAreFull() throws IOException {
-        StringBuilder text = new StringBuilder();
-        for (int word = 0; word < SymbolTable.MAX_SIZE + 100; word++) {
-            text.repeat(" word" + word, 2);
+    void copiesTheBlocksOfWholeInputsOnly() throws IOException {
+        Random random = new Random(1);
+        List<ByteString> values = IntStream.range(0, 3000)
+                .mapToObj(row -> ByteString.copyFromUtf8((row == 0 ? "secretname" : "")
+                        + random.longs(50).boxed().toList()))
+                .toList();
+        List<ValueReader> inputs = new ArrayList<>();
+        for (int input = 0; input < 3; input++) {
+            int firstRow = input;
+            MergedValues part = new MergedValues(1000, List.of(createReader(values)), row -> firstRow + 3L * row);
+            inputs.add(input == 2 ? part : new ValueColumn(MemorySegment.ofArray(writeColumn(part, Compression.TEXT))));
         }
-        List<ByteString> values = List.of(ByteString.copyFromUtf8(text.toString()));
-        verifyValues(writeColumn(values, SymbolSplitter.TEXT), values);
+        for (int firstRow : List.of(0, 1)) {
+            byte[] content = writeColumn(
+                    new MergedValues(
+                            3000 - firstRow,
+                            inputs,
+                            row -> MergedValues.encodeOrigin((firstRow + row) % 3, (firstRow + row) / 3)),
+                    Compression.TEXT);
+            verifyValues(content, values.subList(firstRow, 3000));
+            assertThat(new ValueColumn(MemorySegment.ofArray(content)).dictionaryCount)
+                    .isEqualTo(3 - firstRow);
+            assertThat(new String(content, StandardCharsets.ISO_8859_1).contains("secretname"))
+                    .isEqualTo(firstRow == 0);
+        }
     }
 
     @Test
@@ -79,13 +84,13 @@ class ValueColumnTest {
                 .mapToObj(row -> ByteString.copyFromUtf8(
                         "Please refund the duplicate payment of" + (row < 500 ? " secretname" : " yesterday")))
                 .toList();
-        byte[] content = writeColumn(values, SymbolSplitter.TEXT);
+        byte[] content = writeColumn(values, Compression.TEXT);
         assertThat(content.length)
                 .isLessThan(values.stream().mapToInt(ByteString::size).sum() / 4);
-        assertThat(new String(content, StandardCharsets.ISO_8859_1)).containsOnlyOnce("secretname");
+        assertThat(new String(content, StandardCharsets.ISO_8859_1)).contains("secretname");
 
         ValueColumn column = new ValueColumn(MemorySegment.ofArray(content));
-        byte[] rewritten = writeColumn(new MergedValues(500, List.of(column), row -> 500 + row), SymbolSplitter.TEXT);
+        byte[] rewritten = writeColumn(new MergedValues(500, List.of(column), row -> 500 + row), Compression.TEXT);
         verifyValues(rewritten, values.subList(500, 1000));
         assertThat(new String(rewritten, StandardCharsets.ISO_8859_1)).doesNotContain("secretname");
     }
@@ -100,8 +105,8 @@ class ValueColumnTest {
         }
     }
 
-    private static byte[] writeColumn(List<ByteString> values, @Nullable SymbolSplitter splitter) throws IOException {
-        return writeColumn(new MergedValues(values.size(), List.of(createReader(values)), row -> row), splitter);
+    private static byte[] writeColumn(List<ByteString> values, Compression compression) throws IOException {
+        return writeColumn(new MergedValues(values.size(), List.of(createReader(values)), row -> row), compression);
     }
 
     private static ValueReader createReader(List<ByteString> values) {
@@ -109,10 +114,10 @@ class ValueColumnTest {
                 values.get(row).toByteArray(), 0, values.get(row).size());
     }
 
-    private static byte[] writeColumn(MergedValues values, @Nullable SymbolSplitter splitter) throws IOException {
+    private static byte[] writeColumn(MergedValues values, Compression compression) throws IOException {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         try (IndexOutput output = new OutputStreamIndexOutput("column", "column", content, 4096)) {
-            ValueColumn.writeColumn(values, splitter, output);
+            ValueColumn.writeColumn(values, compression, output);
         }
         return content.toByteArray();
     }

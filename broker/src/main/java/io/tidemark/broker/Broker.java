@@ -2,7 +2,6 @@ package io.tidemark.broker;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
@@ -18,12 +17,17 @@ import io.tidemark.broker.http.ContentRoute;
 import io.tidemark.broker.http.Endpoint;
 import io.tidemark.broker.http.HttpServer;
 import io.tidemark.broker.http.PinRoutes;
+import io.tidemark.broker.http.PrivateListener;
 import io.tidemark.broker.search.DocumentService;
 import io.tidemark.broker.search.ReadOpener;
 import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.broker.search.SearchService;
 import io.tidemark.broker.snapshot.FreshnessProof;
 import io.tidemark.broker.snapshot.SnapshotSelector;
+import io.tidemark.broker.warmup.EmptyRecordLog;
+import io.tidemark.broker.warmup.Readiness;
+import io.tidemark.broker.warmup.RequestClassPreloader;
+import io.tidemark.broker.warmup.WarmUp;
 import io.tidemark.broker.write.WriteService;
 import io.tidemark.exchange.GrpcLink;
 import io.tidemark.exchange.MergerRpcService;
@@ -55,6 +59,7 @@ public final class Broker implements AutoCloseable {
     private final SystemScheduler queryScheduler = new SystemScheduler();
     private final QueryTree tree;
     private final FreshnessProof freshness;
+    private final Readiness readiness;
     private final BrokerMetrics metrics;
     private final Authenticator authenticator;
     private final HttpServer server;
@@ -83,15 +88,28 @@ public final class Broker implements AutoCloseable {
         log.setStageListener(metrics.getStageListener());
         ReadOpener opener =
                 new ReadOpener(view, collections, selector, admission, tree, rounds, metrics.getStageListener());
+        SearchService searches =
+                new SearchService(view, opener, freshness, config.settings().snapshotRetention());
+        DocumentService documents = new DocumentService(view, opener);
+        WriteService emptyWrites = new WriteService(view, new EmptyRecordLog(log), collections, readers, admission);
+        WarmUp warmUp = new WarmUp(
+                controller,
+                rounds,
+                documents,
+                scheduler::isShutdown,
+                () -> new PrivateListener(
+                        credentials,
+                        new CollectionRoutes(view, collections, emptyWrites, searches, documents).listRoutes(),
+                        new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials)));
+        readiness = new Readiness(selector::checkReady, warmUp::isNeeded, warmUp::startRequests);
         List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
                         view,
                         collections,
                         new WriteService(view, log, collections, readers, admission),
-                        new SearchService(
-                                view, opener, freshness, config.settings().snapshotRetention()),
-                        new DocumentService(view, opener))
+                        searches,
+                        documents)
                 .listRoutes());
-        routes.addAll(new AdminRoutes(controller, readers, selector).listRoutes());
+        routes.addAll(new AdminRoutes(controller, readers, readiness::checkReady).listRoutes());
         routes.addAll(new PinRoutes(new PinService(controller)).listRoutes());
         routes.add(ContentRoute.forResource(
                 "/openapi.json", "openapi", "application/json", "io/tidemark/broker/openapi.json"));
@@ -99,17 +117,17 @@ public final class Broker implements AutoCloseable {
         routes.add(metrics.createRoute());
         authenticator = new Authenticator(credentials == null ? null : credentials.getApiKeyPath());
         scheduler.scheduleWithFixedDelay(this::refreshState, 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        WarmUp.exerciseCodecs();
-        awaitReadiness(selector);
+        RequestClassPreloader.exerciseCodecs();
+        awaitReadiness(readiness);
         tree.setAcceptingBatches(true);
-        server = HttpServer.start(config, credentials, routes, authenticator, metrics);
+        server = HttpServer.start(config.host(), config.httpPort(), credentials, routes, authenticator, metrics);
     }
 
     /** Returns once the HTTP port is open; {@code /readyz} tells when searches can succeed. */
     public static Broker start(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
         Broker broker = new Broker(context, controller, log);
         if (context.getCredentials() == null) {
-            WarmUp.exerciseListener(context.getConfig().host(), broker.getHttpPort());
+            RequestClassPreloader.exerciseListener(context.getConfig().host(), broker.getHttpPort());
         }
         return broker;
     }
@@ -118,15 +136,10 @@ public final class Broker implements AutoCloseable {
      * A client without a load balancer takes an open port for readiness. The wait is bounded, because operators need the
      * status of a cluster that is not ready.
      */
-    private static void awaitReadiness(SnapshotSelector selector) {
+    private static void awaitReadiness(Readiness readiness) {
         long deadlineNanos = System.nanoTime() + MAX_READINESS_WAIT.toNanos();
-        while (System.nanoTime() - deadlineNanos < 0) {
-            try {
-                selector.checkReady();
-                return;
-            } catch (TidemarkException notReady) {
-                Uninterruptibles.sleepUninterruptibly(READINESS_POLL_INTERVAL);
-            }
+        while (!readiness.isReady() && (System.nanoTime() - deadlineNanos < 0 || readiness.isAwaitingWarmUp())) {
+            Uninterruptibles.sleepUninterruptibly(READINESS_POLL_INTERVAL);
         }
     }
 
@@ -156,6 +169,7 @@ public final class Broker implements AutoCloseable {
             authenticator.reloadKeys();
             freshness.requestProof();
             tree.refreshConnections(view.getAssignments());
+            readiness.startDueWarmUp();
         } catch (RuntimeException e) {
             LOGGER.warn("Cannot refresh the API keys, the freshness proof or the reader connections; retrying", e);
         }

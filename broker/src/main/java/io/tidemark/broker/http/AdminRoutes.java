@@ -8,13 +8,12 @@ import io.tidemark.broker.catalog.Futures;
 import io.tidemark.broker.json.AdminParser;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.StatusResponse;
-import io.tidemark.broker.snapshot.SnapshotSelector;
 import io.tidemark.query.route.ReaderPool;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The handlers for operators: status, probes, indexing control and topology. */
-public record AdminRoutes(ControllerClient controller, ReaderPool readers, SnapshotSelector selector) {
+public record AdminRoutes(ControllerClient controller, ReaderPool readers, Runnable readinessCheck) {
     public List<Route> listRoutes() {
         List<Route> routes = new ArrayList<>(List.of(
                 new Route(Method.GET, "/healthz", "healthz", exchange -> describeProbe("alive")),
@@ -32,7 +31,7 @@ public record AdminRoutes(ControllerClient controller, ReaderPool readers, Snaps
     }
 
     private JsonBody checkReady() {
-        selector.checkReady();
+        readinessCheck.run();
         return describeProbe("ready");
     }
 

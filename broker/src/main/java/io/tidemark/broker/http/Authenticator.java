@@ -43,6 +43,14 @@ public final class Authenticator {
         }
     }
 
+    /** Accepts only {@code secret}, which may read and write every collection. */
+    static Authenticator forSecret(String secret) throws IOException {
+        ApiKey key = new ApiKey("private", Access.WRITE, List.of(ApiKey.ALL_COLLECTIONS), ApiKey.hashSecret(secret));
+        Authenticator authenticator = new Authenticator(null);
+        authenticator.keysByHash = Map.of(key.secretHash(), key);
+        return authenticator;
+    }
+
     /**
      * Applies the file once two consecutive calls have read the same content, so that a copy in progress refuses no
      * valid key. An unreadable file or line grants nothing: the previous keys might include a revoked one.
@@ -64,7 +72,7 @@ public final class Authenticator {
     }
 
     ApiKey authenticateRequest(Headers headers) {
-        if (path == null) {
+        if (path == null && keysByHash.isEmpty()) {
             return LOOPBACK_KEY;
         }
         String authorization = headers.first(HeaderNames.AUTHORIZATION).orElse("");

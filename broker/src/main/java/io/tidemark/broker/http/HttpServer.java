@@ -16,7 +16,6 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.node.ListenAddress;
-import io.tidemark.node.NodeConfig;
 import io.tidemark.security.NodeCredentials;
 import io.tidemark.security.TlsIdentity;
 import java.io.ByteArrayOutputStream;
@@ -77,14 +76,15 @@ public final class HttpServer implements AutoCloseable {
 
     /** Serves HTTPS if there are {@code credentials}. */
     public static HttpServer start(
-            NodeConfig config,
+            String host,
+            int port,
             @Nullable NodeCredentials credentials,
             List<Endpoint> endpoints,
             Authenticator authenticator,
             BrokerMetrics metrics)
             throws IOException {
         HELIDON_LOGGER.setLevel(Level.WARNING);
-        InetAddress address = ListenAddress.resolveHost(config.host(), credentials != null);
+        InetAddress address = ListenAddress.resolveHost(host, credentials != null);
         MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, MAX_MEMORY_WAIT);
         int maxConnectionCount = getMaxConnectionCount();
         ConnectionMonitor monitor = new ConnectionMonitor(maxConnectionCount, memoryBudget::pollContention);
@@ -110,7 +110,7 @@ public final class HttpServer implements AutoCloseable {
                 .shutdownHook(false)
                 .shutdownGracePeriod(SHUTDOWN_TIMEOUT)
                 .routing(routing -> routing.any(dispatcher));
-        return new HttpServer(dispatcher, configuration, new InetSocketAddress(address, config.httpPort()), monitor);
+        return new HttpServer(dispatcher, configuration, new InetSocketAddress(address, port), monitor);
     }
 
     /** Clients get at most half of the file descriptors; connections to other nodes need the rest. */

@@ -71,7 +71,7 @@ final class DocumentWriter {
         json.writeUTF8String(utf8.toByteArray(), 0, utf8.size());
     }
 
-    private static void writeVector(JsonGenerator json, String name, ByteString vector) {
+    static void writeVector(JsonGenerator json, String name, ByteString vector) {
         if (!vector.isEmpty()) {
             json.writeArrayPropertyStart(name);
             for (float component : ClientVectors.decodeVector(vector)) {
@@ -92,7 +92,7 @@ final class DocumentWriter {
         json.writeEndObject();
     }
 
-    private static Attributes parseAttributes(ByteString attributes) {
+    static Attributes parseAttributes(ByteString attributes) {
         try {
             return Attributes.parseFrom(attributes);
         } catch (InvalidProtocolBufferException e) {

@@ -41,6 +41,15 @@ class AuthenticatorTest {
     }
 
     @Test
+    void aPrivateListenerAcceptsOnlyItsOwnSecret() throws IOException {
+        authenticator = Authenticator.forSecret("own");
+        assertThat(getKeyName("Bearer own")).isEqualTo("private");
+        for (String header : List.of("", "Bearer " + secret)) {
+            assertThatThrownBy(() -> getKeyName(header)).hasMessageContaining("API key");
+        }
+    }
+
+    @Test
     void aCopyInProgressRefusesNoKey() throws IOException {
         String content = Files.readString(path);
         Files.writeString(path, "");

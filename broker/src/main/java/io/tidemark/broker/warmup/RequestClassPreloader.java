@@ -1,4 +1,4 @@
-package io.tidemark.broker;
+package io.tidemark.broker.warmup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,12 +18,9 @@ import java.net.Socket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Loads the request path's classes before the broker is ready, so that the first reads do not queue behind that. */
-final class WarmUp {
-    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-    /** Enough for the first compilation tier, at little cost to the start-up time. */
-    private static final int ITERATION_COUNT = 300;
-
+/** Loads the request path's classes at once and without data, for a cluster that is too small for a {@link WarmUp}. */
+public final class RequestClassPreloader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RequestClassPreloader.class);
     private static final int SOCKET_TIMEOUT_MS = 5_000;
     // The accent loads the Unicode tokenizer's tables.
     private static final String SEARCH = """
@@ -34,28 +31,24 @@ final class WarmUp {
             Collection.newBuilder().setAnalyzer(AnalyzerKind.MULTILINGUAL).build();
     private static final String PROBE = "GET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
 
-    private WarmUp() {}
+    private RequestClassPreloader() {}
 
-    static void exerciseCodecs() {
-        for (int i = 0; i < ITERATION_COUNT; i++) {
-            SearchRequest request =
-                    ReadParser.parseSearch(SEARCH.getBytes(UTF_8)).bindCollection(COLLECTION);
-            Operation upsert = WriteParser.parseWrite(WRITE.getBytes(UTF_8))
-                    .operations()
-                    .getFirst()
-                    .build();
-            StoredDocument document = StoredDocument.newBuilder()
-                    .setId(upsert.getId())
-                    .setText(upsert.getText())
-                    .setAttributes(upsert.getAttributes())
-                    .build();
-            Responses.describePage(SamplePage.createPage(request, document))
-                    .writeObject(OutputStream.nullOutputStream());
-        }
+    public static void exerciseCodecs() {
+        SearchRequest request = ReadParser.parseSearch(SEARCH.getBytes(UTF_8)).bindCollection(COLLECTION);
+        Operation upsert = WriteParser.parseWrite(WRITE.getBytes(UTF_8))
+                .operations()
+                .getFirst()
+                .build();
+        StoredDocument document = StoredDocument.newBuilder()
+                .setId(upsert.getId())
+                .setText(upsert.getText())
+                .setAttributes(upsert.getAttributes())
+                .build();
+        Responses.describePage(SamplePage.createPage(request, document)).writeObject(OutputStream.nullOutputStream());
     }
 
     /** Sends one liveness probe to the broker's own port. */
-    static void exerciseListener(String host, int port) {
+    public static void exerciseListener(String host, int port) {
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(host, port), SOCKET_TIMEOUT_MS);
             socket.setSoTimeout(SOCKET_TIMEOUT_MS);

@@ -1,0 +1,34 @@
+package io.tidemark.broker.warmup;
+
+import io.tidemark.api.Stage;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.proto.WriteRecord;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Appends a record without a collection or operations in place of each record. A warm-up write thus passes through the
+ * log and the sequencer, and no subscription or change feed delivers it.
+ */
+public record EmptyRecordLog(LogClient delegate) implements LogClient {
+    @Override
+    public CompletableFuture<Long> appendRecord(WriteRecord record, Duration timeout) {
+        return delegate.appendRecord(WriteRecord.getDefaultInstance(), timeout);
+    }
+
+    @Override
+    public Subscription subscribe(BitSet partitions, long afterTs, LogConsumer consumer) {
+        return delegate.subscribe(partitions, afterTs, consumer);
+    }
+
+    @Override
+    public ChangePage readChanges(long collectionId, long afterTs, int limit) {
+        return delegate.readChanges(collectionId, afterTs, limit);
+    }
+
+    @Override
+    public void setStageListener(Stage.Listener listener) {
+        delegate.setStageListener(listener);
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidemark.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.broker.warmup.WarmUp;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class WarmUpTest extends BrokerFixture {
+    @Test
+    void searchesForStoredWordsAndChangesNoDocument() {
+        writeDocuments(List.of(Map.of("id", "t-1", "text", "kettle", "attributes", Map.of("priority", 3))));
+        int changeCount = log.changes.size();
+        Operation upsert = log.changes.getLast().record().getOperations(0);
+        ReaderResponse.Builder page = ReaderResponse.newBuilder();
+        page.getDocumentsBuilder()
+                .addDocumentsBuilder()
+                .setId(upsert.getId())
+                .setText(upsert.getText())
+                .setAttributes(upsert.getAttributes());
+        ReaderResponse scanResponse = page.build();
+        keywordReaders.forEach(reader -> reader.interceptor = (query, response) ->
+                query.request().hasScan() && query.scope().partitions().get(upsert.getPartition())
+                        ? scanResponse
+                        : response);
+
+        addSegment(WarmUp.MIN_ROW_COUNT);
+
+        AWAIT.until(() -> log.changes.size() > changeCount);
+        AWAIT.until(() -> keywordReaders.stream()
+                .flatMap(reader -> reader.requests.stream())
+                .map(query -> query.request().getKeyword())
+                .anyMatch(
+                        keyword -> keyword.hasFilter() && keyword.getTermsList().contains(upsert.getText())));
+        assertThat(log.changes.stream().skip(changeCount))
+                .allMatch(change -> change.record().equals(WriteRecord.getDefaultInstance()));
+        assertThat(sendRequest("GET", "/metrics", null).raw().body())
+                .contains("tidemark_request_duration_seconds_count{operation=\"write\"} 1\n");
+    }
+
+    private void addSegment(int rowCount) {
+        Command.Builder command = Command.newBuilder();
+        command.getBeginAttemptBuilder().setNodeName("indexer");
+        long attemptId = controller.submitCommand(command.build()).join().getAttemptId();
+        command.getEditManifestsBuilder()
+                .addEditsBuilder()
+                .setAttemptId(attemptId)
+                .addAddedSegments(SegmentInfo.newBuilder().setName("large").setRowCount(rowCount));
+        controller.submitCommand(command.build()).join();
+        // The fixture checks that the broker itself submits no such command.
+        controller.commands.removeIf(submitted -> submitted.hasBeginAttempt() || submitted.hasEditManifests());
+    }
+}

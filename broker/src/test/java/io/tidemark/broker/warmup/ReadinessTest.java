@@ -1,0 +1,70 @@
+package io.tidemark.broker.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.ClusterStatus;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class ReadinessTest {
+    private final CompletableFuture<Boolean> warmUp = new CompletableFuture<>();
+    private boolean isClusterServing = true;
+    private boolean needsWarmUp = true;
+    private int startCount;
+    private final Readiness readiness = new Readiness(this::checkCluster, () -> needsWarmUp, () -> {
+        startCount++;
+        return warmUp;
+    });
+
+    @Test
+    void waitsForTheClusterAndThenForOneWarmUp() {
+        isClusterServing = false;
+        readiness.startDueWarmUp();
+        assertThatThrownBy(readiness::checkReady).hasMessage("no readers");
+        assertThat(startCount).isZero();
+
+        isClusterServing = true;
+        assertThatThrownBy(readiness::checkReady).hasMessageContaining("warming up");
+        assertThat(readiness.isAwaitingWarmUp()).isTrue();
+
+        warmUp.complete(true);
+        assertThat(readiness.isReady()).isTrue();
+        assertThat(startCount).isOne();
+
+        isClusterServing = false;
+        assertThat(readiness.isReady()).isFalse();
+    }
+
+    @Test
+    void staysReadyDuringTheWarmUpOfAFirstLoad() {
+        needsWarmUp = false;
+        assertThat(readiness.isReady()).isTrue();
+        assertThat(startCount).isZero();
+
+        needsWarmUp = true;
+        readiness.startDueWarmUp();
+        assertThat(startCount).isOne();
+        assertThat(readiness.isReady()).isTrue();
+    }
+
+    @Test
+    void limitsAWarmUpOnlyWhileLiveReadersAreBusy() {
+        ClusterStatus.Builder status = ClusterStatus.newBuilder();
+        status.addNodesBuilder().getReportBuilder().putCallRates(0, 5000);
+        status.addNodesBuilder().setIsAlive(true).getReportBuilder().putCallRates(0, 20);
+        assertThat(WarmUpLimits.fromStatus(status.build())).isEqualTo(WarmUpLimits.IDLE_CLUSTER);
+
+        status.getNodesBuilder(1).getReportBuilder().putCallRates(1, 2000);
+        assertThat(WarmUpLimits.fromStatus(status.build()))
+                .isEqualTo(new WarmUpLimits(200, WarmUpLimits.MAX_BUSY_DURATION));
+    }
+
+    private void checkCluster() {
+        if (!isClusterServing) {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "no readers");
+        }
+    }
+}

@@ -1,7 +1,6 @@
 package io.tidemark.reader;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.node.NodeConfig;
@@ -9,7 +8,6 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.reader.replica.ReplicaSet;
 import io.tidemark.reader.replica.ReplicaSupervisor;
-import io.tidemark.reader.rpc.Call;
 import io.tidemark.reader.rpc.ReaderRpcService;
 import io.tidemark.reader.schedule.CallSplitter;
 import io.tidemark.reader.schedule.SnapshotGate;
@@ -18,22 +16,13 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The keyword-reader and vector-reader roles. A call passes from the stream through the gate to a worker. */
 public final class ReaderServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReaderServer.class);
-    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
-    /** Loads the lane's classes, so that the reader can answer if its peer fails. */
-    private static final Duration REJOIN_WARM_UP_DURATION = Duration.ofMillis(400);
-
-    private static final Duration TRAFFIC_TIMEOUT = Duration.ofSeconds(25);
-    private static final int WARMING_CALL_COUNT = 200;
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration WARM_UP_DURATION = Duration.ofMillis(400);
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(50);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -45,7 +34,6 @@ public final class ReaderServer implements AutoCloseable {
     private final ReplicaSupervisor supervisor;
     private final Thread progressThread;
     private final Thread warmUpThread;
-    private final CountDownLatch warmingCalls = new CountDownLatch(WARMING_CALL_COUNT);
     private volatile boolean isClosed;
 
     private ReaderServer(
@@ -73,14 +61,11 @@ public final class ReaderServer implements AutoCloseable {
                                 controller.getView()::isCollectionDropped,
                                 splitter::recordSize)::executeCalls);
         gate = new SnapshotGate(replicas::isAwaitingSnapshot, calls -> workers.submitCalls(splitter.splitCalls(calls)));
-        service = new ReaderRpcService(this::acceptCalls, replicas::getProgress);
+        service = new ReaderRpcService(gate::submitCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
         progressThread = Thread.ofPlatform().daemon().name("reader-progress").unstarted(this::runProgressLoop);
         warmUpThread = BackgroundThreads.createFactory("reader-warm-up-")
-                .newThread(() -> runWarmUp(
-                        warmUpDirectory,
-                        warmUpDuration,
-                        !warmUpDuration.isZero() && canRejoinCold(config.name(), controller)));
+                .newThread(() -> runWarmUp(warmUpDirectory, warmUpDuration));
     }
 
     /** Returns at once. Partitions load during the warm-up, and each is advertised when both are finished. */
@@ -107,34 +92,8 @@ public final class ReaderServer implements AutoCloseable {
         return workers.getBusyNanos();
     }
 
-    private void acceptCalls(List<Call> calls) {
-        calls.forEach(_ -> warmingCalls.countDown());
-        gate.submitCalls(calls);
-    }
-
-    private boolean canRejoinCold(String nodeName, ControllerClient controller) {
-        return controller
-                .getStatus()
-                .thenApply(status -> RejoinPolicy.canRejoinCold(
-                        status,
-                        nodeName,
-                        lane.lane(),
-                        Assignments.getPartitions(controller.getView(), nodeName, lane.role())))
-                .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionally(_ -> false)
-                .join();
-    }
-
-    /** The brokers' copies of real calls are a better warm-up than the synthetic one; see {@code journal/warm-start.md}. */
-    private void runWarmUp(Path directory, Duration duration, boolean canRejoinCold) {
+    private void runWarmUp(Path directory, Duration duration) {
         try {
-            if (canRejoinCold) {
-                new WarmUp(lane).run(directory, REJOIN_WARM_UP_DURATION);
-                replicas.startAdvertising();
-                if (Uninterruptibles.awaitUninterruptibly(warmingCalls, TRAFFIC_TIMEOUT) || isClosed) {
-                    return;
-                }
-            }
             new WarmUp(lane).run(directory, duration);
         } catch (IOException | RuntimeException e) {
             LOG.warn("The warm-up failed; the first queries will be slow", e);

@@ -36,8 +36,8 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * Writes to and queries a synthetic partition, so that the JIT compiles the lane before brokers use it. Interpreted
- * Vector API code is slow enough to miss every deadline.
+ * Writes to and queries a synthetic partition, so that the first real call does not wait for the lane's classes. Only
+ * real data makes the JIT compile the right code; see {@code journal/warm-start.md}.
  */
 final class WarmUp implements ResponseSink {
     private static final Duration MAX_DURATION = Duration.ofSeconds(20);

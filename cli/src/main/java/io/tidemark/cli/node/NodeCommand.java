@@ -18,12 +18,10 @@ import io.tidemark.node.NodeAddresses;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
-import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.reader.ReaderServer;
 import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -99,6 +97,7 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--shared-cores",
             description = "Other nodes run on this machine, so this one takes a share of its cores and memory.")
+    @SuppressWarnings("UnusedVariable") // JvmOptionsPrinter reads the option before this JVM starts.
     private boolean sharesCores;
 
     @Mixin
@@ -113,9 +112,6 @@ public final class NodeCommand implements Callable<Integer> {
         // A refused start must not leave a data directory behind.
         ListenAddress.resolveHost(host, credentials != null);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
-        if (Files.exists(config.dataDirectory())) {
-            lowerCompilerPriority(config.roles());
-        }
         try (DataDirectory _ = DataDirectory.lockDirectory(config.dataDirectory())) {
             LOG.info(
                     "Starting {} with pid {}",
@@ -127,19 +123,6 @@ public final class NodeCommand implements Callable<Integer> {
             Thread.currentThread().join();
         }
         return 0;
-    }
-
-    /** After a restart, other nodes carry this one's load while it compiles; see {@code journal/warm-start.md}. */
-    private void lowerCompilerPriority(Set<Role> roles) {
-        if (roles.contains(Role.LOG)) {
-            // A log node gets no slow start.
-            return;
-        }
-        if (sharesCores) {
-            BackgroundThreads.lowerCompilerBelowSearches();
-        } else if (isReader(roles)) {
-            BackgroundThreads.lowerCompilerToSearches();
-        }
     }
 
     private NodeConfig createConfig() throws IOException {

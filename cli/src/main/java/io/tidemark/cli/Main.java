@@ -34,6 +34,7 @@ public final class Main {
             RecoverCommand.class,
             SearchCommand.class,
             StatusCommand.class,
+            WaitHealthyCommand.class,
             PurgeCommand.class,
             DrainCommand.class,
             AcceptLossCommand.class,

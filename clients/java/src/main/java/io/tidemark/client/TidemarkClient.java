@@ -260,6 +260,11 @@ public final class TidemarkClient implements AutoCloseable {
         return executeRepeatable("GET", "/v1/status", null, JsonNode.class);
     }
 
+    /** Throws unless the broker can answer searches. */
+    void checkReady() {
+        executeRepeatable("GET", "/readyz", null, JsonNode.class);
+    }
+
     private <T> T executeRepeatable(String method, String path, @Nullable Object body, Class<T> responseType) {
         return transport.executeCall(new Call(method, path, body, OTHER_TIMEOUT_MS, true), responseType);
     }

@@ -1,0 +1,73 @@
+package io.tidemark.client;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+
+/** Tells whether a cluster has all its redundancy, so that any one node may be restarted. Thread-safe. */
+public final class ClusterHealth implements AutoCloseable {
+    /** Each broker has its own connections to the readers, so each is asked. */
+    private final Map<URI, TidemarkClient> clients = new LinkedHashMap<>();
+
+    public ClusterHealth(List<URI> brokers, ClientOptions options) {
+        for (URI broker : brokers) {
+            clients.computeIfAbsent(broker, url -> new TidemarkClient(List.of(url), options.withMaxAttemptCount(1)));
+        }
+    }
+
+    /** Returns a description of each problem. A node that stopped under 2 s ago may not be among them. */
+    public List<String> listProblems() {
+        Set<String> problems = new LinkedHashSet<>();
+        clients.forEach((broker, client) -> {
+            try {
+                problems.addAll(listProblems(client.getStatusJson()));
+                client.checkReady();
+            } catch (TidemarkClientException failure) {
+                problems.add("broker " + broker + " is not ready (" + failure.getCode() + ")");
+            }
+        });
+        return List.copyOf(problems);
+    }
+
+    static List<String> listProblems(JsonNode status) {
+        List<String> problems = new ArrayList<>();
+        for (JsonNode node : status.required("nodes")) {
+            String name = node.required("name").stringValue();
+            if (node.required("draining").booleanValue()) {
+                continue;
+            }
+            if (!node.required("alive").booleanValue()) {
+                problems.add(name + " is not alive");
+            } else if (node.required("roles")
+                            .valueStream()
+                            .anyMatch(role -> role.stringValue().endsWith("-reader"))
+                    && node.required("served_partition_count").intValue()
+                            < node.required("assigned_partition_count").intValue()) {
+                problems.add(name + " is loading partitions");
+            }
+        }
+        for (JsonNode group : status.required("raft_groups")) {
+            String state = group.required("state").stringValue();
+            if (!state.equals("healthy")) {
+                problems.add("Raft group " + group.required("name").stringValue() + " is " + state);
+            }
+        }
+        if (status.required("under_replicated_partition_count").intValue() > 0) {
+            problems.add("partitions are under-replicated");
+        }
+        if (status.required("warming_reader_count").intValue() > 0) {
+            problems.add("readers are warming up");
+        }
+        return problems;
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(TidemarkClient::close);
+    }
+}

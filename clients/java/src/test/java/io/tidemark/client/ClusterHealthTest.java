@@ -1,0 +1,42 @@
+package io.tidemark.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ClusterHealthTest {
+    private static final String HEALTHY_STATUS = """
+            {"under_replicated_partition_count": 0, "warming_reader_count": 0,
+             "raft_groups": [{"name": "log-0", "state": "healthy"}],
+             "nodes": [
+               {"name": "reader", "roles": ["vector-reader"], "alive": true, "draining": false,
+                "served_partition_count": 4, "assigned_partition_count": 4},
+               {"name": "removed", "roles": ["indexer"], "alive": false, "draining": true},
+               {"name": "indexer", "roles": ["indexer"], "alive": true, "draining": false,
+                "served_partition_count": 0, "assigned_partition_count": 4}]}""";
+
+    @Test
+    void ignoresDrainedNodesAndTheUnservedPartitionsOfIndexers() {
+        assertThat(listProblems(HEALTHY_STATUS)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            alive": true,                  alive": false,                 reader is not alive
+            served_partition_count": 4,    served_partition_count": 3,    reader is loading partitions
+            healthy,                       degraded,                      Raft group log-0 is degraded
+            cated_partition_count": 0,     cated_partition_count": 1,     partitions are under-replicated
+            warming_reader_count": 0,      warming_reader_count": 1,      readers are warming up
+            """)
+    void reportsEachLossOfRedundancy(String healthyField, String changedField, String expectedProblem) {
+        assertThat(listProblems(HEALTHY_STATUS.replace(healthyField, changedField)))
+                .contains(expectedProblem);
+    }
+
+    private static List<String> listProblems(String status) {
+        return ClusterHealth.listProblems(Json.MAPPER.readTree(status));
+    }
+}

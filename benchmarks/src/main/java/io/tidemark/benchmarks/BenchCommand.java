@@ -6,6 +6,7 @@ import io.tidemark.benchmarks.fanout.FanOutCommand;
 import io.tidemark.benchmarks.faults.FaultsCommand;
 import io.tidemark.benchmarks.ingest.IngestCommand;
 import io.tidemark.benchmarks.partition.PartitionCommand;
+import io.tidemark.benchmarks.restart.RestartCommand;
 import io.tidemark.benchmarks.rounds.RoundsCommand;
 import io.tidemark.benchmarks.scale.ScaleCommand;
 import java.util.concurrent.Callable;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Spec;
             FairnessCommand.class,
             FaultsCommand.class,
             IngestCommand.class,
+            RestartCommand.class,
             ScaleCommand.class
         })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.

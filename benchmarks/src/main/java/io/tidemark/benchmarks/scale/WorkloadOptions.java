@@ -5,7 +5,7 @@ import io.tidemark.benchmarks.workload.StreamedWorkload;
 import picocli.CommandLine.Option;
 
 /** A picocli mixin. Every client of one run passes the same values, except for {@code --client-index}. */
-final class WorkloadOptions {
+public final class WorkloadOptions {
     @Option(names = "--documents", required = true, paramLabel = "N", description = "Documents in all collections.")
     private int documentCount;
 
@@ -27,7 +27,7 @@ final class WorkloadOptions {
     @Option(names = "--client-index", paramLabel = "N", description = "This process, from 0.")
     private int clientIndex;
 
-    Shard getShard() {
+    public Shard getShard() {
         return new Shard(clientIndex, clientCount);
     }
 
@@ -35,7 +35,7 @@ final class WorkloadOptions {
         return tenantsPerRank;
     }
 
-    StreamedWorkload createWorkload(long trafficSeed) {
+    public StreamedWorkload createWorkload(long trafficSeed) {
         return describeReplay(trafficSeed).createWorkload();
     }
 

@@ -1,82 +1,73 @@
 package io.tidemark.index.vector;
 
-import static io.tidemark.text.Embedding.DIMENSION_COUNT;
-
-import io.tidemark.api.proto.Operation;
-import io.tidemark.index.spi.IndexComponent;
-import io.tidemark.text.Embedding;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import io.tidemark.text.Embedding;
+import io.tidemark.index.vector.store.HeadTable;
+import io.tidemark.index.spi.IndexComponent;
+import java.util.Map;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.index.vector.store.VectorTable;
 
-/**
- * Appends rows to storage that doubles when it is full. A search keeps using the storage that it started with. A row with a
- * client vector has a zero embedding, so that row numbers index the embeddings.
- */
-final class VectorHead implements IndexComponent.Head<VectorIndex> {
-    private final Map<Long, FloatTable> floatTables = new ConcurrentHashMap<>();
-    private final VectorIndex index = new VectorIndex(
-            VectorStorage.allocateRows(VectorStorage.BLOCK_ROW_COUNT),
-            /* sortedByCollection= */ false,
-            Map.of(),
-            floatTables);
+/** Embeds and encodes the rows of a head. */
+final class VectorHead implements IndexComponent.Head<VectorIndex>, VectorIndex {
+    private final HeadTable embeddings = new HeadTable(VectorSpace.EMBEDDING);
+    private final Map<Long, HeadTable> clientTables = new ConcurrentHashMap<>();
     private int rowCount;
-    private long floatTableBytes;
+    private long clientTableBytes;
 
     @Override
     public void appendRow(long collectionId, Operation upsert) {
-        int dimensionCount = upsert.getVectorDimensionCount();
-        if (dimensionCount == 0) {
-            appendEmbedding(Embedding.embedText(upsert.getText()));
+        VectorSpace space = new VectorSpace(upsert.getVectorDimensionCount());
+        if (space.isEmbedding()) {
+            appendRecord(collectionId, space, Embedding.embedText(upsert.getText()));
+        } else if (upsert.getVector().isEmpty()) {
+            appendRecord(collectionId, space, new byte[space.getRecordBytes()]);
         } else {
-            appendFloatVector(
-                    collectionId,
-                    upsert.getVector().isEmpty()
-                            ? new float[dimensionCount]
-                            : FloatTable.parseVector(upsert.getVector()));
+            appendRecord(collectionId, space, VectorSpace.createClientRecord(upsert.getVector()));
         }
+    }
+
+    /** Encoding the vector again costs less than reading its code, which has each bit in another cache line. */
+    @Override
+    public void appendCopy(long collectionId, Operation upsert, VectorIndex source, int sourceRow) {
+        VectorTable table = source.findTable(collectionId, sourceRow);
+        byte[] record = new byte[table.getSpace().getRecordBytes()];
+        table.readRecord(sourceRow, record, 0);
+        appendRecord(collectionId, table.getSpace(), record);
+    }
+
+    void appendRecord(long collectionId, VectorSpace space, byte[] record) {
+        if (space.isEmbedding()) {
+            embeddings.appendRow(rowCount, record);
+        } else {
+            HeadTable previous = clientTables.get(collectionId);
+            long previousBytes = previous == null ? 0 : previous.getSizeBytes();
+            HeadTable table = clientTables.computeIfAbsent(collectionId, _ -> new HeadTable(space));
+            table.appendRow(rowCount, record);
+            clientTableBytes += table.getSizeBytes() - previousBytes;
+        }
+        rowCount++;
     }
 
     @Override
-    public void appendCopy(long collectionId, Operation upsert, VectorIndex source, int sourceRow) {
-        FloatTable table = source.findFloatTable(collectionId);
-        if (table == null) {
-            byte[] embedding = new byte[DIMENSION_COUNT];
-            source.getStorage().readVector(sourceRow, embedding, 0);
-            appendEmbedding(embedding);
-        } else {
-            appendFloatVector(collectionId, table.readVector(table.findSlot(sourceRow)));
-        }
+    public VectorTable findTable(long collectionId, int row) {
+        return (clientTables.isEmpty() ? embeddings : clientTables.getOrDefault(collectionId, embeddings)).getTable();
     }
 
-    private void appendEmbedding(byte[] embedding) {
-        int row = allocateRow();
-        index.getStorage().writeRow(row, embedding);
-    }
-
-    private void appendFloatVector(long collectionId, float[] vector) {
-        FloatTable table = floatTables.get(collectionId);
-        FloatTable appended = Objects.requireNonNullElseGet(table, () -> FloatTable.createEmpty(vector.length))
-                .appendRow(allocateRow(), vector);
-        floatTableBytes += appended.getSizeBytes() - (table == null ? 0 : table.getSizeBytes());
-        floatTables.put(collectionId, appended);
-    }
-
-    private int allocateRow() {
-        if (rowCount == index.getStorage().getRowCapacity()) {
-            index.setStorage(index.getStorage().copyWithCapacity(2 * rowCount));
-        }
-        return rowCount++;
+    @Override
+    public boolean isHead() {
+        return true;
     }
 
     @Override
     public VectorIndex getIndex() {
-        return index;
+        return this;
     }
 
     /** The tables are native memory, which the JVM limits to the size of the heap. */
     @Override
     public long estimateHeapBytes() {
-        return floatTableBytes;
+        return clientTableBytes;
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.index.vector;
 
+import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.SearchAfter;
@@ -31,6 +32,15 @@ final class Searches {
                 .toList();
     }
 
+    /** Makes every partition use lists. */
+    static List<Hits> searchWithLists(List<VectorQuery> queries, List<PartitionSources<VectorIndex>> layout, int batchSize) {
+        return queries.stream()
+                .map(query -> withPartitions(query, layout))
+                .gather(Gatherers.windowFixed(batchSize))
+                .flatMap(batch -> VectorSearch.searchBatch(batch, _ -> 0).stream())
+                .toList();
+    }
+
     static List<Hits> searchExactly(List<VectorQuery> queries) {
         return searchInBatches(
                 queries.stream()
@@ -43,11 +53,19 @@ final class Searches {
     /** Takes the layouts in turn, like replicas that serve successive pages. */
     static List<Hit> readPages(
             VectorQuery query, int pageSize, int hitCount, List<List<PartitionSources<VectorIndex>>> layouts) {
+        return readPages(query, pageSize, hitCount, layouts, Searches::search);
+    }
+
+    static List<Hit> readPagesWithLists(VectorQuery query, int pageSize, int hitCount, List<List<PartitionSources<VectorIndex>>> layouts) {
+        return readPages(query, pageSize, hitCount, layouts, page -> searchWithLists(List.of(page), page.partitions(), 1).getFirst());
+    }
+
+    private static List<Hit> readPages(VectorQuery query, int pageSize, int hitCount, List<List<PartitionSources<VectorIndex>>> layouts, Function<VectorQuery, Hits> searcher) {
         List<Hit> hits = new ArrayList<>();
         VectorRequest.Builder request = query.request().toBuilder();
         for (int page = 0; hits.size() < hitCount; page++) {
             request.setHitCount(Math.min(pageSize, hitCount - hits.size()));
-            Hits pageHits = search(withPartitions(withRequest(query, request), layouts.get(page % layouts.size())));
+            Hits pageHits = searcher.apply(withPartitions(withRequest(query, request), layouts.get(page % layouts.size())));
             streamHits(pageHits).forEach(hits::add);
             if (pageHits.getIdsCount() < request.getHitCount()) {
                 break;

@@ -1,5 +1,8 @@
 package io.tidemark.index.vector;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,64 +23,35 @@ import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 
 class VectorComponentTest {
-    @Test
-    void mergeOfHeadAndSegmentEqualsDirectEncoding() {
-        VectorIndex segment = writeSegment(
-                100,
-                List.of(new Input<>(
-                        createHead(0, 100),
-                        IntStream.range(0, 100).map(row -> 99 - row).toArray())));
+    /** The sizes cover narrow blocks, several blocks, and list order in the output and in an input. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 60, 300, 450, 900})
+    void mergeOfHeadAndSegmentEqualsDirectEncoding(int size) {
+        VectorIndex segment = VectorSources.writeSegment(
+                createRows(2 * size),
+                List.of(new Input<>(createHead(IntStream.range(0, 2 * size)), IntStream.range(0, 2 * size).map(row -> 2 * size - 1 - row).toArray())));
         // Drops the segment's odd rows and appends the head's.
-        VectorIndex merged = writeSegment(
-                250,
+        byte[] merged = VectorSources.writeBody(
+                createRows(3 * size),
                 List.of(
-                        new Input<>(
-                                segment,
-                                IntStream.range(0, 100)
-                                        .map(row -> row % 2 == 0 ? row / 2 : -1)
-                                        .toArray()),
-                        new Input<>(
-                                createHead(100, 300), IntStream.range(50, 250).toArray())));
+                        new Input<>(segment, IntStream.range(0, 2 * size).map(row -> row % 2 == 0 ? row / 2 : -1).toArray()),
+                        new Input<>(createHead(IntStream.range(2 * size, 4 * size)), IntStream.range(size, 3 * size).toArray())));
 
-        VectorStorage expected = VectorStorage.allocateRows(250);
-        for (int row = 0; row < 250; row++) {
-            expected.writeRow(row, Embedding.embedText(createText(row < 50 ? 99 - 2 * row : row + 50)));
-        }
-        assertThat(merged.getStorage().codes().mismatch(expected.codes())).isEqualTo(-1);
-        assertThat(merged.getStorage().vectors().mismatch(expected.vectors())).isEqualTo(-1);
+        assertThat(merged).isEqualTo(writeBody(IntStream.range(0, 3 * size).map(row -> row < size ? 2 * size - 1 - 2 * row : row + size).toArray()));
     }
 
     @Test
     void writesAndOpensSegmentWithoutRows() {
-        assertThat(writeSegment(0, List.of()).getStorage().getRowCapacity()).isZero();
+        byte[] body = writeBody(new int[0]);
+        assertThat(body).isEqualTo(new byte[Integer.BYTES]);
+        assertThat(VectorSources.openBody(createRows(0), body).isHead()).isFalse();
     }
 
-    /** Replicas must agree on codes and masks whatever their hardware. Changed codes need a new format version. */
-    @Test
-    void codesAndScanResultsMatchRecordedChecksum() {
-        VectorStorage storage = createHead(0, 1024).getStorage();
-        CRC32 checksum = new CRC32();
-        checksum.update(storage.codes().asByteBuffer());
-        try (RowBuffer buffer = new RowBuffer()) {
-            buffer.selection.selectSlots(0, 16, 0, 1024, null);
-            CodeScanKernel.scanBlocks(
-                    storage.codes(),
-                    buffer.copyToNativeMemory(ProductQuantizer.buildTables(Embedding.embedText(createText(7)))),
-                    (byte) -24,
-                    buffer);
-            checksum.update(MemorySegment.ofArray(Arrays.copyOf(buffer.selection.masks, 16))
-                    .toArray(ValueLayout.JAVA_BYTE));
-        }
-        assertThat(checksum.getValue()).isEqualTo(3913220317L);
-    }
-
-    @Test
-    void listsMatchRecordedChecksum() {
-        int[] lists = IntStream.range(0, 1024)
-                .map(number ->
-                        ListQuantizer.findList(Embedding.embedText(createText(number)), ListQuantizer.allocateScores()))
-                .toArray();
-        assertThat(Arrays.hashCode(lists)).isEqualTo(-1606989562);
+    /** Replicas must agree on codes and lists whatever their hardware. A changed file needs a new format version. */
+    @ParameterizedTest
+    @CsvSource({"999, -1350663839", "1000, 1209727377"})
+    void fileMatchesRecordedChecksum(int rowCount, int checksum) {
+        assertThat(Arrays.hashCode(writeBody(IntStream.range(0, rowCount).toArray()))).isEqualTo(checksum);
     }
 
     private static ByteString createText(int number) {
@@ -89,11 +63,9 @@ class VectorComponentTest {
                         .toList()));
     }
 
-    private static VectorIndex createHead(int startNumber, int endNumber) {
+    private static VectorIndex createHead(IntStream numbers) {
         Head<VectorIndex> head = VectorComponent.INSTANCE.createHead(createRows(0));
-        for (int number = startNumber; number < endNumber; number++) {
-            head.appendRow(1, Operation.newBuilder().setText(createText(number)).build());
-        }
+        numbers.forEach(number -> head.appendRow(1, Operation.newBuilder().setText(createText(number)).build()));
         return head.getIndex();
     }
 
@@ -102,7 +74,8 @@ class VectorComponentTest {
                 Collections.nCopies(rowCount, new TestDocument(1, 0, new byte[0], 0, 1, Long.MAX_VALUE)), false);
     }
 
-    private static VectorIndex writeSegment(int rowCount, List<Input<VectorIndex>> inputs) {
-        return VectorSources.writeSegment(createRows(rowCount), inputs);
+    private static byte[] writeBody(int[] numbers) {
+        return VectorSources.writeBody(
+                createRows(numbers.length), List.of(new Input<>(createHead(Arrays.stream(numbers)), IntStream.range(0, numbers.length).toArray())));
     }
 }

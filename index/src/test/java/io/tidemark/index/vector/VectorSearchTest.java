@@ -1,8 +1,12 @@
 package io.tidemark.index.vector;
 
+import java.util.stream.Collectors;
+import io.tidemark.index.vector.code.VectorSpace;
 import static io.tidemark.index.vector.Searches.computeRecall;
 import static io.tidemark.index.vector.Searches.rankHits;
 import static io.tidemark.index.vector.Searches.readPages;
+import static io.tidemark.index.vector.Searches.searchWithLists;
+import static io.tidemark.index.vector.Searches.readPagesWithLists;
 import static io.tidemark.index.vector.Searches.search;
 import static io.tidemark.index.vector.Searches.searchExactly;
 import static io.tidemark.index.vector.Searches.searchInBatches;
@@ -36,10 +40,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VectorSearchTest {
     private static final int PARTITION_COUNT = 2;
-    private static final int SINGLE_PASS_PARTITION_COUNT = 100;
+    private static final int LARGE_PARTITION_COUNT = 100;
     private static final long LARGE_COLLECTION = 2;
     private static final int DOCUMENT_COUNT = 75_000;
     private static final int LAST_TS = 100;
+    private static final float ALWAYS_ELIGIBLE_SCORE = 0.25f;
 
     private static List<TestDocument> documents;
     private static List<PartitionSources<VectorIndex>> mergedLayout;
@@ -86,7 +91,7 @@ class VectorSearchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {PARTITION_COUNT, SINGLE_PASS_PARTITION_COUNT})
+    @ValueSource(ints = {PARTITION_COUNT, LARGE_PARTITION_COUNT})
     void approximateResultIsIndependentOfLayoutBatchAndCallGrouping(int partitionCount) {
         Random random = new Random(4);
         List<VectorQuery> queries = Stream.generate(
@@ -118,7 +123,7 @@ class VectorSearchTest {
         List<VectorQuery> queries = Stream.generate(
                         () -> createQuery(random, 1 + random.nextInt(3), 1 + random.nextInt(150)))
                 .map(query -> withRequest(query, query.request().toBuilder().setCollectionPartitionCount(100)))
-                .limit(3 * VectorSearch.MAX_BATCH_SIZE)
+                .limit(192)
                 .toList();
         List<Hits> expected = searchWithLists(queries, buildLayout(documents, 0.0001, 1), 1);
         assertThat(searchWithLists(queries, mergedLayout, VectorSearch.MAX_BATCH_SIZE))
@@ -127,7 +132,7 @@ class VectorSearchTest {
         assertThat(searchInBatches(queries, 7)).as("results without lists").isNotEqualTo(expected);
     }
 
-    /** The first uses of a filter skip blocks by zone, and the later ones have it in slot order. */
+    /** A filter is tested on candidates or masks the scan, by its selectivity and the order of the slots. */
     @Test
     void resultWithListsIsIndependentOfHowAFilterOnAdjacentRowsIsApplied() {
         Random random = new Random(14);
@@ -153,23 +158,8 @@ class VectorSearchTest {
                 .isEqualTo(searchWithLists(queries, buildLayout(rows, 0.0001, 1), 5));
     }
 
-    @Test
-    void recallWithListsMeetsTarget() {
-        Random random = new Random(11);
-        List<VectorQuery> queries = Stream.generate(() -> new VectorQuery(
-                        mergedLayout,
-                        LARGE_COLLECTION,
-                        LAST_TS,
-                        createRequest(createVector(random, 3), 10).build()))
-                .limit(600)
-                .toList();
-        List<Hits> expected = searchExactly(queries);
-        assertThat(computeRecall(searchWithLists(queries, mergedLayout, 64), expected, 10))
-                .isBetween(0.95, 0.999);
-    }
-
     @ParameterizedTest
-    @ValueSource(ints = {PARTITION_COUNT, SINGLE_PASS_PARTITION_COUNT})
+    @ValueSource(ints = {PARTITION_COUNT, LARGE_PARTITION_COUNT})
     void pagesJoinIntoOnePage(int partitionCount) {
         Random random = new Random(5);
         for (int i = 0; i < 20; i++) {
@@ -180,7 +170,7 @@ class VectorSearchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {PARTITION_COUNT, SINGLE_PASS_PARTITION_COUNT})
+    @ValueSource(ints = {PARTITION_COUNT, LARGE_PARTITION_COUNT})
     void deepPagingReachesEveryLowScoringMatchOnce(int partitionCount) {
         VectorQuery query = new VectorQuery(
                 tieredLayout,
@@ -194,49 +184,45 @@ class VectorSearchTest {
         List<Hit> actual = readPages(query, 1000, DOCUMENT_COUNT, List.of(mergedLayout, tieredLayout));
         assertThat(actual).doesNotHaveDuplicates().hasSizeGreaterThan((int) (0.995 * expected.size()));
         assertThat(actual.stream()
-                        .filter(hit -> hit.score() <= EmbeddingScorer.ALWAYS_ELIGIBLE_SCORE)
+                        .filter(hit -> hit.score() <= ALWAYS_ELIGIBLE_SCORE)
                         .toList())
                 .isEqualTo(expected.stream()
-                        .filter(hit -> hit.score() <= EmbeddingScorer.ALWAYS_ELIGIBLE_SCORE)
+                        .filter(hit -> hit.score() <= ALWAYS_ELIGIBLE_SCORE)
                         .toList());
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {PARTITION_COUNT, SINGLE_PASS_PARTITION_COUNT})
-    void recallMeetsTargetForShortAndLongQueries(int partitionCount) {
-        Random random = new Random(7);
+    /** Each of many partitions estimates the collection's scores from its own, which are far lower. */
+@ParameterizedTest
+@ValueSource(ints = {PARTITION_COUNT, 40})
+void recallMeetsTargetForShortAndLongQueries(int partitionCount) { Random random = new Random(7);
+        List<PartitionSources<VectorIndex>> layout = partitionCount == PARTITION_COUNT ? tieredLayout : buildPartitions(documents, partitionCount, 1);
         for (int tokenCount : new int[] {1, 2, 60}) {
             List<VectorQuery> queries = Stream.generate(() -> new VectorQuery(
-                            tieredLayout,
-                            LARGE_COLLECTION,
-                            LAST_TS,
-                            createRequest(createVector(random, tokenCount), 100)
+                            layout, LARGE_COLLECTION, LAST_TS, createRequest(createVector(random, tokenCount), 100)
                                     .setCollectionPartitionCount(partitionCount)
                                     .build()))
                     .limit(250)
                     .toList();
             List<Hits> expected = searchExactly(queries);
-            List<Hits> actual = searchInBatches(queries, 64);
-            assertThat(computeRecall(actual, expected, 10))
+            for (List<Hits> actual : List.of(searchInBatches(queries, 64), searchWithLists(queries, layout, 64))) { assertThat(computeRecall(actual, expected, 10))
                     .as("recall at 10, %d tokens", tokenCount)
                     .isGreaterThanOrEqualTo(0.95);
             // Below 1 shows that these tests exercise the approximate path.
             assertThat(computeRecall(actual, expected, 100))
-                    .as("recall at 100, %d tokens", tokenCount)
-                    .isBetween(0.90, 0.999);
+                    .as("recall at 100, %d tokens", tokenCount).isBetween(0.90, 0.999); }
         }
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {20, SINGLE_PASS_PARTITION_COUNT})
+    @ValueSource(ints = {20, LARGE_PARTITION_COUNT})
     void fillsPageWhenFilterMatchesOnlyDuplicatesOfAnIneligibleRow(int partitionCount) {
         Random random = new Random(8);
         byte[] queryVector = createVector(random, 3);
         byte[] duplicate = Stream.generate(() -> createVector(random, 30))
-                .filter(vector -> computeLevel(queryVector, vector)
-                        < new EmbeddingScorer(queryVector, /* hasFilter= */ true)
-                                .computeSinglePassLevel(computeCosine(queryVector, vector)))
-                .findFirst()
+                .filter(vector -> computeCosine(queryVector, vector) > ALWAYS_ELIGIBLE_SCORE)
+                // The lowest of this many levels is about three standard deviations too low.
+                .limit(600)
+                .min(Comparator.comparingInt(vector -> NaiveLevels.computeLevel(VectorSpace.EMBEDDING, queryVector, vector)))
                 .orElseThrow();
         List<TestDocument> rows = new ArrayList<>();
         for (int number = 0; number < 8000; number++) {
@@ -248,8 +234,9 @@ class VectorSearchTest {
                 .setCollectionPartitionCount(partitionCount)
                 .setFilter(RowVersion.createRangeFilter(0, 0))
                 .build();
-        assertThat(search(new VectorQuery(buildLayout(rows, 1), 1, 1, request)).getIdsCount())
-                .isEqualTo(1000);
+        VectorQuery query = new VectorQuery(buildLayout(rows, 1), 1, 1, request);
+        assertThat(search(query).getIdsCount()).isEqualTo(1000);
+        assertThat(searchWithLists(List.of(query), query.partitions(), 1).getFirst().getIdsCount()).isEqualTo(1000);
     }
 
     @Test
@@ -263,14 +250,9 @@ class VectorSearchTest {
         List<TestDocument> rows = IntStream.range(0, vectors.size())
                 .mapToObj(number -> new TestDocument(1, number, vectors.get(number), 0, 1, Long.MAX_VALUE))
                 .toList();
-        assertThat(search(new VectorQuery(
-                                buildLayout(rows, 1),
-                                1,
-                                1,
-                                createRequest(queryVector, 100).build()))
-                        .getIdsList())
-                .isEqualTo(
-                        IntStream.range(0, 100).mapToObj(TestDocument::formatId).toList());
+        VectorQuery query = withPartitionCount(new VectorQuery(buildLayout(rows, 0.001, 1), 1, 1, createRequest(queryVector, 100).build()), 30);
+        assertThat(search(query)).isEqualTo(search(withPartitions(query, buildLayout(rows.reversed(), 0.001, 1))));
+        assertThat(search(query).getIdsCount()).isEqualTo(100);
     }
 
     @Test
@@ -292,7 +274,7 @@ class VectorSearchTest {
                         1,
                         1,
                         createRequest(queryVector, 100).build()),
-                SINGLE_PASS_PARTITION_COUNT);
+                LARGE_PARTITION_COUNT);
         assertThat(search(query))
                 .isEqualTo(search(withPartitions(query, query.partitions().reversed())));
     }
@@ -335,17 +317,33 @@ class VectorSearchTest {
                 .hasSize(rows.size());
     }
 
-    /** The nearest entries alone deviate by 6.6 levels. */
     @Test
-    void estimateOfARowForItselfIsNearTheSlope() {
+    void alwaysFindsARowWithTheDirectionOfTheQuery() {
         Random random = new Random(16);
-        int expectedLevel = ProductQuantizer.convertToTableSum(ProductQuantizer.ESTIMATE_SLOPE);
-        double variance = Stream.generate(() -> createVector(random, 1 + random.nextInt(60)))
-                .limit(2000)
-                .mapToDouble(vector -> Math.pow(computeLevel(vector, vector) - expectedLevel, 2))
-                .average()
-                .orElseThrow();
-        assertThat(Math.sqrt(variance)).isLessThan(3);
+        byte[] base = createVector(random, 2000);
+        List<TestDocument> rows = new ArrayList<>();
+        for (int number = 0; number < 4000; number++) {
+            byte[] nearDuplicate = base.clone();
+            random.ints(3, 0, DIMENSION_COUNT).forEach(i -> nearDuplicate[i] = (byte) random.nextInt(-60, 60));
+            rows.add(new TestDocument(1, number, nearDuplicate, 0, 1, Long.MAX_VALUE));
+        }
+        List<PartitionSources<VectorIndex>> layout = buildLayout(rows, 1);
+        List<VectorQuery> queries = rows.stream()
+                .limit(300)
+                .map(row -> withPartitionCount(new VectorQuery(layout, 1, 1, createRequest(row.vector(), 1).build()), LARGE_PARTITION_COUNT))
+                .toList();
+        assertThat(searchWithLists(queries, layout, 64)).allMatch(hits -> hits.getScores(0) == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {PARTITION_COUNT, LARGE_PARTITION_COUNT})
+    void pagesWithListsJoinIntoOnePage(int partitionCount) {
+        Random random = new Random(18);
+        for (int i = 0; i < 20; i++) {
+            VectorQuery query = withPartitionCount(createQuery(random, LARGE_COLLECTION, 400), partitionCount);
+            assertThat(readPagesWithLists(query, 3 + random.nextInt(60), 400, List.of(mergedLayout, tieredLayout)))
+                    .isEqualTo(readPagesWithLists(query, 400, 400, List.of(tieredLayout)));
+        }
     }
 
     @Test
@@ -387,11 +385,13 @@ class VectorSearchTest {
         return vector;
     }
 
-    private static List<PartitionSources<VectorIndex>> buildLayout(List<TestDocument> rows, double... endFractions) {
+    private static List<PartitionSources<VectorIndex>> buildLayout(List<TestDocument> rows, double... endFractions) { return buildPartitions(rows, PARTITION_COUNT, endFractions); }
+
+ private static List<PartitionSources<VectorIndex>> buildPartitions(List<TestDocument> rows, int partitionCount, double... endFractions) {
         List<PartitionSources<VectorIndex>> partitions = new ArrayList<>();
-        for (int partition : IntStream.range(0, PARTITION_COUNT).toArray()) {
+        for (int partition : IntStream.range(0, partitionCount).toArray()) {
             List<TestDocument> partitionRows = rows.stream()
-                    .filter(document -> document.number() % PARTITION_COUNT == partition)
+                    .filter(document -> document.number() % partitionCount == partition)
                     .toList();
             List<Source<VectorIndex>> sources = new ArrayList<>();
             int start = 0;
@@ -428,15 +428,6 @@ class VectorSearchTest {
         return withRequest(query, query.request().toBuilder().setCollectionPartitionCount(partitionCount));
     }
 
-    private static List<Hits> searchWithLists(
-            List<VectorQuery> queries, List<PartitionSources<VectorIndex>> layout, int batchSize) {
-        return queries.stream()
-                .map(query -> withPartitions(query, layout))
-                .gather(Gatherers.windowFixed(batchSize))
-                .flatMap(batch -> VectorSearch.searchBatch(batch, /* minListDocumentCount= */ 0).stream())
-                .toList();
-    }
-
     private static Hits searchNaively(VectorQuery query) {
         byte[] vector = query.request().getVector().toByteArray();
         byte[] zero = new byte[DIMENSION_COUNT];
@@ -452,14 +443,6 @@ class VectorSearchTest {
                                 computeCosine(vector, document.vector()),
                                 document.commitTs())),
                 query);
-    }
-
-    private static byte computeLevel(byte[] query, byte[] row) {
-        byte[] tables = ProductQuantizer.buildTables(query);
-        byte[] codes = ProductQuantizer.encodeVector(row);
-        return (byte) IntStream.range(0, codes.length)
-                .map(subspace -> tables[subspace * ProductQuantizer.ENTRY_COUNT + codes[subspace]])
-                .sum();
     }
 
     private static float computeCosine(byte[] query, byte[] row) {

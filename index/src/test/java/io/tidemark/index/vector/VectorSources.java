@@ -1,5 +1,6 @@
 package io.tidemark.index.vector;
 
+import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources.Source;
@@ -19,7 +20,7 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 /** Builds vector heads and segments over {@link FakeRows}. */
 final class VectorSources {
     /** One segment has lists for several collections, and others have none. */
-    private static final VectorComponent COMPONENT = new VectorComponent(/* minListRowCount= */ 1000);
+    private static final VectorComponent COMPONENT = new VectorComponent(_ -> 1000);
 
     private VectorSources() {}
 
@@ -30,12 +31,9 @@ final class VectorSources {
                         .sorted(Comparator.comparingLong(TestDocument::collectionId)
                                 .thenComparingInt(TestDocument::number))
                         .toList();
-        VectorStorage storage = VectorStorage.allocateRows(ordered.size());
-        for (int row = 0; row < ordered.size(); row++) {
-            storage.writeRow(row, ordered.get(row).vector());
-        }
+        VectorHead index = new VectorHead();
+        ordered.forEach(document -> index.appendRecord(document.collectionId(), VectorSpace.EMBEDDING, document.vector()));
         Rows rows = new FakeRows(ordered, head);
-        VectorIndex index = new VectorIndex(storage, false, Map.of(), Map.of());
         int[] rowMap = IntStream.range(0, ordered.size()).toArray();
         return new Source<>(rows, head ? index : writeSegment(rows, List.of(new Input<>(index, rowMap))));
     }

@@ -1,0 +1,70 @@
+package io.tidemark.index.vector.search;
+
+import java.util.function.Consumer;
+import java.util.List;
+import io.tidemark.index.vector.code.ListScores;
+import io.tidemark.index.vector.code.QueryCode;
+
+/**
+ * Finds the hits of later or larger pages in one partition. A row that is not a leading row is eligible if it scores below the last
+ * leading hit, and its level and list are within the rule's margin of its own score.
+ */
+final class DeepSearch implements CandidateCollector.RowConsumer {
+    /** Affects only how a filter is applied. */
+    private static final int EXPECTED_CANDIDATE_COUNT = 10_000;
+
+    private final QuerySearch query;
+    private final SearchRule rule;
+    private final List<SourceMatches> sources;
+    private final Region firstBand;
+    private final Region secondBand;
+    private final float endScore;
+
+    /** The two bands hold the leading rows, and {@code endScore} is the score of the last leading hit. */
+    DeepSearch(QuerySearch query, SearchRule rule, List<SourceMatches> sources, Region firstBand, Region secondBand, float endScore) {
+        this.query = query;
+        this.rule = rule;
+        this.sources = sources;
+        this.firstBand = firstBand;
+        this.secondBand = secondBand;
+        this.endScore = endScore;
+    }
+
+    void searchRows(Consumer<List<CodeScan>> scanRunner) {
+        if (query.hits.isFullAt(endScore)) {
+            return;
+        }
+        Tune.deep++;
+        CandidateCollector collector = new CandidateCollector(query, sources, rule.usesLists(), EXPECTED_CANDIDATE_COUNT);
+        QueryCode code = query.getCode();
+        Region region = new Region(
+                rule.computeDeepListScore(getMinimumScore()), ListScores.END_SCORE, rule.computeDeepLevel(code, getMinimumScore()), code.getEndLevel());
+        scanRunner.accept(collector.startScan(region, () -> {
+            collector.scoreCandidates(region, this);
+            return rule.computeDeepLevel(code, getMinimumScore());
+        }));
+        collector.flushStream();
+    }
+
+    @Override
+    public float getMinimumScore() {
+        return query.hits.getMinimumScore();
+    }
+
+    @Override
+    public void acceptRows(SourceView source, RowBuffer buffer) {
+        for (int i = 0; i < buffer.count; i++) {
+            if (isEligible(buffer.scores[i], buffer.getListScore(i), buffer.getLevel(i))) {
+                query.hits.offerHit(buffer.scores[i], source, buffer.rows[i]);
+            }
+        }
+    }
+
+    private boolean isEligible(float score, int listScore, int level) {
+        return score < endScore
+                && !firstBand.containsRow(listScore, level)
+                && !secondBand.containsRow(listScore, level)
+                && level >= rule.computeDeepLevel(query.getCode(), score)
+                && listScore >= rule.computeDeepListScore(score);
+    }
+}

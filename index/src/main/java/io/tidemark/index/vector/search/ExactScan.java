@@ -1,0 +1,74 @@
+package io.tidemark.index.vector.search;
+
+import org.jspecify.annotations.Nullable;
+import io.tidemark.index.vector.store.SlotOrder;
+
+/** Scores every match of one source. It reads the records in their own order, so its slots are record indexes. */
+final class ExactScan implements TableScan {
+    private final QuerySearch query;
+    private final SourceMatches source;
+    private final @Nullable SlotMask mask;
+    /** With a selective filter this runs ahead of the window, because only a full buffer overlaps the cache misses. */
+    private int nextRecord;
+
+    ExactScan(QuerySearch query, SourceMatches source) {
+        this.query = query;
+        this.source = source;
+        mask = SlotMask.createInRowOrder(source);
+        nextRecord = source.view().startSlot();
+    }
+
+    @Override
+    public Range getRange() {
+        return source.view().createRange(RowBuffer.CAPACITY);
+    }
+
+    @Override
+    public double estimateCodeShare() {
+        return 0;
+    }
+
+    @Override
+    public void scanSlots(int startSlot, int endSlot) {
+        RowBuffer buffer = query.workspace.buffer;
+        while (nextRecord < endSlot) {
+            if (mask == null) {
+                listAllRows(buffer);
+                source.retainMatches(buffer);
+            } else {
+                listMaskedRows(mask, buffer);
+            }
+            query.scoreRows(source.view(), query.hits.getMinimumScore(), buffer);
+            for (int i = 0; i < buffer.count; i++) {
+                query.hits.offerHit(buffer.scores[i], source.view(), buffer.rows[i]);
+            }
+        }
+    }
+
+    private void listAllRows(RowBuffer buffer) {
+        SlotOrder order = source.view().table().getOrder();
+        int firstRecord = nextRecord;
+        int count = Math.min(RowBuffer.CAPACITY, source.view().endSlot() - firstRecord);
+        for (int i = 0; i < count; i++) {
+            buffer.rows[i] = order.getRecordRow(firstRecord + i);
+        }
+        buffer.count = count;
+        nextRecord += count;
+    }
+
+    private void listMaskedRows(SlotMask matches, RowBuffer buffer) {
+        int firstRow = source.view().table().getOrder().getRecordRow(0);
+        int endRecord = source.view().endSlot();
+        int count = 0;
+        int record = nextRecord & -Long.SIZE;
+        for (; record < endRecord && count <= RowBuffer.CAPACITY - Long.SIZE; record += Long.SIZE) {
+            // A head's filter can include rows that were appended after the view was created.
+            long word = matches.getWord(record / Long.SIZE) & (-1L >>> -Math.min(Long.SIZE, endRecord - record));
+            for (; word != 0; word &= word - 1) {
+                buffer.rows[count++] = firstRow + record + Long.numberOfTrailingZeros(word);
+            }
+        }
+        buffer.count = count;
+        nextRecord = record;
+    }
+}

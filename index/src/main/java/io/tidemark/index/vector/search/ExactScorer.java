@@ -1,0 +1,87 @@
+package io.tidemark.index.vector.search;
+
+import io.tidemark.index.vector.kernel.DotProductKernels;
+import io.tidemark.index.vector.kernel.NativeMemory;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.index.vector.store.VectorTable;
+
+/** Computes the defined score of one query with stored vectors. */
+final class ExactScorer {
+    /** Products of float32 values are exact in float64, so each sum of n errs by at most n * 2^-53 of the norms' product. */
+    private static final double MAX_SCORE_ERROR = 1e-12;
+
+    private final double[] components;
+    private final double squaredNorm;
+    /** An embedding's even components, then its odd ones; null for a client vector. */
+    private final short @Nullable [] embedding;
+
+    ExactScorer(VectorSpace space, double[] components) {
+        this.components = components;
+        squaredNorm = VectorSpace.computeSquaredNorm(components);
+        embedding = space.isEmbedding() ? new short[components.length] : null;
+        for (int i = 0; embedding != null && i < components.length; i++) {
+            embedding[i / 2 + i % 2 * DotProductKernels.PAIR_COUNT] = (short) components[i];
+        }
+    }
+
+    double getSquaredNorm() {
+        return squaredNorm;
+    }
+
+    /** Sets the scores of the buffer's rows. That of a zero vector is NaN. */
+    void computeScores(VectorTable table, RowBuffer buffer) {
+        long address = NativeMemory.getAddress(table.getRecords());
+        long recordBytes = table.getSpace().getRecordBytes();
+        table.getOrder().findRecords(buffer.rows, buffer.count, buffer.indexes);
+        buffer.prefetchChecksum = loadRecords(address, recordBytes, table.getSlotCount(), buffer.indexes, buffer.count);
+        if (embedding != null) {
+            DotProductKernels.computeEmbeddingProducts(address, buffer.indexes, buffer.count, embedding, buffer.dots, buffer.squaredNorms);
+            divideByNorms(buffer.dots, buffer.squaredNorms, buffer.count, buffer.scores);
+        } else {
+            for (int i = 0; i < buffer.count; i++) {
+                buffer.scores[i] = computeClientScore(address + buffer.indexes[i] * recordBytes);
+            }
+        }
+    }
+
+    /** Checks the indexes. Java has no prefetch instruction, but a short loop of independent loads overlaps the cache misses. */
+    private static int loadRecords(long address, long recordBytes, int recordCount, int[] indexes, int count) {
+        int checksum = 0;
+        for (int i = 0; i < count; i++) {
+            checksum += NativeMemory.getInt(address + Objects.checkIndex(indexes[i], recordCount) * recordBytes);
+        }
+        return checksum;
+    }
+
+    private void divideByNorms(int[] dots, int[] squaredNorms, int count, float[] scores) {
+        for (int i = 0; i < count; i++) {
+            scores[i] = (float) (dots[i] / Math.sqrt(squaredNorm * squaredNorms[i]));
+        }
+    }
+
+    /**
+     * The defined score sums in component order, which is slow. A vectorized sum differs from it by less than {@link #MAX_SCORE_ERROR},
+     * which nearly always proves that both round to the same float32.
+     */
+    private float computeClientScore(long recordAddress) {
+        double norms = Math.sqrt(squaredNorm * Double.longBitsToDouble(NativeMemory.getLong(recordAddress, 0)));
+        if (norms == 0) {
+            return Float.NaN;
+        }
+        long address = recordAddress + Double.BYTES;
+        int vectorizedCount = components.length & -DotProductKernels.FLOAT_STEP;
+        double score = (DotProductKernels.computeFloatDot(address, components, vectorizedCount) + computeOrderedDot(address, vectorizedCount)) / norms;
+        float lowerBound = (float) (score - MAX_SCORE_ERROR);
+        return lowerBound == (float) (score + MAX_SCORE_ERROR) ? lowerBound : (float) (computeOrderedDot(address, 0) / norms);
+    }
+
+    private double computeOrderedDot(long address, int firstComponent) {
+        double sum = 0;
+        for (int i = firstComponent; i < components.length; i++) {
+            sum += components[i] * Float.intBitsToFloat(NativeMemory.getInt(address + (long) i * Float.BYTES));
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,168 @@
+package io.tidemark.index.vector.search;
+
+import java.util.List;
+import io.tidemark.index.vector.code.ListScores;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.index.vector.code.QueryCode;
+
+/**
+ * Finds one query's <em>leading rows</em> in one partition, all of which are eligible.
+ *
+ * <ol>
+ *   <li>The matches in the rule's first lists are accepted level by level, from the highest, until their scores require no lower level.
+ *   <li>If those scores require further lists, the matches of that second band of lists are accepted in the same way.
+ * </ol>
+ *
+ * <p>Both steps depend only on the query and the partition's live matches. A scan collects the levels and lists that are predicted to be
+ * required. If more are, another scan collects them, so predictions never change the result.
+ */
+final class PartitionSearch implements CandidateCollector.RowConsumer {
+    /** Each further scan of a band aims for this many times the candidates of the previous one. */
+    private static final int TARGET_COUNT_FACTOR = 4;
+    /** A step scores at least this share of the scan's target. It bounds the rows that are scored and then not accepted. */
+    private static final double STEP_SHARE = Tune.SS;
+
+    private final QuerySearch query;
+    private final SearchRule rule;
+    private final List<SourceMatches> sources;
+    private final CandidateCollector collector;
+    private final LeadingScores leadingScores;
+    private final ScoredRows scoredRows;
+    private final double predictedCount;
+
+    /** The accepted rows of the first band, once it is finished and there is a second. */
+    private @Nullable Region firstBand;
+    /** The accepted rows of the current band. */
+    private Region band;
+
+    private int bandScanCount;
+    private boolean isStreaming;
+
+    PartitionSearch(QuerySearch query, SearchRule rule, List<SourceMatches> sources, ScoredRows scoredRows) {
+        this.query = query;
+        this.rule = rule;
+        this.sources = sources;
+        this.scoredRows = scoredRows;
+        predictedCount = rule.predictCandidateCount(CandidateCollector.estimateLiveCount(sources));
+        collector = new CandidateCollector(query, sources, rule.usesLists(), predictedCount);
+        leadingScores = new LeadingScores(rule);
+        band = createEmptyBand(rule.getFirstListScore(), ListScores.END_SCORE);
+    }
+
+    private Region createEmptyBand(int minimumListScore, int endListScore) {
+        int endLevel = query.getCode().getEndLevel();
+        return new Region(minimumListScore, endListScore, endLevel, endLevel);
+    }
+
+    /** Returns true only if so few rows match that all are leading rows, which an exact scan finds sooner. */
+    boolean scoresEveryMatch() {
+        return collector.hasFewerMatches(leadingScores.getMissingRowCount());
+    }
+
+    /** Accepts the required candidates of the last scan. Returns true if the search is finished, and false if it needs another scan. */
+    boolean scoreCandidates() {
+        if (isStreaming) {
+            collector.flushStream();
+            extendBand(band.minimumLevel() - 1);
+            isStreaming = false;
+        }
+        while (true) {
+            int requiredLevel = computeRequiredLevel();
+            int endLevel = band.minimumLevel();
+            if (requiredLevel >= endLevel) {
+                if (!startSecondBand()) {
+                    query.recordStopLevel(endLevel);
+                    return true;
+                }
+            } else if (collector.getRegion().containsRegion(band.withLevels(endLevel - 1, endLevel))) {
+                double stepCount = Math.max(leadingScores.getMissingRowCount(), STEP_SHARE * getTargetCount());
+                scoreLevels(Math.max(requiredLevel, collector.findLevel(endLevel, stepCount)), endLevel);
+            } else {
+                return false;
+            }
+        }
+    }
+
+    private int computeRequiredLevel() {
+        return rule.computeMinimumLevel(query.getCode(), leadingScores.estimateCollectionScores());
+    }
+
+    private double getTargetCount() {
+        return bandScanCount <= 1 ? predictedCount : predictedCount * Math.pow(TARGET_COUNT_FACTOR, bandScanCount - 1);
+    }
+
+    private boolean startSecondBand() {
+        int listScore = rule.computeMinimumListScore(leadingScores.estimateCollectionScores());
+        if (firstBand != null || listScore >= band.minimumListScore()) {
+            return false;
+        }
+        firstBand = band;
+        band = createEmptyBand(listScore, band.minimumListScore());
+        bandScanCount = 0;
+        return true;
+    }
+
+    private void extendBand(int minimumLevel) {
+        band = band.withLevels(minimumLevel, band.endLevel());
+    }
+
+    /** Scores [minimumLevel, endLevel), and accepts each level that is still required after the higher ones. */
+    private void scoreLevels(int minimumLevel, int endLevel) {
+        collector.scoreCandidates(band.withLevels(minimumLevel, endLevel), this);
+        int[] firstIndexes = scoredRows.linkLevels(minimumLevel);
+        int stopLevel = minimumLevel;
+        for (int level = minimumLevel + firstIndexes.length - 1; level >= stopLevel; level--) {
+            if (firstIndexes[level - minimumLevel] != ScoredRows.NONE) {
+                scoredRows.acceptLevel(firstIndexes[level - minimumLevel], leadingScores, query.hits);
+                stopLevel = Math.clamp(computeRequiredLevel(), minimumLevel, level);
+            }
+        }
+        extendBand(stopLevel);
+    }
+
+    @Override
+    public float getMinimumScore() {
+        return Math.min(leadingScores.getMinimumScore(), query.hits.getMinimumScore());
+    }
+
+    @Override
+    public void acceptRows(SourceView source, RowBuffer buffer) {
+        scoredRows.addRows(source, buffer);
+    }
+
+    /** Returns the scans that collect the next required rows. Call it after {@link #scoreCandidates} has returned false. */
+    List<CodeScan> startScan() {
+        int nextLevel = band.minimumLevel() - 1;
+        if (nextLevel == collector.getOverflowLevel()) {
+            return streamLevel(nextLevel);
+        }
+        int minimumLevel = computeRequiredLevel();
+        int minimumListScore = band.minimumListScore();
+        if (bandScanCount == 0 && firstBand != null) Tune.bands++;
+        if (bandScanCount++ == 0 && firstBand == null) {
+            minimumLevel = Math.max(minimumLevel, query.predictStopLevel());
+            // A filter lowers the scores, so this includes the second band.
+            minimumListScore = Math.min(minimumListScore, rule.predictListScore(CandidateCollector.estimateLiveCount(sources)));
+        }
+        return collector.startPredictingScan(new Region(minimumListScore, band.endListScore(), minimumLevel, nextLevel + 1), getTargetCount());
+    }
+
+    /** The rows of one level need no order, so they are accepted during the scan. */
+    private List<CodeScan> streamLevel(int level) {
+        isStreaming = true;
+        Region region = band.withLevels(level, level + 1);
+        return collector.startScan(region, () -> {
+            collector.scoreCandidates(region, this);
+            scoredRows.acceptLevel(scoredRows.linkLevels(level)[0], leadingScores, query.hits);
+            return level;
+        });
+    }
+
+    /** Adds the search of the remaining rows, unless none can be a hit. Call it after {@link #scoreCandidates} has returned true. */
+    void addDeepSearch(List<DeepSearch> searches) {
+        float endScore = Math.max(leadingScores.getLastHitScore(), rule.getExactEndScore());
+        if (leadingScores.getMissingRowCount() == 0 && query.hits.getMinimumScore() < endScore) {
+            searches.add(new DeepSearch(query, rule, sources, firstBand == null ? band : firstBand, band, endScore));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.tidemark.index.vector.search;
+
+import java.util.ArrayList;
+import io.tidemark.index.filter.CompiledFilter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.index.filter.RowMatches;
+import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.vector.store.TableFinder;
+import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.index.vector.store.VectorTable;
+
+/** One collection in one partition at one snapshot. The queries of a batch share it. */
+final class PartitionView {
+    final SearchRule rule;
+
+    private final List<? extends Source<? extends TableFinder>> sources;
+    private final Scope scope;
+    private final List<SourceView> views = new ArrayList<>();
+
+    record Scope(long collectionId, long snapshotTs, VectorSpace space, int partitionCount) {}
+
+    PartitionView(List<? extends Source<? extends TableFinder>> sources, Scope scope, int minListDocumentCount) {
+        this.sources = sources;
+        this.scope = scope;
+        long documentCount = 0;
+        for (Source<? extends TableFinder> source : sources) {
+            int visibleRowCount = source.rows().countVisibleRows(scope.collectionId(), scope.snapshotTs());
+            if (visibleRowCount > 0) {
+                views.add(createView(source, visibleRowCount));
+                documentCount += visibleRowCount;
+            }
+        }
+        rule = new SearchRule(scope.space(), documentCount, scope.partitionCount(), documentCount >= minListDocumentCount);
+    }
+
+    private SourceView createView(Source<? extends TableFinder> source, int visibleRowCount) {
+        RowRange range = source.rows().getRange(scope.collectionId());
+        // Read after the range, so that a growing head's table covers it.
+        VectorTable table = source.index().findTable(scope.collectionId(), range.startRow());
+        if (table.getSpace().clientDimensionCount() != scope.space().clientDimensionCount()) {
+            throw new IllegalArgumentException("float_vector has " + scope.space().clientDimensionCount() + " components; the collection has "
+                    + (table.getSpace().isEmbedding() ? "no client vectors" : String.valueOf(table.getSpace().clientDimensionCount())));
+        }
+        return new SourceView(
+                source.rows(),
+                table,
+                source.index().isHead(),
+                scope.collectionId(),
+                scope.snapshotTs(),
+                table.getOrder().countRowsBelow(range.startRow()),
+                table.getOrder().countRowsBelow(range.endRow()),
+                visibleRowCount);
+    }
+
+    boolean isViewOf(List<? extends Source<? extends TableFinder>> otherSources, Scope otherScope) {
+        return scope.equals(otherScope) && sources.equals(otherSources);
+    }
+
+    /** Returns the sources that can have a match. */
+    List<SourceMatches> findMatches(@Nullable CompiledFilter filter) {
+        List<SourceMatches> matches = new ArrayList<>(views.size());
+        for (SourceView view : views) {
+            RowMatches rows = filter == null ? null : RowMatches.findMatches(view.rows(), scope.collectionId(), filter);
+            if (rows == null || rows.estimateRowCount() > 0) {
+                matches.add(new SourceMatches(view, rows));
+            }
+        }
+        return matches;
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.index.vector.search;
+
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.index.filter.PositionSet;
+import io.tidemark.index.filter.RowMatches;
+import io.tidemark.index.vector.store.SlotOrder;
+
+/** A filter's matches as a bitmap of a table's slots. */
+sealed interface SlotMask {
+    /** Returns the bits of the 64 slots from {@code 64 * wordIndex}, which are clear beyond the filter's range. */
+    long getWord(int wordIndex);
+
+    int countMatches();
+
+    /** Returns a bit for each record, or null without a filter and for a table that skips rows. The time follows the source's size. */
+    static @Nullable SlotMask createInRowOrder(SourceMatches source) {
+        RowMatches filter = source.filter();
+        SlotOrder order = source.view().table().getOrder();
+        return filter == null || !order.hasConsecutiveRows() ? null : new ShiftedBits(filter.getBits(), source.view().startSlot());
+    }
+
+    record ShiftedBits(FixedBitSet bits, int firstSlot) implements SlotMask {
+        @Override
+        public long getWord(int wordIndex) {
+            int index = wordIndex - firstSlot / Long.SIZE;
+            int shift = firstSlot % Long.SIZE;
+            return shift == 0 ? getSourceWord(index) : (getSourceWord(index) << shift) | (getSourceWord(index - 1) >>> -shift);
+        }
+
+        private long getSourceWord(int index) {
+            long[] words = bits.getBits();
+            return index >= 0 && index < words.length ? words[index] : 0;
+        }
+
+        @Override
+        public int countMatches() {
+            return bits.cardinality();
+        }
+    }
+
+    record Positions(PositionSet positions) implements SlotMask {
+        @Override
+        public long getWord(int wordIndex) {
+            return wordIndex < positions.getWordCount() ? positions.getWord(wordIndex) : 0;
+        }
+
+        @Override
+        public int countMatches() {
+            return positions.getMemberCount();
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.tidemark.index.vector.search;
+
+import org.jspecify.annotations.Nullable;
+import io.tidemark.index.filter.RowMatches;
+
+/** The rows of a source that are in a query's collection and match its filter, whether or not they are visible. */
+record SourceMatches(SourceView view, @Nullable RowMatches filter) {
+    /** Estimates the number of visible matches. */
+    double estimateLiveCount() {
+        return filter == null
+                ? view.visibleRowCount()
+                : view.visibleRowCount() * Math.min(1, (double) filter.estimateRowCount() / view.getSlotCount());
+    }
+
+    void retainMatches(RowBuffer buffer) {
+        int keptCount = 0;
+        if (filter != null) {
+            for (int start = 0; start < buffer.count; start += Long.SIZE) {
+                long matches = filter.testRows(buffer.rows, start, Math.min(Long.SIZE, buffer.count - start));
+                keptCount = buffer.moveRows(start, matches, keptCount);
+            }
+            buffer.count = keptCount;
+        } else if (view.isHead()) {
+            for (int i = 0; i < buffer.count; i++) {
+                if (view.rows().getCollectionId(buffer.rows[i]) == view.collectionId()) {
+                    buffer.moveRow(i, keptCount++);
+                }
+            }
+            buffer.count = keptCount;
+        }
+    }
+}

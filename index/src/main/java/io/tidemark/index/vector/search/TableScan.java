@@ -1,0 +1,17 @@
+package io.tidemark.index.vector.search;
+
+import io.tidemark.index.vector.store.VectorTable;
+
+/** One query's pass over a table. */
+sealed interface TableScan permits CodeScan, ExactScan {
+    /** Scans of equal ranges take turns on each window. Windows start at multiples of their size, which is a power of two. */
+    record Range(VectorTable table, int startSlot, int endSlot, int windowSlotCount) {}
+
+    Range getRange();
+
+    /** Estimates the share of the range's codes that the scan reads. */
+    double estimateCodeShare();
+
+    /** Gets the range's part of each window, in ascending order. */
+    void scanSlots(int startSlot, int endSlot);
+}

@@ -1,0 +1,88 @@
+package io.tidemark.index.vector.store;
+
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import io.tidemark.index.io.Columns;
+import io.tidemark.index.vector.code.ListScores;
+import java.lang.foreign.MemorySegment;
+import io.tidemark.index.memory.Prefetcher;
+import io.tidemark.index.vector.code.ScalarQuantizer;
+import java.lang.foreign.ValueLayout;
+import io.tidemark.index.vector.code.VectorSpace;
+
+/**
+ * Appends rows to a table, and replaces it with one of twice the size when it is full. A search keeps using the table that it started with,
+ * so the garbage collector frees the memory.
+ *
+ * <p>All collections share a head's embeddings, whose slots are the head's rows. A collection with client vectors has slots only for its own rows.
+ */
+public final class HeadTable {
+    private static final ThreadLocal<ListScores> SCRATCH_SCORES = ThreadLocal.withInitial(ListScores::new);
+
+    private final VectorSpace space;
+    private volatile VectorTable table;
+    private MemorySegment slotLists = MemorySegment.NULL;
+    private int[] slotRows = new int[0];
+    private int endSlot;
+
+    public HeadTable(VectorSpace space) {
+        this.space = space;
+        table = allocateTable(space.isEmbedding() ? Long.SIZE : 1);
+    }
+
+    /** Returns a table that holds every row that was published before this call. */
+    public VectorTable getTable() {
+        return table;
+    }
+
+    public long getSizeBytes() {
+        return table.getRecords().byteSize() + table.getCodes().memory().byteSize();
+    }
+
+    public void appendRow(int row, byte[] record) {
+        float[] direction = space.computeDirection(record);
+        int slot = space.isEmbedding() ? row : endSlot;
+        if (slot >= table.getSlotCount()) {
+            growTable(2 * Integer.highestOneBit(slot));
+        }
+        MemorySegment.copy(record, 0, table.getRecords(), ValueLayout.JAVA_BYTE, (long) slot * record.length, record.length);
+        table.getCodes().setCode(slot, ScalarQuantizer.encodeDirection(direction));
+        ListScores scores = SCRATCH_SCORES.get();
+        scores.computeScores(direction);
+        slotLists.setAtIndex(Columns.SHORT, slot, (short) scores.findNearestList());
+        if (!space.isEmbedding()) {
+            slotRows[slot] = row;
+        }
+        endSlot = slot + 1;
+    }
+
+    private void growTable(int slotCount) {
+        VectorTable larger = allocateTable(slotCount);
+        larger.getRecords().copyFrom(table.getRecords());
+        long[] words = new long[Long.SIZE];
+        for (int slot = 0; slot < endSlot; slot += Long.SIZE) {
+            for (int word = 0; word < space.getCodeWordCount(); word++) {
+                table.getCodes().readWords(slot, word, words);
+                larger.getCodes().writeWords(slot, word, words);
+            }
+        }
+        table = larger;
+    }
+
+    /** Returns a table without records and codes, whose order is a copy of the current one. */
+    private VectorTable allocateTable(int slotCount) {
+        long codeBytes = CodeMatrix.computeSizeBytes(space, slotCount);
+        long listOffset = codeBytes + (long) slotCount * space.getRecordBytes();
+        MemorySegment memory = Arena.ofAuto().allocate(listOffset + AscendingOrder.computeSizeBytes(slotCount), Prefetcher.LINE_BYTES);
+        slotLists = memory.asSlice(listOffset).copyFrom(slotLists);
+        if (!space.isEmbedding()) {
+            slotRows = Arrays.copyOf(slotRows, slotCount);
+            Arrays.fill(slotRows, endSlot, slotCount, Integer.MAX_VALUE);
+        }
+        return new VectorTable(
+                space,
+                memory.asSlice(codeBytes),
+                CodeMatrix.wrapMemory(memory, space, slotCount),
+                new AscendingOrder(slotLists, slotCount, 0, space.isEmbedding() ? null : slotRows));
+    }
+}

@@ -1,0 +1,149 @@
+package io.tidemark.index.vector.store;
+
+import static io.tidemark.index.vector.kernel.PlaneKernels.BLOCK_SLOT_COUNT;
+import io.tidemark.index.io.Columns;
+import java.io.IOException;
+import org.apache.lucene.store.IndexOutput;
+import static io.tidemark.index.vector.code.ListScores.LIST_COUNT;
+import java.lang.foreign.MemorySegment;
+import io.tidemark.index.vector.kernel.NativeMemory;
+import java.util.Objects;
+
+/**
+ * Slots by list and then by row. It is stored as each list's first slot and the slot count (int32), each slot's record index, and each
+ * record's slot. Those two columns have 3 bytes a value, or 4 above 2^24 slots, and one byte of padding follows them.
+ */
+public final class ListOrder extends SlotOrder {
+    private static final int DIRECTORY_BYTES = (LIST_COUNT + 1) * Integer.BYTES;
+
+    private final int firstRow;
+    private final int slotCount;
+    private final int valueBytes;
+    private final MemorySegment columns;
+    private final int[] firstSlots;
+    /** The list of each block's first slot. */
+    private final char[] blockLists;
+
+    ListOrder(MemorySegment memory, int slotCount, int firstRow) {
+        this.firstRow = firstRow;
+        this.slotCount = slotCount;
+        valueBytes = computeValueBytes(slotCount);
+        firstSlots = memory.asSlice(0, DIRECTORY_BYTES).toArray(Columns.INT);
+        columns = memory.asSlice(DIRECTORY_BYTES, computeSizeBytes(slotCount) - DIRECTORY_BYTES);
+        blockLists = new char[Math.ceilDiv(slotCount, BLOCK_SLOT_COUNT)];
+        for (int block = 0, list = 0; block < blockLists.length; block++) {
+            list = findList(block * BLOCK_SLOT_COUNT, list);
+            blockLists[block] = (char) list;
+        }
+    }
+
+    static long computeSizeBytes(int slotCount) {
+        return DIRECTORY_BYTES + 2L * slotCount * computeValueBytes(slotCount) + 1;
+    }
+
+    private static int computeValueBytes(int slotCount) {
+        return slotCount <= 1 << 24 ? 3 : Integer.BYTES;
+    }
+
+    /** Returns each slot's record index. */
+    static int[] sortRecords(char[] recordLists) {
+        int[] nextSlots = computeFirstSlots(recordLists);
+        int[] slotRecords = new int[recordLists.length];
+        for (int record = 0; record < recordLists.length; record++) {
+            slotRecords[nextSlots[recordLists[record]]++] = record;
+        }
+        return slotRecords;
+    }
+
+    static void writeOrder(char[] recordLists, int[] slotRecords, IndexOutput output) throws IOException {
+        int[] nextSlots = computeFirstSlots(recordLists);
+        for (int slot : nextSlots) {
+            output.writeInt(slot);
+        }
+        int valueBytes = computeValueBytes(slotRecords.length);
+        for (int record : slotRecords) {
+            writeValue(record, valueBytes, output);
+        }
+        for (char list : recordLists) {
+            writeValue(nextSlots[list]++, valueBytes, output);
+        }
+        output.writeByte((byte) 0);
+    }
+
+    private static void writeValue(int value, int valueBytes, IndexOutput output) throws IOException {
+        for (int i = 0; i < valueBytes; i++) {
+            output.writeByte((byte) (value >>> (i * Byte.SIZE)));
+        }
+    }
+
+    private static int[] computeFirstSlots(char[] recordLists) {
+        int[] firstSlots = new int[LIST_COUNT + 1];
+        for (char list : recordLists) {
+            firstSlots[list + 1]++;
+        }
+        for (int list = 0; list < LIST_COUNT; list++) {
+            firstSlots[list + 1] += firstSlots[list];
+        }
+        return firstSlots;
+    }
+
+    /** Returns the slot count for {@code LIST_COUNT}. */
+    public int getFirstSlot(int list) {
+        return firstSlots[list];
+    }
+
+    @Override
+    public int getPositionCount() {
+        return slotCount;
+    }
+
+    @Override
+    public boolean hasConsecutiveRows() {
+        return true;
+    }
+
+    @Override
+    public int countRowsBelow(int row) {
+        return Math.clamp(row - firstRow, 0, slotCount);
+    }
+
+    @Override
+    public int getRecordRow(int recordIndex) {
+        return firstRow + recordIndex;
+    }
+
+    @Override
+    public void convertToRows(int[] values, int count) {
+        gatherValues(0, values, count, 0, firstRow);
+    }
+
+    @Override
+    public void convertToPositions(int[] values, int count) {
+        gatherValues((long) slotCount * valueBytes, values, count, firstRow, 0);
+    }
+
+    private void gatherValues(long columnOffset, int[] values, int count, int indexBase, int valueBase) {
+        long address = NativeMemory.getAddress(columns) + columnOffset;
+        long stride = valueBytes;
+        int length = slotCount;
+        int mask = -1 >>> (Integer.SIZE - Byte.SIZE * valueBytes);
+        for (int i = 0; i < count; i++) {
+            values[i] = valueBase + (NativeMemory.getInt(address + Objects.checkIndex(values[i] - indexBase, length) * stride) & mask);
+        }
+    }
+
+    @Override
+    public void findLists(int[] slots, int count, int[] lists) {
+        for (int i = 0; i < count; i++) {
+            lists[i] = findList(slots[i], blockLists[slots[i] / BLOCK_SLOT_COUNT]);
+        }
+    }
+
+    private int findList(int slot, int firstList) {
+        int list = firstList;
+        while (firstSlots[list + 1] <= slot) {
+            list++;
+        }
+        return list;
+    }
+}

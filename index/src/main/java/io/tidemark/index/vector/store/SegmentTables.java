@@ -1,0 +1,53 @@
+package io.tidemark.index.vector.store;
+
+import java.util.Arrays;
+import io.tidemark.index.io.Columns;
+import org.apache.lucene.store.IndexOutput;
+import java.lang.foreign.MemorySegment;
+import io.tidemark.index.memory.Prefetcher;
+import io.tidemark.index.vector.code.VectorSpace;
+
+/**
+ * Reads the body of a vector file: tables of consecutive rows, a directory of int32 triples (row count, client dimension count, 1 for list
+ * order), and the int32 table count. A table is its records, its {@link CodeMatrix} and its {@link SlotOrder}, each aligned to 64 bytes.
+ */
+public final class SegmentTables implements TableFinder {
+    private static final int ENTRY_INT_COUNT = 3;
+
+    private final int[] firstRows;
+    private final VectorTable[] tables;
+
+    public SegmentTables(MemorySegment body) {
+        int tableCount = body.get(Columns.INT, body.byteSize() - Integer.BYTES);
+        MemorySegment directory = body.asSlice(body.byteSize() - Integer.BYTES * ((long) ENTRY_INT_COUNT * tableCount + 1));
+        firstRows = new int[tableCount];
+        tables = new VectorTable[tableCount];
+        MemorySegment remainder = body;
+        for (int i = 0, firstRow = 0; i < tableCount; i++) {
+            long entry = (long) ENTRY_INT_COUNT * i;
+            int rowCount = Columns.getInt(directory, entry);
+            VectorSpace space = new VectorSpace(Columns.getInt(directory, entry + 1));
+            boolean isListOrdered = Columns.getInt(directory, entry + 2) != 0;
+            MemorySegment codes = skipSection(remainder, (long) rowCount * space.getRecordBytes());
+            MemorySegment order = skipSection(codes, CodeMatrix.computeSizeBytes(space, rowCount));
+            firstRows[i] = firstRow;
+            tables[i] = new VectorTable(
+                    space,
+                    remainder,
+                    CodeMatrix.wrapMemory(codes, space, rowCount),
+                    isListOrdered ? new ListOrder(order, rowCount, firstRow) : new AscendingOrder(order, rowCount, firstRow, null));
+            remainder = skipSection(order, isListOrdered ? ListOrder.computeSizeBytes(rowCount) : AscendingOrder.computeSizeBytes(rowCount));
+            firstRow += rowCount;
+        }
+    }
+
+    private static MemorySegment skipSection(MemorySegment memory, long sizeBytes) {
+        return memory.asSlice(IndexOutput.alignOffset(sizeBytes, Prefetcher.LINE_BYTES));
+    }
+
+    @Override
+    public VectorTable findTable(long collectionId, int row) {
+        int index = Arrays.binarySearch(firstRows, row);
+        return tables[index >= 0 ? index : -index - 2];
+    }
+}

@@ -1,27 +1,24 @@
 package io.tidemark.index.vector;
 
-import java.io.IOException;
 import io.tidemark.index.spi.IndexComponent;
-import org.apache.lucene.store.IndexOutput;
-import java.util.List;
-import java.lang.foreign.MemorySegment;
 import io.tidemark.index.spi.Rows;
-import io.tidemark.index.vector.search.SearchRule;
 import io.tidemark.index.vector.store.SegmentTables;
-import java.util.function.ToIntFunction;
 import io.tidemark.index.vector.store.VectorFileWriter;
-import io.tidemark.index.vector.code.VectorSpace;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.apache.lucene.store.IndexOutput;
 
 /** Builds and opens vector indexes. A row is embedded and encoded in a head; seals and merges copy its vector, code and list. */
 public final class VectorComponent implements IndexComponent<VectorIndex> {
-    /** The largest segment of a partition that uses lists normally has more than half of its documents. */
-    public static final VectorComponent INSTANCE = new VectorComponent(space -> SearchRule.getMinListDocumentCount(space) / 2);
+    /** List order slows a search without lists by about 12%, so partitions of the recommended 500,000 documents must not get it. */
+    public static final VectorComponent INSTANCE = new VectorComponent(/* minListRowCount= */ 700_000);
 
-    private final ToIntFunction<VectorSpace> minListRowCounts;
+    private final int minListRowCount;
 
-    /** @param minListRowCounts a collection with this many rows in a segment has its codes in list order */
-    VectorComponent(ToIntFunction<VectorSpace> minListRowCounts) {
-        this.minListRowCounts = minListRowCounts;
+    /** @param minListRowCount a collection with this many rows in a segment has its codes in list order */
+    VectorComponent(int minListRowCount) {
+        this.minListRowCount = minListRowCount;
     }
 
     @Override
@@ -42,7 +39,7 @@ public final class VectorComponent implements IndexComponent<VectorIndex> {
 
     @Override
     public void writeSegment(Rows rows, List<Input<VectorIndex>> inputs, IndexOutput output) throws IOException {
-        VectorFileWriter.writeBody(rows, inputs, minListRowCounts, output);
+        VectorFileWriter.writeBody(rows, inputs, minListRowCount, output);
     }
 
     @Override

@@ -1,13 +1,13 @@
 package io.tidemark.index.vector;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.tidemark.text.Embedding;
-import io.tidemark.index.vector.store.HeadTable;
-import io.tidemark.index.spi.IndexComponent;
-import java.util.Map;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.index.vector.store.HeadTable;
 import io.tidemark.index.vector.store.VectorTable;
+import io.tidemark.text.Embedding;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Embeds and encodes the rows of a head. */
 final class VectorHead implements IndexComponent.Head<VectorIndex>, VectorIndex {
@@ -28,7 +28,7 @@ final class VectorHead implements IndexComponent.Head<VectorIndex>, VectorIndex 
         }
     }
 
-    /** Encoding the vector again costs less than reading its code, which has each bit in another cache line. */
+    /** The text is not embedded again. Encoding takes about as long as the 18 cache misses of reading the codes and the list. */
     @Override
     public void appendCopy(long collectionId, Operation upsert, VectorIndex source, int sourceRow) {
         VectorTable table = source.findTable(collectionId, sourceRow);

@@ -1,11 +1,8 @@
 package io.tidemark.index.vector;
 
-import io.tidemark.index.vector.search.BatchSearch;
 import io.tidemark.api.proto.Hits;
+import io.tidemark.index.vector.search.BatchSearch;
 import java.util.List;
-import io.tidemark.index.vector.search.SearchRule;
-import java.util.function.ToIntFunction;
-import io.tidemark.index.vector.code.VectorSpace;
 
 /**
  * Searches vector indexes. Thread-safe.
@@ -16,6 +13,9 @@ import io.tidemark.index.vector.code.VectorSpace;
 public final class VectorSearch {
     public static final int MAX_BATCH_SIZE = 256;
 
+    /** From this many live documents in a partition, lists save more than their misses cost. It determines results. */
+    private static final int MIN_LIST_DOCUMENT_COUNT = 2_000_000;
+
     private VectorSearch() {}
 
     /**
@@ -23,15 +23,16 @@ public final class VectorSearch {
      * read its memory once.
      */
     public static List<Hits> searchBatch(List<VectorQuery> queries) {
-        return searchBatch(queries, SearchRule::getMinListDocumentCount);
+        return searchBatch(queries, MIN_LIST_DOCUMENT_COUNT);
     }
 
-    /** @param minListDocumentCounts a partition with this many of the collection's live documents uses lists */
-    static List<Hits> searchBatch(List<VectorQuery> queries, ToIntFunction<VectorSpace> minListDocumentCounts) {
+    /** @param minListDocumentCount a partition with this many of the collection's live documents uses lists */
+    static List<Hits> searchBatch(List<VectorQuery> queries, int minListDocumentCount) {
         if (queries.size() > MAX_BATCH_SIZE) {
-            throw new IllegalArgumentException("queries has " + queries.size() + " elements; the limit is " + MAX_BATCH_SIZE);
+            throw new IllegalArgumentException(
+                    "queries has " + queries.size() + " elements; the limit is " + MAX_BATCH_SIZE);
         }
-        BatchSearch batch = new BatchSearch(minListDocumentCounts);
+        BatchSearch batch = new BatchSearch(minListDocumentCount);
         for (VectorQuery query : queries) {
             batch.addQuery(query.partitions(), query.collectionId(), query.snapshotTs(), query.request());
         }

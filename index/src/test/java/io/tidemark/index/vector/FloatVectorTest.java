@@ -1,15 +1,13 @@
 package io.tidemark.index.vector;
 
-import java.nio.ByteOrder;
-import io.tidemark.index.vector.code.VectorSpace;
 import static io.tidemark.index.vector.Searches.computeRecall;
 import static io.tidemark.index.vector.Searches.rankHits;
 import static io.tidemark.index.vector.Searches.readPages;
-import static io.tidemark.index.vector.Searches.searchWithLists;
 import static io.tidemark.index.vector.Searches.readPagesWithLists;
 import static io.tidemark.index.vector.Searches.search;
 import static io.tidemark.index.vector.Searches.searchExactly;
 import static io.tidemark.index.vector.Searches.searchInBatches;
+import static io.tidemark.index.vector.Searches.searchWithLists;
 import static io.tidemark.index.vector.Searches.streamHits;
 import static io.tidemark.index.vector.Searches.toBytes;
 import static io.tidemark.index.vector.Searches.withPartitions;
@@ -32,7 +30,9 @@ import io.tidemark.index.spi.IndexComponent.Head;
 import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.vector.Searches.Hit;
+import io.tidemark.index.vector.code.VectorSpace;
 import java.io.IOException;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,7 +78,8 @@ class FloatVectorTest {
             LIVE_DOCUMENTS.put(List.of(dimensionCount, document.number()), document);
             mutations.add(new Mutation(commitTs, dimensionCount, createUpsert(document)));
         }
-        smallHeadLayout = buildLayout(directory.resolve("small"), mutations, 150, new VectorComponent(_ -> 300));
+        smallHeadLayout = buildLayout(
+                directory.resolve("small"), mutations, 150, new VectorComponent(/* minListRowCount= */ 300));
         largeHeadLayout = buildLayout(directory.resolve("large"), mutations, 2000, VectorComponent.INSTANCE);
     }
 
@@ -122,7 +123,8 @@ class FloatVectorTest {
     void recallMeetsTarget(int dimensionCount) {
         Random random = new Random(dimensionCount);
         List<VectorQuery> queries = Stream.generate(() -> createQuery(random, dimensionCount, 100))
-                // Just too many documents for an exact search, so the partition's top 10 are within the collection's top 100.
+                // Just too many documents for an exact search, so the partition's top 10 are within the collection's
+                // top 100.
                 .map(query -> withRequest(query, query.request().toBuilder().setCollectionPartitionCount(8)))
                 .limit(100)
                 .toList();
@@ -165,7 +167,9 @@ class FloatVectorTest {
     @ValueSource(ints = {1, 3, 100, 384, 777, 1536})
     void resultWithListsIsIndependentOfLayoutBatchAndPaging(int dimensionCount) {
         Random random = new Random(dimensionCount);
-        List<VectorQuery> queries = Stream.generate(() -> createQuery(random, dimensionCount, 60)).limit(20).toList();
+        List<VectorQuery> queries = Stream.generate(() -> createQuery(random, dimensionCount, 60))
+                .limit(20)
+                .toList();
         List<Hits> expected = searchWithLists(queries, smallHeadLayout, 20);
         assertThat(searchWithLists(queries, largeHeadLayout, 1)).isEqualTo(expected);
         for (int i = 0; i < queries.size(); i++) {
@@ -216,7 +220,8 @@ class FloatVectorTest {
     }
 
     private static List<PartitionSources<VectorIndex>> buildLayout(
-            Path directory, List<Mutation> mutations, int headOperationLimit, VectorComponent component) throws IOException {
+            Path directory, List<Mutation> mutations, int headOperationLimit, VectorComponent component)
+            throws IOException {
         PartitionIndex index = new PartitionIndex(
                 directory,
                 directory,
@@ -249,7 +254,11 @@ class FloatVectorTest {
     private static Hits searchNaively(VectorQuery query) {
         VectorRequest request = query.request();
         float[] vector = new float[request.getFloatVector().size() / Float.BYTES];
-        request.getFloatVector().asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer().get(vector);
+        request.getFloatVector()
+                .asReadOnlyByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asFloatBuffer()
+                .get(vector);
         return rankHits(
                 LIVE_DOCUMENTS.values().stream()
                         .filter(document -> document.dimensionCount() == query.collectionId())

@@ -1,14 +1,16 @@
 package io.tidemark.index.vector;
 
-import java.util.Arrays;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import io.tidemark.index.vector.code.ListScores;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.index.vector.code.QueryCode;
-import java.util.SplittableRandom;
-import io.tidemark.index.vector.code.VectorSpace;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.index.vector.code.ListScores;
+import io.tidemark.index.vector.code.ProductQuantizer;
+import io.tidemark.index.vector.code.QueryCode;
+import io.tidemark.index.vector.code.VectorSpace;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rule's margins are miss rates only if the error models of levels and lists are right. */
 class QuantizationTest {
@@ -33,19 +35,31 @@ class QuantizationTest {
             for (int j = 0; j < ROWS_PER_QUERY; j++) {
                 float[] row = createNeighbor(query, score, random);
                 rowLists.computeScores(row);
-                levelMissCount += NaiveLevels.computeLevel(code, row) < code.computeMinimumLevel(score, MARGIN) ? 1 : 0;
-                listMissCount += queryLists.getScore(rowLists.findNearestList()) < ListScores.computeMinimumScore(space, score, MARGIN) ? 1 : 0;
+                levelMissCount += code.computeLevel(ProductQuantizer.encodeDirection(row))
+                                < code.computeMinimumLevel(score, MARGIN)
+                        ? 1
+                        : 0;
+                listMissCount += queryLists.getScore(rowLists.findNearestList())
+                                < ListScores.computeMinimumScore(space, score, MARGIN)
+                        ? 1
+                        : 0;
             }
         }
-        assertThat(levelMissCount / (QUERY_COUNT * ROWS_PER_QUERY)).as("miss rate of levels").isBetween(0.02, 0.1);
-        assertThat(listMissCount / (QUERY_COUNT * ROWS_PER_QUERY)).as("miss rate of lists").isBetween(0.02, 0.1);
+        assertThat(levelMissCount / (QUERY_COUNT * ROWS_PER_QUERY))
+                .as("miss rate of levels")
+                .isBetween(0.02, 0.1);
+        assertThat(listMissCount / (QUERY_COUNT * ROWS_PER_QUERY))
+                .as("miss rate of lists")
+                .isBetween(0.02, 0.1);
     }
 
     /** Returns a random unit vector whose dot product with {@code center} is {@code score}. */
     private static float[] createNeighbor(float[] center, double score, SplittableRandom random) {
         double[] noise = new double[center.length];
         Arrays.setAll(noise, _ -> random.nextGaussian());
-        double dot = IntStream.range(0, center.length).mapToDouble(i -> noise[i] * center[i]).sum();
+        double dot = IntStream.range(0, center.length)
+                .mapToDouble(i -> noise[i] * center[i])
+                .sum();
         Arrays.setAll(noise, i -> noise[i] - dot * center[i]);
         double scale = Math.sqrt((1 - score * score) / VectorSpace.computeSquaredNorm(noise));
         float[] neighbor = new float[center.length];

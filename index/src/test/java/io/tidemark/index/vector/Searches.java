@@ -1,6 +1,5 @@
 package io.tidemark.index.vector;
 
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.SearchAfter;
@@ -11,6 +10,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,11 +33,12 @@ final class Searches {
     }
 
     /** Makes every partition use lists. */
-    static List<Hits> searchWithLists(List<VectorQuery> queries, List<PartitionSources<VectorIndex>> layout, int batchSize) {
+    static List<Hits> searchWithLists(
+            List<VectorQuery> queries, List<PartitionSources<VectorIndex>> layout, int batchSize) {
         return queries.stream()
                 .map(query -> withPartitions(query, layout))
                 .gather(Gatherers.windowFixed(batchSize))
-                .flatMap(batch -> VectorSearch.searchBatch(batch, _ -> 0).stream())
+                .flatMap(batch -> VectorSearch.searchBatch(batch, /* minListDocumentCount= */ 0).stream())
                 .toList();
     }
 
@@ -56,16 +57,28 @@ final class Searches {
         return readPages(query, pageSize, hitCount, layouts, Searches::search);
     }
 
-    static List<Hit> readPagesWithLists(VectorQuery query, int pageSize, int hitCount, List<List<PartitionSources<VectorIndex>>> layouts) {
-        return readPages(query, pageSize, hitCount, layouts, page -> searchWithLists(List.of(page), page.partitions(), 1).getFirst());
+    static List<Hit> readPagesWithLists(
+            VectorQuery query, int pageSize, int hitCount, List<List<PartitionSources<VectorIndex>>> layouts) {
+        return readPages(
+                query,
+                pageSize,
+                hitCount,
+                layouts,
+                page -> searchWithLists(List.of(page), page.partitions(), 1).getFirst());
     }
 
-    private static List<Hit> readPages(VectorQuery query, int pageSize, int hitCount, List<List<PartitionSources<VectorIndex>>> layouts, Function<VectorQuery, Hits> searcher) {
+    private static List<Hit> readPages(
+            VectorQuery query,
+            int pageSize,
+            int hitCount,
+            List<List<PartitionSources<VectorIndex>>> layouts,
+            Function<VectorQuery, Hits> searcher) {
         List<Hit> hits = new ArrayList<>();
         VectorRequest.Builder request = query.request().toBuilder();
         for (int page = 0; hits.size() < hitCount; page++) {
             request.setHitCount(Math.min(pageSize, hitCount - hits.size()));
-            Hits pageHits = searcher.apply(withPartitions(withRequest(query, request), layouts.get(page % layouts.size())));
+            Hits pageHits =
+                    searcher.apply(withPartitions(withRequest(query, request), layouts.get(page % layouts.size())));
             streamHits(pageHits).forEach(hits::add);
             if (pageHits.getIdsCount() < request.getHitCount()) {
                 break;

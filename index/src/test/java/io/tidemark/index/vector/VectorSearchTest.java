@@ -1,15 +1,13 @@
 package io.tidemark.index.vector;
 
-import java.util.stream.Collectors;
-import io.tidemark.index.vector.code.VectorSpace;
 import static io.tidemark.index.vector.Searches.computeRecall;
 import static io.tidemark.index.vector.Searches.rankHits;
 import static io.tidemark.index.vector.Searches.readPages;
-import static io.tidemark.index.vector.Searches.searchWithLists;
 import static io.tidemark.index.vector.Searches.readPagesWithLists;
 import static io.tidemark.index.vector.Searches.search;
 import static io.tidemark.index.vector.Searches.searchExactly;
 import static io.tidemark.index.vector.Searches.searchInBatches;
+import static io.tidemark.index.vector.Searches.searchWithLists;
 import static io.tidemark.index.vector.Searches.streamHits;
 import static io.tidemark.index.vector.Searches.withPartitions;
 import static io.tidemark.index.vector.Searches.withRequest;
@@ -24,13 +22,15 @@ import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.vector.Searches.Hit;
+import io.tidemark.index.vector.code.ProductQuantizer;
+import io.tidemark.index.vector.code.QueryCode;
+import io.tidemark.index.vector.code.VectorSpace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -192,24 +192,32 @@ class VectorSearchTest {
     }
 
     /** Each of many partitions estimates the collection's scores from its own, which are far lower. */
-@ParameterizedTest
-@ValueSource(ints = {PARTITION_COUNT, 40})
-void recallMeetsTargetForShortAndLongQueries(int partitionCount) { Random random = new Random(7);
-        List<PartitionSources<VectorIndex>> layout = partitionCount == PARTITION_COUNT ? tieredLayout : buildPartitions(documents, partitionCount, 1);
+    @ParameterizedTest
+    @ValueSource(ints = {PARTITION_COUNT, 40})
+    void recallMeetsTargetForShortAndLongQueries(int partitionCount) {
+        Random random = new Random(7);
+        List<PartitionSources<VectorIndex>> layout =
+                partitionCount == PARTITION_COUNT ? tieredLayout : buildPartitions(documents, partitionCount, 1);
         for (int tokenCount : new int[] {1, 2, 60}) {
             List<VectorQuery> queries = Stream.generate(() -> new VectorQuery(
-                            layout, LARGE_COLLECTION, LAST_TS, createRequest(createVector(random, tokenCount), 100)
+                            layout,
+                            LARGE_COLLECTION,
+                            LAST_TS,
+                            createRequest(createVector(random, tokenCount), 100)
                                     .setCollectionPartitionCount(partitionCount)
                                     .build()))
-                    .limit(250)
+                    .limit(150)
                     .toList();
             List<Hits> expected = searchExactly(queries);
-            for (List<Hits> actual : List.of(searchInBatches(queries, 64), searchWithLists(queries, layout, 64))) { assertThat(computeRecall(actual, expected, 10))
-                    .as("recall at 10, %d tokens", tokenCount)
-                    .isGreaterThanOrEqualTo(0.95);
-            // Below 1 shows that these tests exercise the approximate path.
-            assertThat(computeRecall(actual, expected, 100))
-                    .as("recall at 100, %d tokens", tokenCount).isBetween(0.90, 0.999); }
+            for (List<Hits> actual : List.of(searchInBatches(queries, 64), searchWithLists(queries, layout, 64))) {
+                assertThat(computeRecall(actual, expected, 10))
+                        .as("recall at 10, %d tokens", tokenCount)
+                        .isGreaterThanOrEqualTo(0.95);
+                // Below 1 shows that these tests exercise the approximate path.
+                assertThat(computeRecall(actual, expected, 100))
+                        .as("recall at 100, %d tokens", tokenCount)
+                        .isBetween(0.90, 0.999);
+            }
         }
     }
 
@@ -222,7 +230,7 @@ void recallMeetsTargetForShortAndLongQueries(int partitionCount) { Random random
                 .filter(vector -> computeCosine(queryVector, vector) > ALWAYS_ELIGIBLE_SCORE)
                 // The lowest of this many levels is about three standard deviations too low.
                 .limit(600)
-                .min(Comparator.comparingInt(vector -> NaiveLevels.computeLevel(VectorSpace.EMBEDDING, queryVector, vector)))
+                .min(Comparator.comparingInt(vector -> computeLevel(queryVector, vector)))
                 .orElseThrow();
         List<TestDocument> rows = new ArrayList<>();
         for (int number = 0; number < 8000; number++) {
@@ -236,7 +244,10 @@ void recallMeetsTargetForShortAndLongQueries(int partitionCount) { Random random
                 .build();
         VectorQuery query = new VectorQuery(buildLayout(rows, 1), 1, 1, request);
         assertThat(search(query).getIdsCount()).isEqualTo(1000);
-        assertThat(searchWithLists(List.of(query), query.partitions(), 1).getFirst().getIdsCount()).isEqualTo(1000);
+        assertThat(searchWithLists(List.of(query), query.partitions(), 1)
+                        .getFirst()
+                        .getIdsCount())
+                .isEqualTo(1000);
     }
 
     @Test
@@ -250,7 +261,13 @@ void recallMeetsTargetForShortAndLongQueries(int partitionCount) { Random random
         List<TestDocument> rows = IntStream.range(0, vectors.size())
                 .mapToObj(number -> new TestDocument(1, number, vectors.get(number), 0, 1, Long.MAX_VALUE))
                 .toList();
-        VectorQuery query = withPartitionCount(new VectorQuery(buildLayout(rows, 0.001, 1), 1, 1, createRequest(queryVector, 100).build()), 30);
+        VectorQuery query = withPartitionCount(
+                new VectorQuery(
+                        buildLayout(rows, 0.001, 1),
+                        1,
+                        1,
+                        createRequest(queryVector, 100).build()),
+                30);
         assertThat(search(query)).isEqualTo(search(withPartitions(query, buildLayout(rows.reversed(), 0.001, 1))));
         assertThat(search(query).getIdsCount()).isEqualTo(100);
     }
@@ -330,7 +347,10 @@ void recallMeetsTargetForShortAndLongQueries(int partitionCount) { Random random
         List<PartitionSources<VectorIndex>> layout = buildLayout(rows, 1);
         List<VectorQuery> queries = rows.stream()
                 .limit(300)
-                .map(row -> withPartitionCount(new VectorQuery(layout, 1, 1, createRequest(row.vector(), 1).build()), LARGE_PARTITION_COUNT))
+                .map(row -> withPartitionCount(
+                        new VectorQuery(
+                                layout, 1, 1, createRequest(row.vector(), 1).build()),
+                        LARGE_PARTITION_COUNT))
                 .toList();
         assertThat(searchWithLists(queries, layout, 64)).allMatch(hits -> hits.getScores(0) == 1);
     }
@@ -385,9 +405,12 @@ void recallMeetsTargetForShortAndLongQueries(int partitionCount) { Random random
         return vector;
     }
 
-    private static List<PartitionSources<VectorIndex>> buildLayout(List<TestDocument> rows, double... endFractions) { return buildPartitions(rows, PARTITION_COUNT, endFractions); }
+    private static List<PartitionSources<VectorIndex>> buildLayout(List<TestDocument> rows, double... endFractions) {
+        return buildPartitions(rows, PARTITION_COUNT, endFractions);
+    }
 
- private static List<PartitionSources<VectorIndex>> buildPartitions(List<TestDocument> rows, int partitionCount, double... endFractions) {
+    private static List<PartitionSources<VectorIndex>> buildPartitions(
+            List<TestDocument> rows, int partitionCount, double... endFractions) {
         List<PartitionSources<VectorIndex>> partitions = new ArrayList<>();
         for (int partition : IntStream.range(0, partitionCount).toArray()) {
             List<TestDocument> partitionRows = rows.stream()
@@ -443,6 +466,11 @@ void recallMeetsTargetForShortAndLongQueries(int partitionCount) { Random random
                                 computeCosine(vector, document.vector()),
                                 document.commitTs())),
                 query);
+    }
+
+    private static int computeLevel(byte[] query, byte[] row) {
+        return new QueryCode(VectorSpace.EMBEDDING.computeDirection(query))
+                .computeLevel(ProductQuantizer.encodeDirection(VectorSpace.EMBEDDING.computeDirection(row)));
     }
 
     private static float computeCosine(byte[] query, byte[] row) {

@@ -1,10 +1,10 @@
 package io.tidemark.index.vector;
 
-import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.Rows;
+import io.tidemark.index.vector.code.VectorSpace;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,7 +12,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
@@ -20,7 +19,7 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 /** Builds vector heads and segments over {@link FakeRows}. */
 final class VectorSources {
     /** One segment has lists for several collections, and others have none. */
-    private static final VectorComponent COMPONENT = new VectorComponent(_ -> 1000);
+    private static final VectorComponent COMPONENT = new VectorComponent(/* minListRowCount= */ 1000);
 
     private VectorSources() {}
 
@@ -32,7 +31,8 @@ final class VectorSources {
                                 .thenComparingInt(TestDocument::number))
                         .toList();
         VectorHead index = new VectorHead();
-        ordered.forEach(document -> index.appendRecord(document.collectionId(), VectorSpace.EMBEDDING, document.vector()));
+        ordered.forEach(
+                document -> index.appendRecord(document.collectionId(), VectorSpace.EMBEDDING, document.vector()));
         Rows rows = new FakeRows(ordered, head);
         int[] rowMap = IntStream.range(0, ordered.size()).toArray();
         return new Source<>(rows, head ? index : writeSegment(rows, List.of(new Input<>(index, rowMap))));

@@ -1,31 +1,30 @@
 package io.tidemark.index.vector;
 
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import java.util.zip.CRC32;
+import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.spi.FakeRows;
-import java.io.IOException;
 import io.tidemark.index.spi.IndexComponent.Input;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.tidemark.index.spi.PartitionSources;
-import java.nio.file.Path;
-import java.util.Random;
+import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.spi.Rows;
-import io.tidemark.index.spi.PartitionSources.Source;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.vector.code.VectorSpace;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
 
 /** Replicas must agree whatever their CPUs. The vector width is fixed when a JVM starts, so each width takes a process. */
 final class VectorWidthTest {
-    private static final long RECORDED_CHECKSUM = 0L;
+    private static final long RECORDED_CHECKSUM = 1398925618L;
     private static final int ROW_COUNT = 1100;
 
     @Test
@@ -68,25 +67,39 @@ final class VectorWidthTest {
             List<TestDocument> documents = new ArrayList<>();
             for (int number = 0; number < ROW_COUNT; number++) {
                 documents.add(new TestDocument(1, number, new byte[0], number % 10, 1, Long.MAX_VALUE));
-                head.appendRecord(1, space, NaiveLevels.createRandomRecord(space, random));
+                head.appendRecord(1, space, RandomRecords.createRandomRecord(space, random));
             }
             Rows rows = new FakeRows(documents, false);
-            byte[] body = VectorSources.writeBody(rows, List.of(new Input<>(head, IntStream.range(0, ROW_COUNT).toArray())));
+            byte[] body = VectorSources.writeBody(
+                    rows,
+                    List.of(new Input<>(head, IntStream.range(0, ROW_COUNT).toArray())));
             checksum.update(body);
-            List<PartitionSources<VectorIndex>> layout = List.of(new PartitionSources<>(List.of(new Source<>(rows, VectorSources.openBody(rows, body)))));
-            List<VectorQuery> queries = Stream.generate(() -> new VectorQuery(layout, 1, 1, createRequest(space, random))).limit(12).toList();
-            Searches.searchWithLists(queries, layout, 4).forEach(hits -> checksum.update(Searches.streamHits(hits)
-                    .map(hit -> hit.id().toStringUtf8() + " " + hit.score()).toList().toString().getBytes(StandardCharsets.UTF_8)));
+            List<PartitionSources<VectorIndex>> layout =
+                    List.of(new PartitionSources<>(List.of(new Source<>(rows, VectorSources.openBody(rows, body)))));
+            List<VectorQuery> queries = Stream.generate(
+                            () -> new VectorQuery(layout, 1, 1, createRequest(space, random)))
+                    .limit(12)
+                    .toList();
+            Searches.searchWithLists(queries, layout, 4)
+                    .forEach(hits -> checksum.update(Searches.streamHits(hits)
+                            .map(hit -> hit.id().toStringUtf8() + " " + hit.score())
+                            .toList()
+                            .toString()
+                            .getBytes(StandardCharsets.UTF_8)));
         }
         return checksum.getValue();
     }
 
     private static VectorRequest createRequest(VectorSpace space, Random random) {
-        ByteString record = ByteString.copyFrom(NaiveLevels.createRandomRecord(space, random));
-        VectorRequest.Builder request = VectorRequest.newBuilder().setHitCount(20).setCollectionPartitionCount(1000);
+        ByteString record = ByteString.copyFrom(RandomRecords.createRandomRecord(space, random));
+        VectorRequest.Builder request =
+                VectorRequest.newBuilder().setHitCount(20).setCollectionPartitionCount(1000);
         if (random.nextBoolean()) {
             request.setFilter(RowVersion.createRangeFilter(0, 4));
         }
-        return (space.isEmbedding() ? request.setVector(record) : request.setFloatVector(record.substring(Double.BYTES))).build();
+        return (space.isEmbedding()
+                        ? request.setVector(record)
+                        : request.setFloatVector(record.substring(Double.BYTES)))
+                .build();
     }
 }

@@ -1,12 +1,13 @@
 package io.tidemark.index.vector.code;
 
-import java.util.Arrays;
 import io.tidemark.index.vector.kernel.ListKernels;
+import io.tidemark.index.vector.kernel.SelectionKernels;
+import java.util.Arrays;
 import java.util.Random;
 
 /**
- * The cosines of one direction with those of all lists, as 16-bit integers. The lists are the axes of 32 randomly signed Hadamard
- * bases, in both signs, so 12,288 additions replace 262,144 multiplications. Opposite lists are adjacent, which makes any run of
+ * The cosines of one direction with those of all lists, as 16-bit integers. The lists are the axes of 128 randomly signed Hadamard
+ * bases, in both signs, so 49,152 additions replace 1,048,576 multiplications. Opposite lists are adjacent, which makes any run of
  * lists an unbiased sample for any query.
  */
 public final class ListScores {
@@ -18,9 +19,11 @@ public final class ListScores {
     private static final int SCALE = 1 << 14;
 
     // The mean and the standard deviation of a row's cosine with its own list, times sqrt(componentCount): those of the
-    // largest of 4,096 nearly Gaussian values. QuantizationTest checks them.
-    private static final double OWN_MEAN = 3.5;
-    private static final double OWN_DEVIATION = 0.28;
+    // largest of 16,384 nearly Gaussian values. QuantizationTest checks them.
+    private static final double OWN_MEAN = 3.78;
+    private static final double OWN_DEVIATION = 0.26;
+
+    private static final long EVEN_BITS = 0x5555_5555_5555_5555L;
 
     /** Indexed [component][basis]. */
     private static final short[] SIGNS = generateSigns();
@@ -52,17 +55,20 @@ public final class ListScores {
         return 2 * axis + (axisScores[axis] < 0 ? 1 : 0);
     }
 
-    /** Writes the lists with a score in [minimumScore, endScore) to {@code lists}, ascending, and returns their number. */
-    public int selectLists(int minimumScore, int endScore, int[] lists) {
-        int count = 0;
-        for (int axis = 0; axis < axisScores.length; axis++) {
-            int score = axisScores[axis];
-            lists[count] = 2 * axis;
-            count += (~(score - minimumScore) & (score - endScore)) >>> 31;
-            lists[count] = 2 * axis + 1;
-            count += (~(-score - minimumScore) & (-score - endScore)) >>> 31;
+    /** Returns a bit for each list whose score is in [minimumScore, endScore). */
+    public long[] selectLists(int minimumScore, int endScore) {
+        long[] positiveAxes = new long[axisScores.length / Long.SIZE];
+        long[] negativeAxes = new long[positiveAxes.length];
+        SelectionKernels.selectShorts(axisScores, (short) minimumScore, (short) (endScore - 1), positiveAxes);
+        SelectionKernels.selectShorts(
+                axisScores, (short) (1 - endScore), (short) Math.min(Short.MAX_VALUE, -minimumScore), negativeAxes);
+        long[] lists = new long[LIST_COUNT / Long.SIZE];
+        for (int i = 0; i < lists.length; i++) {
+            int shift = i % 2 * Integer.SIZE;
+            lists[i] = Long.expand(positiveAxes[i / 2] >>> shift, EVEN_BITS)
+                    | Long.expand(negativeAxes[i / 2] >>> shift, ~EVEN_BITS);
         }
-        return count;
+        return lists;
     }
 
     /**
@@ -74,8 +80,10 @@ public final class ListScores {
             return MIN_SCORE;
         }
         double square = rowScore * rowScore;
-        double variance = (1 - square) * (1 - OWN_MEAN * OWN_MEAN / space.getComponentCount()) + square * OWN_DEVIATION * OWN_DEVIATION;
-        return (int) Math.floor((OWN_MEAN * rowScore - margin * Math.sqrt(variance)) * SCALE / Math.sqrt(space.getComponentCount()));
+        double variance = (1 - square) * (1 - OWN_MEAN * OWN_MEAN / space.getComponentCount())
+                + square * OWN_DEVIATION * OWN_DEVIATION;
+        return (int) Math.floor(
+                (OWN_MEAN * rowScore - margin * Math.sqrt(variance)) * SCALE / Math.sqrt(space.getComponentCount()));
     }
 
     /** The Java specification fixes the sequence of {@link Random}. */

@@ -1,9 +1,11 @@
 package io.tidemark.index.vector.code;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import static io.tidemark.index.vector.kernel.CodeScanKernels.SUBSPACE_COUNT;
+
 import com.google.protobuf.ByteString;
 import io.tidemark.text.Embedding;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * The kind of a collection's vectors. A vector is stored as a <em>record</em>: an embedding's 64 bytes, or a client vector's float64
@@ -14,7 +16,7 @@ import io.tidemark.text.Embedding;
 public record VectorSpace(int clientDimensionCount) {
     public static final VectorSpace EMBEDDING = new VectorSpace(0);
 
-    /** A code has two words for each <em>chunk</em> of this many rotated components. */
+    /** A <em>chunk</em> of this many rotated components has 16 codes. */
     static final int CHUNK_COMPONENT_COUNT = Long.SIZE;
 
     static final int MAX_COMPONENT_COUNT = 2048;
@@ -64,7 +66,9 @@ public record VectorSpace(int clientDimensionCount) {
     }
 
     public int getChunkCount() {
-        return isEmbedding() ? 1 : Math.max(MIN_CLIENT_CHUNK_COUNT, Math.ceilDiv(clientDimensionCount, CHUNK_COMPONENT_COUNT));
+        return isEmbedding()
+                ? 1
+                : Math.max(MIN_CLIENT_CHUNK_COUNT, Math.ceilDiv(clientDimensionCount, CHUNK_COMPONENT_COUNT));
     }
 
     /** Returns the length of a rotated vector. */
@@ -72,15 +76,16 @@ public record VectorSpace(int clientDimensionCount) {
         return getChunkCount() * CHUNK_COMPONENT_COUNT;
     }
 
-    public int getCodeWordCount() {
-        return 2 * getChunkCount();
+    public int getCodeCount() {
+        return SUBSPACE_COUNT * getChunkCount();
     }
 
     public double[] readComponents(byte[] record) {
         double[] components = new double[isEmbedding() ? Embedding.DIMENSION_COUNT : clientDimensionCount];
         if (record.length != getRecordBytes()) {
             int actualCount = isEmbedding() ? record.length : (record.length - Double.BYTES) / Float.BYTES;
-            throw new IllegalArgumentException("vector has " + actualCount + " components; expected " + components.length);
+            throw new IllegalArgumentException(
+                    "vector has " + actualCount + " components; expected " + components.length);
         }
         ByteBuffer buffer = ByteBuffer.wrap(record).order(ByteOrder.LITTLE_ENDIAN);
         for (int i = 0; i < components.length; i++) {

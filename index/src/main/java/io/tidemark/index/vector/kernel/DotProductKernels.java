@@ -3,13 +3,14 @@ package io.tidemark.index.vector.kernel;
 import static io.tidemark.index.vector.kernel.NativeMemory.ADDRESS_MASK;
 import static io.tidemark.index.vector.kernel.NativeMemory.ALL;
 import static jdk.incubator.vector.VectorOperators.ASHR;
-import java.nio.ByteOrder;
-import jdk.incubator.vector.DoubleVector;
-import io.tidemark.text.Embedding;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.IntVector;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import io.tidemark.text.Embedding;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
@@ -20,7 +21,7 @@ import jdk.incubator.vector.VectorSpecies;
 public final class DotProductKernels {
     public static final int PAIR_COUNT = Embedding.DIMENSION_COUNT / 2;
 
-    private static final VectorShape SHAPE = VectorShape.forBitSize(PlaneKernels.STRIPE_SLOT_COUNT);
+    private static final VectorShape SHAPE = CpuFeatures.SHAPE;
     private static final VectorSpecies<Short> SHORTS = VectorSpecies.of(short.class, SHAPE);
     private static final VectorSpecies<Integer> INTS = VectorSpecies.of(int.class, SHAPE);
     private static final VectorSpecies<Double> DOUBLES = VectorSpecies.of(double.class, SHAPE);

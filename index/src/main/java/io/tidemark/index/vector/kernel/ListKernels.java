@@ -2,17 +2,15 @@ package io.tidemark.index.vector.kernel;
 
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Projects a vector on the axes of {@link #BASIS_COUNT} randomly signed Hadamard bases at once, with one basis in each lane. */
 public final class ListKernels {
-    public static final int BASIS_COUNT = 32;
+    public static final int BASIS_COUNT = 128;
     public static final int BASIS_AXIS_COUNT = 64;
     public static final int AXIS_COUNT = BASIS_COUNT * BASIS_AXIS_COUNT;
 
-    private static final VectorSpecies<Short> SHORTS =
-            VectorSpecies.of(short.class, VectorShape.forBitSize(PlaneKernels.STRIPE_SLOT_COUNT));
+    private static final VectorSpecies<Short> SHORTS = VectorSpecies.of(short.class, CpuFeatures.SHAPE);
 
     private ListKernels() {}
 

@@ -2,6 +2,7 @@ package io.tidemark.index.vector.kernel;
 
 import io.tidemark.index.io.Columns;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 
 /**
  * Lets a loop check a segment once, not at each load. The compiler shares one type profile among all of the process's
@@ -28,8 +29,11 @@ public final class NativeMemory {
         return ALL.get(Columns.INT, address & ADDRESS_MASK);
     }
 
-    /** A constant {@code offset} becomes part of the load instruction. */
-    public static long getLong(long address, int offset) {
-        return ALL.get(Columns.LONG, (address & ADDRESS_MASK) + offset);
+    public static long getLong(long address) {
+        return ALL.get(Columns.LONG, address & ADDRESS_MASK);
+    }
+
+    public static byte getByte(long address) {
+        return ALL.get(ValueLayout.JAVA_BYTE, address & ADDRESS_MASK);
     }
 }

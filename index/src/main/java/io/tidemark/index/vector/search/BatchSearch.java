@@ -1,22 +1,20 @@
 package io.tidemark.index.vector.search;
 
-import java.util.ArrayList;
 import io.tidemark.api.proto.Hits;
+import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.spi.Rows;
+import io.tidemark.index.vector.store.TableFinder;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.index.spi.PartitionSources;
-import java.lang.ref.Reference;
-import io.tidemark.index.spi.Rows;
-import io.tidemark.index.spi.PartitionSources.Source;
-import io.tidemark.index.vector.store.TableFinder;
-import java.util.function.ToIntFunction;
-import io.tidemark.api.proto.VectorRequest;
-import io.tidemark.index.vector.code.VectorSpace;
 
 /** Runs the queries of a batch one partition at a time. They take turns on each window of a table, so only the first misses the cache. */
 public final class BatchSearch {
-    private final ToIntFunction<VectorSpace> minListDocumentCounts;
+    private final int minListDocumentCount;
     private final Workspace workspace = Workspace.getForThread();
     private final ScoredRows scoredRows = new ScoredRows(0);
     private final List<QuerySearch> queries = new ArrayList<>();
@@ -25,25 +23,28 @@ public final class BatchSearch {
 
     private record Visit(QuerySearch query, PartitionView partition) {}
 
-    /** @param minListDocumentCounts a partition with this many of the collection's live documents uses lists */
-    public BatchSearch(ToIntFunction<VectorSpace> minListDocumentCounts) {
-        this.minListDocumentCounts = minListDocumentCounts;
+    /** @param minListDocumentCount a partition with this many of the collection's live documents uses lists */
+    public BatchSearch(int minListDocumentCount) {
+        this.minListDocumentCount = minListDocumentCount;
     }
 
-    public <I extends TableFinder> void addQuery(List<PartitionSources<I>> partitions, long collectionId, long snapshotTs, VectorRequest request) {
+    public <I extends TableFinder> void addQuery(
+            List<PartitionSources<I>> partitions, long collectionId, long snapshotTs, VectorRequest request) {
         QuerySearch query = new QuerySearch(request, workspace);
         queries.add(query);
-        PartitionView.Scope scope = new PartitionView.Scope(collectionId, snapshotTs, query.space, Math.max(1, request.getCollectionPartitionCount()));
+        PartitionView.Scope scope = new PartitionView.Scope(
+                collectionId, snapshotTs, query.space, Math.max(1, request.getCollectionPartitionCount()));
         for (PartitionSources<I> partition : partitions) {
             List<Source<I>> sources = partition.sources();
             if (sources.isEmpty()) {
                 continue;
             }
-            List<Visit> visits = visitsByPartition.computeIfAbsent(sources.getFirst().rows(), _ -> new ArrayList<>());
+            List<Visit> visits =
+                    visitsByPartition.computeIfAbsent(sources.getFirst().rows(), _ -> new ArrayList<>());
             boolean isShared = !visits.isEmpty() && visits.getLast().partition().isViewOf(sources, scope);
-            visits.add(new Visit(query, isShared
-                    ? visits.getLast().partition()
-                    : new PartitionView(sources, scope, minListDocumentCounts.applyAsInt(query.space))));
+            visits.add(new Visit(
+                    query,
+                    isShared ? visits.getLast().partition() : new PartitionView(sources, scope, minListDocumentCount)));
         }
     }
 
@@ -69,10 +70,14 @@ public final class BatchSearch {
         List<TableScan> scans = new ArrayList<>();
         List<PartitionSearch> searches = new ArrayList<>();
         for (Visit visit : visits) {
- if (visit.query().isZero()) { continue; }
+            if (visit.query().isZero()) {
+                continue;
+            }
             List<SourceMatches> sources = visit.partition().findMatches(visit.query().filter);
             SearchRule rule = visit.partition().rule;
-            PartitionSearch search = visit.query().isExact || rule.isExact() ? null : new PartitionSearch(visit.query(), rule, sources, scoredRows);
+            PartitionSearch search = visit.query().isExact || rule.isExact()
+                    ? null
+                    : new PartitionSearch(visit.query(), rule, sources, scoredRows);
             if (search == null || search.scoresEveryMatch()) {
                 sources.forEach(source -> scans.add(new ExactScan(visit.query(), source)));
             } else {
@@ -104,19 +109,19 @@ public final class BatchSearch {
     }
 
     private void runGroup(TableScan.Range range, List<TableScan> scans) {
-        double codeReadCount = 0;
-        for (TableScan scan : scans) {
-            codeReadCount += scan.estimateCodeShare();
-        }
+        int[] nextSlots = new int[scans.size()];
+        int[] activeIndexes = new int[scans.size()];
         int windowSize = range.windowSlotCount();
-        for (int window = range.startSlot() / windowSize * windowSize; window < range.endSlot(); window += windowSize) {
+        for (int window = range.startSlot() & -windowSize; window < range.endSlot(); window += windowSize) {
             int startSlot = Math.max(range.startSlot(), window);
             int endSlot = Math.min(range.endSlot(), window + windowSize);
-            if (codeReadCount >= Tune.PRE) {
-                workspace.scanner.loadCodes(range.table().getCodes(), startSlot, endSlot);
+            int activeCount = 0;
+            for (int i = 0; i < nextSlots.length; i++) {
+                activeIndexes[activeCount] = i;
+                activeCount += (nextSlots[i] - endSlot) >>> 31;
             }
-            for (int i = 0; i < scans.size(); i++) {
-                scans.get(i).scanSlots(startSlot, endSlot);
+            for (int i = 0; i < activeCount; i++) {
+                nextSlots[activeIndexes[i]] = scans.get(activeIndexes[i]).scanSlots(startSlot, endSlot);
             }
         }
     }

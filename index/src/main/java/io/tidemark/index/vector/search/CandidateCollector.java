@@ -1,10 +1,11 @@
 package io.tidemark.index.vector.search;
 
-import io.tidemark.index.vector.kernel.PlaneKernels;
-import java.util.ArrayList;
-import java.util.function.IntSupplier;
-import java.util.List;
+import io.tidemark.index.vector.code.QueryCode;
+import io.tidemark.index.vector.kernel.CodeScanKernels;
 import io.tidemark.index.vector.store.ListOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +19,9 @@ final class CandidateCollector {
     private static final double PREDICTION_INTERVAL_FACTOR = 1.5;
 
     /** With fewer candidates, a prediction costs more than it saves. */
- private static final int MIN_PREDICTION_COUNT = 100;
+    private static final int MIN_PREDICTION_COUNT = 100;
 
- private final QuerySearch query;
+    private final QuerySearch query;
     private final boolean usesLists;
     private final double totalMatchCount;
     private final List<CodeScan> scans;
@@ -32,7 +33,7 @@ final class CandidateCollector {
     private int overflowLevel = -1;
     private double targetCount;
     private int candidateCount;
-    private long stepStripeCount;
+    private long stepBlockCount;
     private double scannedMatchCount;
     private double nextPredictionMatchCount;
 
@@ -82,14 +83,13 @@ final class CandidateCollector {
 
     /** @param consumer scores the candidates so far, and returns a level below which it needs no more */
     List<CodeScan> startScan(Region newRegion, @Nullable IntSupplier consumer) {
-        Tune.scans++;
         region = newRegion;
         streamConsumer = consumer;
         minimumLevel = newRegion.minimumLevel();
-        stepStripeCount = minimumLevel == 0 ? 1 : PlaneKernels.MAX_STRIPE_COUNT;
+        stepBlockCount = minimumLevel == 0 ? 1 : CodeScanKernels.MAX_BLOCK_COUNT;
         scannedMatchCount = 0;
         nextPredictionMatchCount = 0;
-        removeCandidatesBelow(Integer.MAX_VALUE);
+        clearCandidates();
         for (CodeScan scan : scans) {
             scan.selectLists(newRegion);
         }
@@ -114,8 +114,8 @@ final class CandidateCollector {
         return overflowLevel;
     }
 
-    long getStepStripeCount() {
-        return stepStripeCount;
+    long getStepBlockCount() {
+        return stepBlockCount;
     }
 
     /** Returns the highest level from which [level, endLevel) has about {@code count} live matches, or the minimum level. */
@@ -124,13 +124,12 @@ final class CandidateCollector {
     }
 
     /** @param earlierCount the number of the scan's candidates before this step */
-    void recordStep(CodeScan scan, int earlierCount, int stripeCount, double liveMatchCount) {
-        stepStripeCount += stripeCount;
+    void recordStep(CodeScan scan, int earlierCount, int blockCount, double liveMatchCount) {
+        stepBlockCount += blockCount;
         scannedMatchCount += liveMatchCount;
         if (scan.candidates.getCount() == earlierCount) {
             return;
         }
-        Tune.collected += scan.candidates.getCount() - earlierCount;
         candidateCount += scan.candidates.getCount() - earlierCount;
         if (streamConsumer != null) {
             if (candidateCount >= RowBuffer.CAPACITY) {
@@ -142,7 +141,8 @@ final class CandidateCollector {
         if (scannedMatchCount > nextPredictionMatchCount && candidateCount >= MIN_PREDICTION_COUNT) {
             nextPredictionMatchCount = PREDICTION_INTERVAL_FACTOR * scannedMatchCount;
             boolean isClustered = scan.source.view().table().getOrder() instanceof ListOrder;
-            minimumLevel = histogram.predictLevel(minimumLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount), isClustered);
+            minimumLevel = histogram.predictLevel(
+                    minimumLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount), isClustered);
         }
         if (candidateCount > MAX_CANDIDATE_COUNT) {
             dropLowestLevels();
@@ -153,12 +153,12 @@ final class CandidateCollector {
     void flushStream() {
         if (streamConsumer != null) {
             minimumLevel = Math.max(minimumLevel, streamConsumer.getAsInt());
-            removeCandidatesBelow(Integer.MAX_VALUE);
+            clearCandidates();
         }
     }
 
     private void dropLowestLevels() {
-        int[] levelCounts = new int[query.getCode().getEndLevel()];
+        int[] levelCounts = new int[QueryCode.END_LEVEL];
         for (CodeScan scan : scans) {
             for (int i = 0; i < scan.candidates.getCount(); i++) {
                 levelCounts[scan.candidates.getLevel(i)]++;
@@ -172,15 +172,18 @@ final class CandidateCollector {
                 minimumLevel = level + 1;
             }
         }
-        removeCandidatesBelow(minimumLevel);
-    }
 
-    /** Also removes those above the region. */
-    private void removeCandidatesBelow(int level) {
         candidateCount = 0;
         for (CodeScan scan : scans) {
-            scan.candidates.retainLevels(level, region.endLevel());
+            scan.candidates.retainLevels(minimumLevel, region.endLevel());
             candidateCount += scan.candidates.getCount();
+        }
+    }
+
+    private void clearCandidates() {
+        candidateCount = 0;
+        for (CodeScan scan : scans) {
+            scan.candidates.clear();
         }
     }
 

@@ -1,16 +1,30 @@
 package io.tidemark.index.vector.search;
 
+import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
+
+import io.tidemark.index.vector.kernel.NativeMemory;
+import io.tidemark.index.vector.kernel.SelectionKernels;
 import java.util.Arrays;
 
 /** The slots that a scan of one source has collected, ascending, with their levels. */
 final class CandidateList {
-    /** Each is {@code level << 32 | slot}. */
-    private long[] entries;
+    private static final int[] NO_SLOTS = new int[0];
+    private static final byte[] NO_SUMS = new byte[0];
+    private static final long[] NO_WORDS = new long[0];
+
+    private final int expectedCount;
+
+    // The capacity is a multiple of 64.
+    private int[] slots = NO_SLOTS;
+    /** Each level minus 128. */
+    private byte[] sums = NO_SUMS;
+    /** The result of {@link #selectLevels}. */
+    private long[] selectedWords = NO_WORDS;
 
     private int count;
 
     CandidateList(int expectedCount) {
-        entries = new long[expectedCount];
+        this.expectedCount = expectedCount;
     }
 
     int getCount() {
@@ -18,42 +32,81 @@ final class CandidateList {
     }
 
     int getLevel(int index) {
-        return (int) (entries[index] >>> Integer.SIZE);
+        return sums[index] - Byte.MIN_VALUE;
     }
 
-    void addCandidate(int slot, int level) {
-        if (count == entries.length) {
-            entries = Arrays.copyOf(entries, 2 * count + Long.SIZE);
+    void clear() {
+        count = 0;
+    }
+
+    /** Appends the slots in {@code masks} of each of {@code blocks}, as a scan kernel has left them. It overwrites the masks. */
+    void addBlocks(int firstSlot, long blocks, long[] masks, long sumAddress) {
+        for (long remaining = blocks; remaining != 0; ) {
+            if (count == slots.length) {
+                int wordCount = Math.max(2 * count, expectedCount) / Long.SIZE + 1;
+                slots = Arrays.copyOf(slots, wordCount * Long.SIZE);
+                sums = Arrays.copyOf(sums, slots.length);
+                selectedWords = new long[wordCount];
+            }
+            remaining = addUntilFull(firstSlot, remaining, masks, sumAddress);
         }
-        entries[count++] = ((long) level << Integer.SIZE) | slot;
+    }
+
+    private long addUntilFull(int firstSlot, long blocks, long[] masks, long sumAddress) {
+        long remaining = blocks;
+        int index = count;
+        for (; index < slots.length && remaining != 0; index++) {
+            int block = Long.numberOfTrailingZeros(remaining);
+            long mask = masks[block];
+            int offset = block * BLOCK_SLOT_COUNT + Long.numberOfTrailingZeros(mask);
+            slots[index] = firstSlot + offset;
+            sums[index] = NativeMemory.getByte(sumAddress + offset);
+            // An inner loop over the block's slots would end in an unpredictable branch.
+            mask &= mask - 1;
+            masks[block] = mask;
+            remaining &= remaining - (~(mask | -mask) >>> 63);
+        }
+        count = index;
+        return remaining;
     }
 
     void retainLevels(int minimumLevel, int endLevel) {
         int keptCount = 0;
         for (int i = 0; i < count; i++) {
-            entries[keptCount] = entries[i];
-            keptCount += (~(getLevel(i) - minimumLevel) & (getLevel(i) - endLevel)) >>> 31;
+            if (getLevel(i) >= minimumLevel && getLevel(i) < endLevel) {
+                slots[keptCount] = slots[i];
+                sums[keptCount++] = sums[i];
+            }
         }
         count = keptCount;
     }
 
-    /**
-     * Fills {@code buffer} with the candidates from {@code startIndex} on whose level is in [minimumLevel, endLevel). Returns the {@code
-     * startIndex} of the next call.
-     */
-    int selectSlots(int startIndex, int minimumLevel, int endLevel, RowBuffer buffer) {
-        int selectedCount = 0;
-        int index = startIndex;
-        for (; index < count && selectedCount < RowBuffer.CAPACITY; index++) {
-            int level = getLevel(index);
-            buffer.indexes[selectedCount] = index;
-            selectedCount += (~(level - minimumLevel) & (level - endLevel)) >>> 31;
+    /** Selects the candidates whose level is in [minimumLevel, endLevel), which must not be empty, for {@link #readSelection}. */
+    void selectLevels(int minimumLevel, int endLevel) {
+        int wordCount = Math.ceilDiv(count, Long.SIZE);
+        if (wordCount > 0) {
+            SelectionKernels.selectBytes(
+                    sums,
+                    (byte) (minimumLevel + Byte.MIN_VALUE),
+                    (byte) (endLevel - 1 + Byte.MIN_VALUE),
+                    selectedWords,
+                    wordCount);
+            selectedWords[wordCount - 1] &= -1L >>> -count;
         }
-        for (int i = 0; i < selectedCount; i++) {
-            buffer.rows[i] = (int) entries[buffer.indexes[i]];
-            buffer.estimates[i] = getLevel(buffer.indexes[i]);
+    }
+
+    /** Fills {@code buffer} with the selected candidates from {@code startIndex} on. Returns the {@code startIndex} of the next call. */
+    int readSelection(int startIndex, RowBuffer buffer) {
+        int selectedCount = 0;
+        int first = startIndex;
+        for (; first < count && selectedCount <= RowBuffer.CAPACITY - Long.SIZE; first += Long.SIZE) {
+            for (long word = selectedWords[first / Long.SIZE]; word != 0; word &= word - 1) {
+                int index = first + Long.numberOfTrailingZeros(word);
+                buffer.rows[selectedCount] = slots[index];
+                buffer.estimates[selectedCount++] = getLevel(index);
+            }
         }
         buffer.count = selectedCount;
-        return index;
+        return first;
     }
 }

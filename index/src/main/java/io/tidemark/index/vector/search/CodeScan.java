@@ -1,17 +1,15 @@
 package io.tidemark.index.vector.search;
 
-import static io.tidemark.index.vector.kernel.PlaneKernels.BLOCK_SLOT_COUNT;
-import org.apache.lucene.util.FixedBitSet;
+import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
+
 import io.tidemark.index.filter.LaneFilter;
-import io.tidemark.index.vector.store.ListOrder;
-import io.tidemark.index.vector.code.ListScores;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.index.vector.kernel.PlaneKernels;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.filter.RowMatches;
-import static io.tidemark.index.vector.kernel.PlaneKernels.STRIPE_SLOT_COUNT;
+import io.tidemark.index.vector.code.ListScores;
+import io.tidemark.index.vector.store.ListOrder;
 import io.tidemark.index.vector.store.SlotOrder;
-import io.tidemark.index.vector.store.VectorTable;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one query's candidates in one source, and later resolves them to matching rows. A selective filter masks the scan. Any other is tested
@@ -19,13 +17,13 @@ import io.tidemark.index.vector.store.VectorTable;
  */
 final class CodeScan implements TableScan {
     /** The codes of a window stay in the level 1 or 2 cache while the queries of a batch take turns. */
-    private static final int FLAT_WINDOW_BYTES = Tune.FW;
-
-    private static final int LIST_WINDOW_BYTES = Tune.LW;
+    private static final int WINDOW_BYTES = 1 << 16;
+    /** Amortizes loading a chunk's tables. */
+    private static final int MIN_WINDOW_BLOCK_COUNT = 16;
 
     // A mask costs less than tests once more than one in this many slots would be tested.
     private static final int ROW_ORDER_SLOTS_PER_TEST = 256;
-    private static final int LIST_ORDER_SLOTS_PER_TEST = Tune.LT;
+    private static final int LIST_ORDER_SLOTS_PER_TEST = 2048;
 
     final SourceMatches source;
     final CandidateList candidates;
@@ -37,10 +35,10 @@ final class CodeScan implements TableScan {
     private final double liveMatchesPerSlot;
     private final double liveMatchesPerCandidate;
 
-    /** A bit for each stripe that has a slot of a selected list; null for all stripes. */
-    private long @Nullable [] selectedStripes;
+    /** A bit for each block that has a slot of a selected list; null for all blocks. */
+    private @Nullable FixedBitSet selectedBlocks;
 
-    private double selectedShare = 1;
+    private int scannedEndSlot;
 
     /** @param candidateShare the share of all slots that is expected to reach the scan's level */
     CodeScan(QuerySearch query, SourceMatches source, CandidateCollector collector, double candidateShare) {
@@ -50,22 +48,28 @@ final class CodeScan implements TableScan {
         SourceView view = source.view();
         RowMatches filter = source.filter();
         if (view.table().getOrder() instanceof ListOrder order) {
-            laneFilter = filter != null && candidateShare * LIST_ORDER_SLOTS_PER_TEST > 1 ? filter.toLaneFilter(order) : null;
-            PositionSet positions = laneFilter == null ? null : laneFilter.findPositions((long) (candidateShare * view.getSlotCount()));
+            laneFilter = filter != null && candidateShare * LIST_ORDER_SLOTS_PER_TEST > 1
+                    ? filter.toLaneFilter(order)
+                    : null;
+            PositionSet positions =
+                    laneFilter == null ? null : laneFilter.findPositions((long) (candidateShare * view.getSlotCount()));
             mask = positions == null ? null : new SlotMask.Positions(positions);
         } else {
             laneFilter = null;
             mask = candidateShare * ROW_ORDER_SLOTS_PER_TEST > 1 ? SlotMask.createInRowOrder(source) : null;
         }
         liveMatchesPerSlot = source.estimateLiveCount() / view.getSlotCount();
-        liveMatchesPerCandidate = mask == null ? liveMatchesPerSlot : (double) view.visibleRowCount() / view.getSlotCount();
+        liveMatchesPerCandidate =
+                mask == null ? liveMatchesPerSlot : (double) view.visibleRowCount() / view.getSlotCount();
         double expectedCount = 2 * candidateShare * source.estimateLiveCount() / liveMatchesPerCandidate;
         candidates = new CandidateList((int) Math.min(CandidateCollector.MAX_CANDIDATE_COUNT, expectedCount));
     }
 
-    /** Returns an upper bound, which is exact only if {@code limit} may not be reached. */
+    /** Returns an upper bound. It counts a mask only if the estimate is below {@code limit}. */
     int countMatches(int limit) {
-        return mask != null && source.estimateLiveCount() < limit ? mask.countMatches() : source.view().getSlotCount();
+        return mask != null && source.estimateLiveCount() < limit
+                ? mask.countMatches()
+                : source.view().getSlotCount();
     }
 
     double getLiveMatchesPerCandidate() {
@@ -74,70 +78,49 @@ final class CodeScan implements TableScan {
 
     /** Prepares a scan that collects at least the rows of {@code region}. */
     void selectLists(Region region) {
-        selectedStripes = null;
-        selectedShare = 1;
-        if (region.hasAllLists() || !(source.view().table().getOrder() instanceof ListOrder order)) {
-            return;
-        }
-        int[] lists = query.workspace.lists;
-        int listCount = query.getListScores().selectLists(region.minimumListScore(), region.endListScore(), lists);
-        FixedBitSet stripes = new FixedBitSet(Math.ceilDiv(order.getPositionCount(), STRIPE_SLOT_COUNT));
-        for (int i = 0; i < listCount; i++) {
-            int startSlot = order.getFirstSlot(lists[i]);
-            int endSlot = order.getFirstSlot(lists[i] + 1);
-            if (startSlot < endSlot) {
-                stripes.set(startSlot / STRIPE_SLOT_COUNT, Math.ceilDiv(endSlot, STRIPE_SLOT_COUNT));
-            }
-        }
-        selectedStripes = stripes.getBits();
-        selectedShare = (double) stripes.cardinality() / stripes.length();
+        scannedEndSlot = source.view().startSlot();
+        selectedBlocks = !region.hasAllLists() && source.view().table().getOrder() instanceof ListOrder order
+                ? order.findBlocks(query.getListScores().selectLists(region.minimumListScore(), region.endListScore()))
+                : null;
     }
 
     @Override
     public Range getRange() {
-        VectorTable table = source.view().table();
-        int windowBytes = table.getOrder() instanceof ListOrder ? LIST_WINDOW_BYTES : FLAT_WINDOW_BYTES;
-        int slotCount = Integer.highestOneBit(windowBytes / (table.getSpace().getCodeWordCount() * Long.BYTES));
-        return source.view().createRange(Math.clamp(slotCount, BLOCK_SLOT_COUNT, PlaneKernels.MAX_STRIPE_COUNT * STRIPE_SLOT_COUNT));
+        int slotCount = Integer.highestOneBit(
+                WINDOW_BYTES / source.view().table().getSpace().getCodeCount());
+        return source.view().createRange(Math.max(slotCount, MIN_WINDOW_BLOCK_COUNT * BLOCK_SLOT_COUNT));
     }
 
     @Override
-    public double estimateCodeShare() {
-        return selectedShare * (mask == null ? 1 : Math.min(1, liveMatchesPerSlot * BLOCK_SLOT_COUNT));
-    }
-
-    @Override
-    public void scanSlots(int startSlot, int endSlot) {
+    public int scanSlots(int startSlot, int endSlot) {
         for (int slot = startSlot; slot < endSlot; ) {
             // The level is low until the first predictions, and admits most slots.
-            long stepSlotCount = collector.getStepStripeCount() * STRIPE_SLOT_COUNT;
-            int stopSlot = (int) Math.min(endSlot, (slot & -STRIPE_SLOT_COUNT) + stepSlotCount);
+            long stepSlotCount = collector.getStepBlockCount() * BLOCK_SLOT_COUNT;
+            int stopSlot = (int) Math.min(endSlot, (slot & -BLOCK_SLOT_COUNT) + stepSlotCount);
             scanStep(slot, stopSlot);
             slot = stopSlot;
         }
+        int endBlock = endSlot / BLOCK_SLOT_COUNT;
+        return selectedBlocks == null || endBlock >= selectedBlocks.length()
+                ? endSlot
+                : Math.min(selectedBlocks.length(), selectedBlocks.nextSetBit(endBlock)) * BLOCK_SLOT_COUNT;
     }
 
     private void scanStep(int startSlot, int endSlot) {
-        int startStripe = startSlot / STRIPE_SLOT_COUNT;
-        int firstSlot = (startStripe & -Long.SIZE) * STRIPE_SLOT_COUNT;
-        long stripes = (-1L << startStripe) & (-1L >>> ~((endSlot - 1) / STRIPE_SLOT_COUNT));
-        if (selectedStripes != null) {
-            stripes &= selectedStripes[startStripe / Long.SIZE];
-        }
+        long blocks = selectedBlocks == null ? -1L : selectedBlocks.getBits()[startSlot / BLOCK_SLOT_COUNT / Long.SIZE];
         LevelScanner scanner = query.workspace.scanner;
-        double liveMatchCount = (endSlot - startSlot) * liveMatchesPerSlot;
-        if (mask != null) {
-            stripes = scanner.applyMask(mask, firstSlot, stripes);
-            if (selectedStripes == null) {
-                // In row order the matches can be adjacent, as those of a date range are.
-                liveMatchCount = scanner.getMaskedSlotCount() * liveMatchesPerCandidate;
-            }
-        }
+        int selectedSlotCount = scanner.selectSlots(startSlot, endSlot, blocks, mask);
+        // In row order the matches can be adjacent, as those of a date range are.
+        double liveMatchCount = selectedBlocks == null
+                ? selectedSlotCount * liveMatchesPerCandidate
+                : (endSlot - scannedEndSlot) * liveMatchesPerSlot;
+        scannedEndSlot = endSlot;
         int earlierCount = candidates.getCount();
-        if (stripes != 0 && collector.isCollecting()) {
-            scanner.collectCandidates(source.view(), firstSlot, stripes, mask != null, query.getCode(), collector.getMinimumLevel(), candidates);
+        if (collector.isCollecting()) {
+            scanner.collectCandidates(
+                    source.view().table().getCodes(), query.getCode(), collector.getMinimumLevel(), candidates);
         }
-        collector.recordStep(this, earlierCount, Long.bitCount(stripes), liveMatchCount);
+        collector.recordStep(this, earlierCount, (endSlot - startSlot) / BLOCK_SLOT_COUNT, liveMatchCount);
     }
 
     /**
@@ -145,7 +128,10 @@ final class CodeScan implements TableScan {
      * {@code startIndex} of the next call.
      */
     int selectRows(int startIndex, Region region, boolean usesLists, RowBuffer buffer) {
-        int nextIndex = candidates.selectSlots(startIndex, region.minimumLevel(), region.endLevel(), buffer);
+        if (startIndex == 0) {
+            candidates.selectLevels(region.minimumLevel(), region.endLevel());
+        }
+        int nextIndex = candidates.readSelection(startIndex, buffer);
         if (buffer.count == 0) {
             return nextIndex;
         }
@@ -154,7 +140,6 @@ final class CodeScan implements TableScan {
             order.findLists(buffer.rows, buffer.count, buffer.indexes);
             retainLists(region, buffer);
         }
-        Tune.resolved += buffer.count;
         if (mask == null && laneFilter != null) {
             buffer.count = laneFilter.retainMatches(buffer.rows, buffer.estimates, 0, buffer.count);
         }

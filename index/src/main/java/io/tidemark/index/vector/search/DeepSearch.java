@@ -1,9 +1,9 @@
 package io.tidemark.index.vector.search;
 
-import java.util.function.Consumer;
-import java.util.List;
 import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.QueryCode;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Finds the hits of later or larger pages in one partition. A row that is not a leading row is eligible if it scores below the last
@@ -21,7 +21,13 @@ final class DeepSearch implements CandidateCollector.RowConsumer {
     private final float endScore;
 
     /** The two bands hold the leading rows, and {@code endScore} is the score of the last leading hit. */
-    DeepSearch(QuerySearch query, SearchRule rule, List<SourceMatches> sources, Region firstBand, Region secondBand, float endScore) {
+    DeepSearch(
+            QuerySearch query,
+            SearchRule rule,
+            List<SourceMatches> sources,
+            Region firstBand,
+            Region secondBand,
+            float endScore) {
         this.query = query;
         this.rule = rule;
         this.sources = sources;
@@ -34,11 +40,14 @@ final class DeepSearch implements CandidateCollector.RowConsumer {
         if (query.hits.isFullAt(endScore)) {
             return;
         }
-        Tune.deep++;
-        CandidateCollector collector = new CandidateCollector(query, sources, rule.usesLists(), EXPECTED_CANDIDATE_COUNT);
+        CandidateCollector collector =
+                new CandidateCollector(query, sources, rule.usesLists(), EXPECTED_CANDIDATE_COUNT);
         QueryCode code = query.getCode();
         Region region = new Region(
-                rule.computeDeepListScore(getMinimumScore()), ListScores.END_SCORE, rule.computeDeepLevel(code, getMinimumScore()), code.getEndLevel());
+                rule.computeDeepListScore(getMinimumScore()),
+                ListScores.END_SCORE,
+                rule.computeDeepLevel(code, getMinimumScore()),
+                QueryCode.END_LEVEL);
         scanRunner.accept(collector.startScan(region, () -> {
             collector.scoreCandidates(region, this);
             return rule.computeDeepLevel(code, getMinimumScore());

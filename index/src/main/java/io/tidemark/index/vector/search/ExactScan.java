@@ -1,13 +1,13 @@
 package io.tidemark.index.vector.search;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.index.vector.store.SlotOrder;
+import org.jspecify.annotations.Nullable;
 
 /** Scores every match of one source. It reads the records in their own order, so its slots are record indexes. */
 final class ExactScan implements TableScan {
     private final QuerySearch query;
     private final SourceMatches source;
-    private final @Nullable SlotMask mask;
+    private final SlotMask.@Nullable ShiftedBits mask;
     /** With a selective filter this runs ahead of the window, because only a full buffer overlaps the cache misses. */
     private int nextRecord;
 
@@ -24,12 +24,7 @@ final class ExactScan implements TableScan {
     }
 
     @Override
-    public double estimateCodeShare() {
-        return 0;
-    }
-
-    @Override
-    public void scanSlots(int startSlot, int endSlot) {
+    public int scanSlots(int startSlot, int endSlot) {
         RowBuffer buffer = query.workspace.buffer;
         while (nextRecord < endSlot) {
             if (mask == null) {
@@ -43,6 +38,7 @@ final class ExactScan implements TableScan {
                 query.hits.offerHit(buffer.scores[i], source.view(), buffer.rows[i]);
             }
         }
+        return nextRecord;
     }
 
     private void listAllRows(RowBuffer buffer) {
@@ -56,7 +52,7 @@ final class ExactScan implements TableScan {
         nextRecord += count;
     }
 
-    private void listMaskedRows(SlotMask matches, RowBuffer buffer) {
+    private void listMaskedRows(SlotMask.ShiftedBits matches, RowBuffer buffer) {
         int firstRow = source.view().table().getOrder().getRecordRow(0);
         int endRecord = source.view().endSlot();
         int count = 0;

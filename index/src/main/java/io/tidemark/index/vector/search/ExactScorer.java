@@ -1,11 +1,11 @@
 package io.tidemark.index.vector.search;
 
+import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.vector.kernel.DotProductKernels;
 import io.tidemark.index.vector.kernel.NativeMemory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.vector.store.VectorTable;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the defined score of one query with stored vectors. */
 final class ExactScorer {
@@ -37,7 +37,8 @@ final class ExactScorer {
         table.getOrder().findRecords(buffer.rows, buffer.count, buffer.indexes);
         buffer.prefetchChecksum = loadRecords(address, recordBytes, table.getSlotCount(), buffer.indexes, buffer.count);
         if (embedding != null) {
-            DotProductKernels.computeEmbeddingProducts(address, buffer.indexes, buffer.count, embedding, buffer.dots, buffer.squaredNorms);
+            DotProductKernels.computeEmbeddingProducts(
+                    address, buffer.indexes, buffer.count, embedding, buffer.dots, buffer.squaredNorms);
             divideByNorms(buffer.dots, buffer.squaredNorms, buffer.count, buffer.scores);
         } else {
             for (int i = 0; i < buffer.count; i++) {
@@ -66,15 +67,19 @@ final class ExactScorer {
      * which nearly always proves that both round to the same float32.
      */
     private float computeClientScore(long recordAddress) {
-        double norms = Math.sqrt(squaredNorm * Double.longBitsToDouble(NativeMemory.getLong(recordAddress, 0)));
+        double norms = Math.sqrt(squaredNorm * Double.longBitsToDouble(NativeMemory.getLong(recordAddress)));
         if (norms == 0) {
             return Float.NaN;
         }
         long address = recordAddress + Double.BYTES;
         int vectorizedCount = components.length & -DotProductKernels.FLOAT_STEP;
-        double score = (DotProductKernels.computeFloatDot(address, components, vectorizedCount) + computeOrderedDot(address, vectorizedCount)) / norms;
+        double score = (DotProductKernels.computeFloatDot(address, components, vectorizedCount)
+                        + computeOrderedDot(address, vectorizedCount))
+                / norms;
         float lowerBound = (float) (score - MAX_SCORE_ERROR);
-        return lowerBound == (float) (score + MAX_SCORE_ERROR) ? lowerBound : (float) (computeOrderedDot(address, 0) / norms);
+        return lowerBound == (float) (score + MAX_SCORE_ERROR)
+                ? lowerBound
+                : (float) (computeOrderedDot(address, 0) / norms);
     }
 
     private double computeOrderedDot(long address, int firstComponent) {

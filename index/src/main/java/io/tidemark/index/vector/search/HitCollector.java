@@ -1,8 +1,8 @@
 package io.tidemark.index.vector.search;
 
 import io.tidemark.api.proto.Hits;
-import io.tidemark.index.spi.TopHits;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.spi.TopHits;
 
 /**
  * One query's top hits. Offers wait in a buffer while a histogram raises the minimum score, so that most of those which a

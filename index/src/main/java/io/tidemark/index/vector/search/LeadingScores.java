@@ -1,11 +1,12 @@
 package io.tidemark.index.vector.search;
 
-import java.util.Arrays;
 import com.google.common.primitives.Floats;
+import java.util.Arrays;
 
 /** The best scores of a partition's leading rows so far. Further scores never lower any of its results. */
 final class LeadingScores {
-    private static final SearchRule.Scores UNKNOWN = new SearchRule.Scores(Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY);
+    private static final SearchRule.Scores UNKNOWN =
+            new SearchRule.Scores(Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY);
 
     private final SearchRule rule;
     private final int leadingHitCount;
@@ -52,7 +53,7 @@ final class LeadingScores {
 
     SearchRule.Scores estimateCollectionScores() {
         if (missingRowCount > 0) {
- return UNKNOWN;
+            return UNKNOWN;
         }
         double top = bestScores[rule.getPartitionRank(SearchRule.TOP_RANK) - 1];
         double window = bestScores[rule.getPartitionRank(SearchRule.WINDOW_RANK) - 1];

@@ -1,41 +1,48 @@
 package io.tidemark.index.vector.search;
 
+import io.tidemark.index.vector.code.QueryCode;
+
 /** The estimated number of live matches at each level of a scan. */
 final class LevelHistogram {
-    static final LevelHistogram EMPTY = new LevelHistogram(0, 0);
+    static final LevelHistogram EMPTY = new LevelHistogram(QueryCode.END_LEVEL, QueryCode.END_LEVEL);
 
     /** The allowance for sampling error, in standard deviations. */
-    private static final double SAMPLING_MARGIN = Tune.SM;
+    private static final double SAMPLING_MARGIN = 2.5;
     /** In list order, the sample is as uncertain as if the candidates came in this many groups. */
-    private static final double CLUSTER_COUNT = Tune.CC;
+    private static final double CLUSTER_COUNT = 150;
+
+    /** The fixed-point count of one match. */
+    private static final int UNIT = 1 << 12;
 
     private final int firstLevel;
-    private final float[] counts;
-    /** Above every level that has a candidate. */
+    private final int endLevel;
+    private final int[] counts;
+    /** The highest level that has a candidate. */
     private int topLevel;
 
     LevelHistogram(int firstLevel, int endLevel) {
         this.firstLevel = firstLevel;
-        counts = new float[endLevel - firstLevel];
-        topLevel = firstLevel;
+        this.endLevel = endLevel;
+        counts = new int[QueryCode.END_LEVEL - firstLevel];
     }
 
-    void addCandidates(CandidateList candidates, int startIndex, float weight) {
+    void addCandidates(CandidateList candidates, int startIndex, double liveMatchesPerCandidate) {
+        int weight = (int) (liveMatchesPerCandidate * UNIT);
+        int maxLevel = topLevel;
         for (int i = startIndex; i < candidates.getCount(); i++) {
             int level = candidates.getLevel(i);
-            if (level - firstLevel < counts.length) {
-                counts[level - firstLevel] += weight;
-                topLevel = Math.max(topLevel, level + 1);
-            }
+            counts[level - firstLevel] += weight;
+            maxLevel = Math.max(maxLevel, level);
         }
+        topLevel = Math.min(maxLevel, endLevel - 1);
     }
 
-    /** Returns the highest level from which [level, endLevel) has {@code count} matches, or {@code minimumLevel}. */
-    int findLevel(int minimumLevel, int endLevel, double count) {
-        double sum = 0;
-        for (int level = Math.min(endLevel, topLevel) - 1; level > minimumLevel; level--) {
-            sum += counts[level - firstLevel];
-            if (sum >= count) {
+    /** Returns the highest level from which [level, startLevel) has {@code count} matches, or {@code minimumLevel}. */
+    int findLevel(int minimumLevel, int startLevel, double count) {
+        long missingCount = (long) (count * UNIT);
+        for (int level = Math.min(startLevel - 1, topLevel); level > minimumLevel; level--) {
+            missingCount -= counts[level - firstLevel];
+            if (missingCount <= 0) {
                 return level;
             }
         }
@@ -46,11 +53,13 @@ final class LevelHistogram {
     int predictLevel(int minimumLevel, double targetCount, double scannedShare, boolean isClustered) {
         double groupSize = isClustered ? Math.max(1, targetCount / CLUSTER_COUNT) : 1;
         double expectedCount = targetCount * scannedShare;
-        double count = expectedCount + SAMPLING_MARGIN * (Math.sqrt(expectedCount * groupSize * (1 - scannedShare)) + groupSize);
-        double sum = 0;
-        for (int level = topLevel - 1; level > minimumLevel; level--) {
+        long count = (long) (UNIT
+                * (expectedCount
+                        + SAMPLING_MARGIN * (Math.sqrt(expectedCount * groupSize * (1 - scannedShare)) + groupSize)));
+        long sum = 0;
+        for (int level = topLevel; level > minimumLevel; level--) {
             // A level with more rows than all higher ones holds duplicates, which contribute only one score.
-            sum += Math.min(counts[level - firstLevel], sum + 2);
+            sum += Math.min(counts[level - firstLevel], sum + 2 * UNIT);
             if (sum >= count) {
                 return level;
             }

@@ -1,151 +1,129 @@
 package io.tidemark.index.vector.search;
 
-import java.lang.foreign.Arena;
-import static io.tidemark.index.vector.kernel.PlaneKernels.BLOCK_SLOT_COUNT;
-import io.tidemark.index.vector.store.CodeMatrix;
-import java.lang.foreign.MemorySegment;
-import io.tidemark.index.vector.kernel.NativeMemory;
-import java.util.Objects;
-import io.tidemark.index.vector.kernel.PlaneKernels;
+import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
+import static io.tidemark.index.vector.kernel.CodeScanKernels.SUBSPACE_COUNT;
+
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.vector.code.QueryCode;
-import static io.tidemark.index.vector.kernel.PlaneKernels.STRIPE_SLOT_COUNT;
-import static io.tidemark.index.vector.kernel.PlaneKernels.STRIPE_WORD_COUNT;
-import static io.tidemark.index.vector.kernel.PlaneKernels.SUM_PLANE_BYTES;
+import io.tidemark.index.vector.kernel.CodeScanKernels;
+import io.tidemark.index.vector.kernel.NativeMemory;
+import io.tidemark.index.vector.store.CodeMatrix;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs the plane kernels on up to 64 stripes, and converts the slots that reach a level to candidates. */
+/** Runs the scan kernels on a window of up to 64 blocks, and converts the slots that reach a level to candidates. */
 final class LevelScanner {
-    private static final int MAX_WORD_COUNT = PlaneKernels.MAX_STRIPE_COUNT * STRIPE_WORD_COUNT;
-    private static final int STRIPE_WORD_SHIFT = Integer.numberOfTrailingZeros(STRIPE_WORD_COUNT);
- private static final long SUM_BUFFER_BYTES = (long) QueryCode.MAX_SUM_BIT_COUNT * SUM_PLANE_BYTES;
+    private static final int MAX_SLOT_COUNT = CodeScanKernels.MAX_BLOCK_COUNT * BLOCK_SLOT_COUNT;
 
-    /** The sums of one chunk, whose upper planes stay zero, and then the sums of all chunks. */
-    private final MemorySegment sumBuffers = Arena.ofAuto().allocate(2 * SUM_BUFFER_BYTES, Prefetcher.LINE_BYTES);
+    private static final long[] FULL_MASKS = LongStream.generate(() -> -1L)
+            .limit(CodeScanKernels.MAX_BLOCK_COUNT)
+            .toArray();
 
-    // These hold the scanned stripes consecutively.
-    private final long[] maskWords = new long[MAX_WORD_COUNT];
-    private final long[] candidateWords = new long[MAX_WORD_COUNT];
-    private final int[] stripeSlots = new int[PlaneKernels.MAX_STRIPE_COUNT];
+    /** A byte sum for each slot, and then a 16-bit total for each. Unlike an array, it is aligned for vector stores. */
+    private final MemorySegment sums = Arena.ofAuto().allocate(3L * MAX_SLOT_COUNT, Prefetcher.LINE_BYTES);
 
-    private final int[] nonzeroWords = new int[MAX_WORD_COUNT + 1];
-    private int maskedSlotCount;
+    /** The selected slots of each block. */
+    private final long[] masks = new long[CodeScanKernels.MAX_BLOCK_COUNT];
 
-    /** Stored so that the compiler cannot remove the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchChecksum;
+    private final long[] candidateMasks = new long[CodeScanKernels.MAX_BLOCK_COUNT];
 
-    /** Loads the blocks of [startSlot, endSlot) into the cache. Hardware prefetching follows this order, but not a query's order of planes. */
-    void loadCodes(CodeMatrix codes, int startSlot, int endSlot) {
-        int firstBlock = startSlot / BLOCK_SLOT_COUNT;
-        long address = NativeMemory.getAddress(codes.memory()) + (long) firstBlock * codes.getBlockBytes();
-        int lineCount = (Math.ceilDiv(endSlot, BLOCK_SLOT_COUNT) - firstBlock) * (codes.getBlockBytes() / Prefetcher.LINE_BYTES);
-        int checksum = 0;
-        for (int line = 0; line < lineCount; line++) {
-            checksum += NativeMemory.getInt(address + (long) line * Prefetcher.LINE_BYTES);
-        }
-        prefetchChecksum = checksum;
-    }
-
-    /** Returns those of {@code stripes} that have a match, and keeps their masks for the next {@link #collectCandidates}. */
-    long applyMask(SlotMask mask, int firstSlot, long stripes) {
-        long keptStripes = 0;
-        int wordCount = 0;
-        int slotCount = 0;
-        for (long remaining = stripes; remaining != 0; remaining &= remaining - 1) {
-            int stripe = Long.numberOfTrailingZeros(remaining);
-            int firstWord = firstSlot / Long.SIZE + stripe * STRIPE_WORD_COUNT;
-            int matchCount = 0;
-            for (int i = 0; i < STRIPE_WORD_COUNT; i++) {
-                long word = mask.getWord(firstWord + i);
-                maskWords[wordCount + i] = word;
-                matchCount += Long.bitCount(word);
-            }
-            int keptBit = -matchCount >>> 31;
-            keptStripes |= (long) keptBit << stripe;
-            wordCount += keptBit * STRIPE_WORD_COUNT;
-            slotCount += matchCount;
-        }
-        maskedSlotCount = slotCount;
-        return keptStripes;
-    }
-
-    /** Returns the number of matches in the stripes of the last {@link #applyMask}. */
-    int getMaskedSlotCount() {
-        return maskedSlotCount;
-    }
+    private long[] selectedMasks = FULL_MASKS;
+    private int firstBlock;
+    private long selectedBlocks;
 
     /**
-     * Appends the source's slots in {@code stripes} that reach {@code minimumLevel}.
+     * Selects the slots of [startSlot, endSlot) that are in {@code mask} and in one of {@code blocks}, and returns their number. The range must
+     * not cross a multiple of 64 blocks.
      *
-     * @param firstSlot the start of the stripe of bit 0, and of a block
+     * @param blocks a bit for each block, modulo 64
      */
-    void collectCandidates(SourceView source, int firstSlot, long stripes, boolean isMasked, QueryCode query, int minimumLevel, CandidateList candidates) {
-        int stripeCount = 0;
-        for (long remaining = stripes; remaining != 0; remaining &= remaining - 1) {
-            stripeSlots[stripeCount++] = firstSlot + Long.numberOfTrailingZeros(remaining) * STRIPE_SLOT_COUNT;
+    int selectSlots(int startSlot, int endSlot, long blocks, @Nullable SlotMask mask) {
+        firstBlock = startSlot / MAX_SLOT_COUNT * CodeScanKernels.MAX_BLOCK_COUNT;
+        int startBlock = startSlot / BLOCK_SLOT_COUNT - firstBlock;
+        int lastBlock = (endSlot - 1) / BLOCK_SLOT_COUNT - firstBlock;
+        selectedBlocks = blocks & (-1L << startBlock) & (-1L >>> ~lastBlock);
+        if (mask == null && (startSlot | endSlot) % BLOCK_SLOT_COUNT == 0) {
+            selectedMasks = FULL_MASKS;
+            return Long.bitCount(selectedBlocks) * BLOCK_SLOT_COUNT;
         }
-        Tune.stripes += stripeCount;
-        Objects.checkIndex(stripeSlots[stripeCount - 1], source.table().getSlotCount());
-        long levelAddress = computeSums(source.table().getCodes(), firstSlot, stripes, query) + (long) query.getLevelShift() * SUM_PLANE_BYTES;
-        // The kernel compares the high 8 bits of a level.
-        int lowBitCount = query.getSumBitCount() - query.getLevelShift() - PlaneKernels.SUM_BIT_COUNT;
-        long highAddress = levelAddress + (long) lowBitCount * SUM_PLANE_BYTES;
-        PlaneKernels.compareSums(highAddress, minimumLevel >> lowBitCount, stripeCount, candidateWords);
-        int nonzeroCount = findNonzeroWords(stripeCount * STRIPE_WORD_COUNT, isMasked ? maskWords : candidateWords);
-        for (int i = 0; i < nonzeroCount; ) {
-            int word = nonzeroWords[i];
-            long bits = candidateWords[word];
-            int slot = stripeSlots[word >> STRIPE_WORD_SHIFT] + (word & (STRIPE_WORD_COUNT - 1)) * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            // An inner loop over the word's bits would end in an unpredictable branch.
-            bits &= bits - 1;
-            candidateWords[word] = bits;
-            i += (int) (~(bits | -bits) >>> 63);
-            int level = readLevel(highAddress + (long) word * Long.BYTES, lowBitCount, slot);
-            if (level >= minimumLevel && slot >= source.startSlot() && slot < source.endSlot()) {
-                candidates.addCandidate(slot, level);
-            }
+        selectedMasks = masks;
+        if (mask == null) {
+            Arrays.fill(masks, startBlock, lastBlock + 1, -1L);
+        } else {
+            mask.readWords(firstBlock, selectedBlocks, masks);
+        }
+        masks[startBlock] &= -1L << startSlot;
+        masks[lastBlock] &= -1L >>> -endSlot;
+        long keptBlocks = 0;
+        int slotCount = 0;
+        for (long remaining = selectedBlocks; remaining != 0; remaining &= remaining - 1) {
+            int matchCount = Long.bitCount(masks[Long.numberOfTrailingZeros(remaining)]);
+            keptBlocks |= Long.lowestOneBit(remaining) & (-matchCount >> 31);
+            slotCount += matchCount;
+        }
+        selectedBlocks = keptBlocks;
+        return slotCount;
+    }
+
+    /** Appends the selected slots that reach {@code minimumLevel}, which is at most 255. */
+    void collectCandidates(CodeMatrix codes, QueryCode query, int minimumLevel, CandidateList candidates) {
+        if (selectedBlocks != 0) {
+            long blocks = computeSums(codes, query, (byte) (minimumLevel + Byte.MIN_VALUE));
+            candidates.addBlocks(firstBlock * BLOCK_SLOT_COUNT, blocks, candidateMasks, sums.address());
         }
     }
 
-    /** Returns the address of the sum buffer that has the result. */
-    private long computeSums(CodeMatrix codes, int firstSlot, long stripes, QueryCode query) {
-        char[][] planeOffsets = query.getPlaneOffsets(codes.planeBytes());
+    private long computeSums(CodeMatrix codes, QueryCode query, byte minimumSum) {
         long blockBytes = codes.getBlockBytes();
-        long address = NativeMemory.getAddress(codes.memory()) + firstSlot / BLOCK_SLOT_COUNT * blockBytes;
-        long chunkSums = sumBuffers.address();
-        if (planeOffsets.length == 1) {
-            PlaneKernels.sumPlanes(address, blockBytes, stripes, planeOffsets[0], chunkSums);
-            return chunkSums;
+        long sizeBytes = (Long.SIZE - Long.numberOfLeadingZeros(selectedBlocks)) * blockBytes;
+        long address = NativeMemory.getAddress(codes.memory())
+                + Objects.checkFromIndexSize(
+                        firstBlock * blockBytes, sizeBytes, codes.memory().byteSize());
+        if (query.getChunkCount() == 1) {
+            return scanChunk(address, blockBytes, query.getTables(0), minimumSum);
         }
-        long totals = chunkSums + SUM_BUFFER_BYTES;
-        for (int chunk = 0; chunk < planeOffsets.length; chunk++) {
-            long chunkAddress = address + (long) chunk * QueryCode.CHUNK_PLANE_COUNT * codes.planeBytes();
-            PlaneKernels.sumPlanes(chunkAddress, blockBytes, stripes, planeOffsets[chunk], chunkSums);
-            PlaneKernels.addSums(chunkSums, totals, chunk == 0 ? 0 : -1, query.getSumBitCount(), Long.bitCount(stripes));
+        long totalAddress = sums.address() + MAX_SLOT_COUNT;
+        for (int chunk = 0; chunk < query.getChunkCount(); chunk++) {
+            scanChunk(
+                    address + (long) chunk * SUBSPACE_COUNT * BLOCK_SLOT_COUNT,
+                    blockBytes,
+                    query.getTables(chunk),
+                    Byte.MIN_VALUE);
+            CodeScanKernels.addToTotals(sums.address(), selectedBlocks, (short) (chunk == 0 ? 0 : -1), totalAddress);
         }
-        return totals;
+        return CodeScanKernels.scaleTotals(
+                totalAddress,
+                selectedBlocks,
+                query.getTotalFactor(),
+                minimumSum,
+                selectedMasks,
+                candidateMasks,
+                sums.address());
     }
 
-    /** Has no branch on a word, which would be unpredictable. */
-    private int findNonzeroWords(int wordCount, long[] masks) {
-        int nonzeroCount = 0;
-        for (int word = 0; word < wordCount; word++) {
-            long bits = candidateWords[word] & masks[word];
-            candidateWords[word] = bits;
-            nonzeroWords[nonzeroCount] = word;
-            nonzeroCount += (int) ((bits | -bits) >>> 63);
-        }
-        return nonzeroCount;
-    }
-
-    private static int readLevel(long highAddress, int lowBitCount, int slot) {
-        long level = 0;
-        for (int bit = PlaneKernels.SUM_BIT_COUNT - 1; bit >= 0; bit--) {
-            level = 2 * level + ((NativeMemory.getLong(highAddress, bit * SUM_PLANE_BYTES) >>> slot) & 1);
-        }
-        for (int bit = 1; bit <= lowBitCount; bit++) {
-            level = 2 * level + ((NativeMemory.getLong(highAddress - (long) bit * SUM_PLANE_BYTES, 0) >>> slot) & 1);
-        }
-        return (int) level;
+    private long scanChunk(long address, long blockBytes, byte[] tables, byte minimumSum) {
+        return CodeScanKernels.HAS_WHOLE_TABLES
+                ? CodeScanKernels.scanWithWholeTables(
+                        address,
+                        blockBytes,
+                        selectedBlocks,
+                        tables,
+                        minimumSum,
+                        selectedMasks,
+                        candidateMasks,
+                        sums.address())
+                : CodeScanKernels.scanWithHalfTables(
+                        address,
+                        blockBytes,
+                        selectedBlocks,
+                        tables,
+                        minimumSum,
+                        selectedMasks,
+                        candidateMasks,
+                        sums.address());
     }
 }

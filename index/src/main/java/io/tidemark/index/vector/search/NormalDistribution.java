@@ -14,6 +14,8 @@ final class NormalDistribution {
     /** Returns the probability of exceeding {@code value}, or 0 if that is higher, within 7%. */
     static double estimateProbability(double value) {
         double positive = Math.max(0, value);
-        return StrictMath.exp(-positive * positive / 2) * Math.sqrt(2 / Math.PI) / (positive + Math.sqrt(positive * positive + 8 / Math.PI));
+        return StrictMath.exp(-positive * positive / 2)
+                * Math.sqrt(2 / Math.PI)
+                / (positive + Math.sqrt(positive * positive + 8 / Math.PI));
     }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.index.vector.search;
 
-import java.util.List;
 import io.tidemark.index.vector.code.ListScores;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.index.vector.code.QueryCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one query's <em>leading rows</em> in one partition, all of which are eligible.
@@ -20,7 +20,7 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
     /** Each further scan of a band aims for this many times the candidates of the previous one. */
     private static final int TARGET_COUNT_FACTOR = 4;
     /** A step scores at least this share of the scan's target. It bounds the rows that are scored and then not accepted. */
-    private static final double STEP_SHARE = Tune.SS;
+    private static final double STEP_SHARE = 0.2;
 
     private final QuerySearch query;
     private final SearchRule rule;
@@ -49,9 +49,8 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
         band = createEmptyBand(rule.getFirstListScore(), ListScores.END_SCORE);
     }
 
-    private Region createEmptyBand(int minimumListScore, int endListScore) {
-        int endLevel = query.getCode().getEndLevel();
-        return new Region(minimumListScore, endListScore, endLevel, endLevel);
+    private static Region createEmptyBand(int minimumListScore, int endListScore) {
+        return new Region(minimumListScore, endListScore, QueryCode.END_LEVEL, QueryCode.END_LEVEL);
     }
 
     /** Returns true only if so few rows match that all are leading rows, which an exact scan finds sooner. */
@@ -138,13 +137,14 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
         }
         int minimumLevel = computeRequiredLevel();
         int minimumListScore = band.minimumListScore();
-        if (bandScanCount == 0 && firstBand != null) Tune.bands++;
         if (bandScanCount++ == 0 && firstBand == null) {
             minimumLevel = Math.max(minimumLevel, query.predictStopLevel());
             // A filter lowers the scores, so this includes the second band.
-            minimumListScore = Math.min(minimumListScore, rule.predictListScore(CandidateCollector.estimateLiveCount(sources)));
+            minimumListScore =
+                    Math.min(minimumListScore, rule.predictListScore(CandidateCollector.estimateLiveCount(sources)));
         }
-        return collector.startPredictingScan(new Region(minimumListScore, band.endListScore(), minimumLevel, nextLevel + 1), getTargetCount());
+        return collector.startPredictingScan(
+                new Region(minimumListScore, band.endListScore(), minimumLevel, nextLevel + 1), getTargetCount());
     }
 
     /** The rows of one level need no order, so they are accepted during the scan. */

@@ -1,15 +1,15 @@
 package io.tidemark.index.vector.search;
 
-import java.util.ArrayList;
 import io.tidemark.index.filter.CompiledFilter;
+import io.tidemark.index.filter.RowMatches;
+import io.tidemark.index.spi.PartitionSources.Source;
+import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.index.vector.store.TableFinder;
+import io.tidemark.index.vector.store.VectorTable;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tidemark.index.filter.RowMatches;
-import io.tidemark.index.spi.Rows.RowRange;
-import io.tidemark.index.spi.PartitionSources.Source;
-import io.tidemark.index.vector.store.TableFinder;
-import io.tidemark.index.vector.code.VectorSpace;
-import io.tidemark.index.vector.store.VectorTable;
 
 /** One collection in one partition at one snapshot. The queries of a batch share it. */
 final class PartitionView {
@@ -32,7 +32,8 @@ final class PartitionView {
                 documentCount += visibleRowCount;
             }
         }
-        rule = new SearchRule(scope.space(), documentCount, scope.partitionCount(), documentCount >= minListDocumentCount);
+        rule = new SearchRule(
+                scope.space(), documentCount, scope.partitionCount(), documentCount >= minListDocumentCount);
     }
 
     private SourceView createView(Source<? extends TableFinder> source, int visibleRowCount) {
@@ -40,8 +41,11 @@ final class PartitionView {
         // Read after the range, so that a growing head's table covers it.
         VectorTable table = source.index().findTable(scope.collectionId(), range.startRow());
         if (table.getSpace().clientDimensionCount() != scope.space().clientDimensionCount()) {
-            throw new IllegalArgumentException("float_vector has " + scope.space().clientDimensionCount() + " components; the collection has "
-                    + (table.getSpace().isEmbedding() ? "no client vectors" : String.valueOf(table.getSpace().clientDimensionCount())));
+            throw new IllegalArgumentException(
+                    "float_vector has " + scope.space().clientDimensionCount() + " components; the collection has "
+                            + (table.getSpace().isEmbedding()
+                                    ? "no client vectors"
+                                    : String.valueOf(table.getSpace().clientDimensionCount())));
         }
         return new SourceView(
                 source.rows(),

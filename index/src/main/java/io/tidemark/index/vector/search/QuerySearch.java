@@ -1,17 +1,17 @@
 package io.tidemark.index.vector.search;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.filter.CompiledFilter;
 import io.tidemark.index.vector.code.ListScores;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.index.vector.code.QueryCode;
-import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.vector.code.VectorSpace;
+import org.jspecify.annotations.Nullable;
 
 /** What the searches of all partitions share for one query. */
 final class QuerySearch {
     /** In standard deviations of an estimate's error. About 1 partition in 100 requires a level that is further below the mean. */
-    private static final double STOP_LEVEL_ALLOWANCE = Tune.d("PL", 0.65);
+    private static final double STOP_LEVEL_ALLOWANCE = 0.65;
 
     final VectorSpace space;
     final boolean isExact;
@@ -21,8 +21,8 @@ final class QuerySearch {
 
     private final byte[] record;
     private final ExactScorer scorer;
- private int stopLevelSum;
- private int stopLevelCount;
+    private int stopLevelSum;
+    private int stopLevelCount;
 
     // Computed on first use, because an exact search needs none of them.
     private float @Nullable [] direction;
@@ -55,8 +55,12 @@ final class QuerySearch {
         if (stopLevelCount == 0) {
             return 0;
         }
-        double allowance = STOP_LEVEL_ALLOWANCE * Math.sqrt((1 + 1.0 / stopLevelCount) * QueryCode.ORTHOGONAL_VARIANCE / space.getComponentCount());
-        return Math.max(0, stopLevelSum / stopLevelCount - (getCode().convertToLevel(allowance) - getCode().convertToLevel(0)));
+        double allowance = STOP_LEVEL_ALLOWANCE
+                * Math.sqrt((1 + 1.0 / stopLevelCount) * QueryCode.ORTHOGONAL_VARIANCE / space.getComponentCount());
+        return Math.max(
+                0,
+                stopLevelSum / stopLevelCount
+                        - (getCode().convertToLevel(allowance) - getCode().convertToLevel(0)));
     }
 
     QueryCode getCode() {
@@ -83,7 +87,6 @@ final class QuerySearch {
 
     /** Scores the buffer's rows and keeps the visible ones that reach {@code minimumScore}. Far more are visible than reach it. */
     void scoreRows(SourceView source, float minimumScore, RowBuffer buffer) {
-        Tune.scored += buffer.count;
         scorer.computeScores(source.table(), buffer);
         buffer.retainScores(minimumScore);
         source.retainVisibleRows(buffer);

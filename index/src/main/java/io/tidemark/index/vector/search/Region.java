@@ -13,7 +13,8 @@ record Region(int minimumListScore, int endListScore, int minimumLevel, int endL
     }
 
     boolean containsRegion(Region other) {
-        return containsRow(other.minimumListScore, other.minimumLevel) && containsRow(other.endListScore - 1, other.endLevel - 1);
+        return containsRow(other.minimumListScore, other.minimumLevel)
+                && containsRow(other.endListScore - 1, other.endLevel - 1);
     }
 
     Region withLevels(int newMinimumLevel, int newEndLevel) {

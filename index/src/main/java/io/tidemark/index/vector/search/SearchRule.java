@@ -8,39 +8,41 @@ import io.tidemark.index.vector.code.VectorSpace;
 /**
  * Which levels and lists a partition must score for the collection's top 10 and top 100. It depends only on the partition's live document
  * count and the collection's settings. Margins are in standard deviations of an estimate's error, so each is a miss rate that holds for any
- * data. journal/bit-sliced-codes.md has their effect on recall.
+ * data. journal/vector-rule.md has their effect on recall.
  */
-public final class SearchRule {
+final class SearchRule {
     static final int TOP_RANK = 10;
     /** The default rank window. */
     static final int WINDOW_RANK = 100;
     /** A partition's score at a lower rank varies too much to estimate the collection's. */
-    static final int SAMPLE_RANK = Tune.SR;
+    static final int SAMPLE_RANK = 8;
 
     /** Below the leading hits, each row has this margin for its level and for its list. */
     private static final double DEEP_MARGIN = 2.3;
 
-    private static final Margins FLAT_LEVEL_MARGINS = new Margins(2.0, Tune.ZF);
+    private static final Margins FLAT_LEVEL_MARGINS = new Margins(2.0, 1.2);
     /** Lists save more time for each missed hit than levels do, so levels must then miss fewer. */
-    private static final Margins LISTED_LEVEL_MARGINS = new Margins(2.4, Tune.ZL);
+    private static final Margins LISTED_LEVEL_MARGINS = new Margins(2.4, 1.7);
 
-    private static final Margins EMBEDDING_LIST_MARGINS = new Margins(Tune.L10, Tune.L100);
+    private static final Margins EMBEDDING_LIST_MARGINS = new Margins(1.7, 1.25);
     /** The hits of a learned vector are in few lists, so their misses do not average out within a query. */
-    private static final Margins CLIENT_LIST_MARGINS = new Margins(Tune.d("C10", 2.1), Tune.d("C100", 1.6));
+    private static final Margins CLIENT_LIST_MARGINS = new Margins(2.1, 1.6);
     /** An estimate of the collection's scores varies by about this much of a list margin, which must not cause a second scan. */
-    private static final double LIST_MARGIN_TOLERANCE = Tune.d("TOL", 0.2);
+    private static final double LIST_MARGIN_TOLERANCE = 0.2;
 
-    private static final double PREDICTION_ALLOWANCE = Tune.PA;
+    // These three affect only the cost.
+    private static final double PREDICTION_ALLOWANCE = 0.22;
+    private static final double PREDICTION_ALLOWANCE_SLOPE = 0.04;
+    /** A second scan of a large partition shares its memory reads with few queries, and so costs several first ones. */
+    private static final double LISTED_CANDIDATE_FACTOR = 2;
     /** Learned vectors have no predictable scores, so their first lists are only the nearest 3%, which serve to estimate the scores. */
-    private static final double CLIENT_PRIOR_SCORE = Tune.d("CP", 0.85);
+    private static final double CLIENT_PRIOR_SCORE = 0.85;
 
     /** A binomial distribution with a small mean has a longer tail than its standard deviation shows. */
     private static final int MIN_SCORED_COUNT = 24;
 
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
     private static final int MAX_EXACT_COMPONENT_COUNT = 4_000_000;
-    private static final int MIN_EMBEDDING_LIST_DOCUMENT_COUNT = 1 << 21;
-    private static final int MIN_CLIENT_LIST_DOCUMENT_COUNT = Tune.CL;
 
     private final VectorSpace space;
     private final double collectionSize;
@@ -49,7 +51,7 @@ public final class SearchRule {
     private final Margins levelMargins;
     private final double topShift;
     private final double windowShift;
- private final int firstListScore;
+    private final int firstListScore;
 
     private record Margins(double top, double window) {}
 
@@ -64,16 +66,13 @@ public final class SearchRule {
         levelMargins = usesLists ? LISTED_LEVEL_MARGINS : FLAT_LEVEL_MARGINS;
         topShift = computeShift(TOP_RANK);
         windowShift = computeShift(WINDOW_RANK);
- firstListScore = usesLists ? computeListScore(predictScores((double) documentCount, 0), 0) : ListScores.MIN_SCORE;
-    }
-
-    /** From this many live documents in a partition, lists save more than their misses cost. */
-    public static int getMinListDocumentCount(VectorSpace space) {
-        return space.isEmbedding() ? MIN_EMBEDDING_LIST_DOCUMENT_COUNT : MIN_CLIENT_LIST_DOCUMENT_COUNT;
+        firstListScore =
+                usesLists ? computeListScore(predictScores((double) documentCount, 0), 0) : ListScores.MIN_SCORE;
     }
 
     boolean isExact() {
-        return collectionSize <= MAX_EXACT_DOCUMENT_COUNT && collectionSize * space.clientDimensionCount() <= MAX_EXACT_COMPONENT_COUNT;
+        return collectionSize <= MAX_EXACT_DOCUMENT_COUNT
+                && collectionSize * space.clientDimensionCount() <= MAX_EXACT_COMPONENT_COUNT;
     }
 
     boolean usesLists() {
@@ -114,19 +113,24 @@ public final class SearchRule {
     Scores extrapolateScores(double sampleScore) {
         // The addition theorem of tanh. A shift is small enough to stand for its own tanh.
         return new Scores(
-                (sampleScore + topShift) / (1 + sampleScore * topShift), (sampleScore + windowShift) / (1 + sampleScore * windowShift));
+                (sampleScore + topShift) / (1 + sampleScore * topShift),
+                (sampleScore + windowShift) / (1 + sampleScore * windowShift));
     }
 
     private double computeShift(int collectionRank) {
         if (!isExtrapolating() || isExact()) {
             return 0;
         }
-        double sampleQuantile = NormalDistribution.computeQuantile((double) SAMPLE_RANK * partitionCount / collectionSize);
-        return (NormalDistribution.computeQuantile(collectionRank / collectionSize) - sampleQuantile) / Math.sqrt(space.getComponentCount());
+        double sampleQuantile =
+                NormalDistribution.computeQuantile((double) SAMPLE_RANK * partitionCount / collectionSize);
+        return (NormalDistribution.computeQuantile(collectionRank / collectionSize) - sampleQuantile)
+                / Math.sqrt(space.getComponentCount());
     }
 
     int computeMinimumLevel(QueryCode code, Scores scores) {
-        return Math.min(code.computeMinimumLevel(scores.top(), levelMargins.top()), code.computeMinimumLevel(scores.window(), levelMargins.window()));
+        return Math.min(
+                code.computeMinimumLevel(scores.top(), levelMargins.top()),
+                code.computeMinimumLevel(scores.window(), levelMargins.window()));
     }
 
     /** Returns the lowest score of the lists that are searched before any row's score is known. */
@@ -136,7 +140,9 @@ public final class SearchRule {
 
     /** Returns the lowest list score that {@code scores} require. It is {@link #getFirstListScore} unless that is clearly too high. */
     int computeMinimumListScore(Scores scores) {
-        return usesLists && computeListScore(scores, LIST_MARGIN_TOLERANCE) < firstListScore ? computeListScore(scores, 0) : firstListScore;
+        return usesLists && computeListScore(scores, LIST_MARGIN_TOLERANCE) < firstListScore
+                ? computeListScore(scores, 0)
+                : firstListScore;
     }
 
     private int computeListScore(Scores scores, double tolerance) {
@@ -148,7 +154,13 @@ public final class SearchRule {
 
     /** Returns a list score that a query with {@code matchCount} live matches seldom requires less than. It affects only the cost. */
     int predictListScore(double matchCount) {
-        return usesLists ? computeMinimumListScore(predictScores(matchCount, PREDICTION_ALLOWANCE)) : firstListScore;
+        if (!usesLists) {
+            return firstListScore;
+        }
+        // The lower the scores, the more of the best rows the first lists miss, which lowers the estimate further.
+        double allowance = PREDICTION_ALLOWANCE
+                + PREDICTION_ALLOWANCE_SLOPE * Math.log(Math.max(1, collectionSize / partitionCount / matchCount));
+        return computeMinimumListScore(predictScores(matchCount, allowance));
     }
 
     /** Hashed embeddings of unrelated texts are random vectors. {@code allowance} is in standard deviations of their scores. */
@@ -157,12 +169,16 @@ public final class SearchRule {
             return new Scores(CLIENT_PRIOR_SCORE, CLIENT_PRIOR_SCORE);
         }
         double windowScore = predictScore(WINDOW_RANK, matchCount, allowance);
-        return isExtrapolating() ? extrapolateScores(windowScore) : new Scores(predictScore(TOP_RANK, matchCount, allowance), windowScore);
+        return isExtrapolating()
+                ? extrapolateScores(windowScore)
+                : new Scores(predictScore(TOP_RANK, matchCount, allowance), windowScore);
     }
 
     private double predictScore(int collectionRank, double matchCount, double allowance) {
-        double quantile = NormalDistribution.computeQuantile(getPartitionRank(collectionRank) / matchCount);
-        return StrictMath.tanh((quantile - allowance) / Math.sqrt(space.getComponentCount()));
+        double quantile = NormalDistribution.computeQuantile(getPartitionRank(collectionRank) / matchCount) - allowance;
+        // The density of a cosine in n dimensions falls as (1 - cosine^2)^((n - 3) / 2).
+        return Math.copySign(
+                Math.sqrt(1 - StrictMath.exp(-quantile * quantile / (space.getComponentCount() - 1))), quantile);
     }
 
     /** Returns a number of the {@code matchCount} live matches that nearly always covers the required levels. It affects only the cost. */
@@ -170,8 +186,13 @@ public final class SearchRule {
         double windowQuantile = NormalDistribution.computeQuantile(WINDOW_RANK / (matchCount * partitionCount));
         double levelQuantile = (windowQuantile - levelMargins.window() * Math.sqrt(QueryCode.ORTHOGONAL_VARIANCE))
                 / Math.sqrt(1 + QueryCode.ORTHOGONAL_VARIANCE);
-        double rankAllowance = Tune.T0 + Tune.T1 / Math.sqrt(getPartitionRank(WINDOW_RANK));
-        return Math.max(1.2 * getMinScoredCount(), rankAllowance * matchCount * NormalDistribution.estimateProbability(levelQuantile));
+        // The required count varies with the score at the partition's rank. This allowance leaves about 3% second
+        // scans.
+        double rankAllowance =
+                (usesLists ? LISTED_CANDIDATE_FACTOR : 1) * (0.8 + 4 / Math.sqrt(getPartitionRank(WINDOW_RANK)));
+        return Math.max(
+                1.2 * getMinScoredCount(),
+                rankAllowance * matchCount * NormalDistribution.estimateProbability(levelQuantile));
     }
 
     int computeDeepLevel(QueryCode code, float score) {
@@ -179,7 +200,9 @@ public final class SearchRule {
     }
 
     int computeDeepListScore(float score) {
-        return !usesLists || score < getExactEndScore() ? ListScores.MIN_SCORE : ListScores.computeMinimumScore(space, score, DEEP_MARGIN);
+        return !usesLists || score < getExactEndScore()
+                ? ListScores.MIN_SCORE
+                : ListScores.computeMinimumScore(space, score, DEEP_MARGIN);
     }
 
     /** Every row below this score is eligible. Within two standard deviations of a random score, estimates would exclude few rows. */

@@ -1,31 +1,47 @@
 package io.tidemark.index.vector.search;
 
-import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.filter.RowMatches;
 import io.tidemark.index.vector.store.SlotOrder;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** A filter's matches as a bitmap of a table's slots. */
 sealed interface SlotMask {
-    /** Returns the bits of the 64 slots from {@code 64 * wordIndex}, which are clear beyond the filter's range. */
-    long getWord(int wordIndex);
+    /** Sets at least {@code words[i]} to word {@code firstWord + i}, for each bit {@code i} of {@code selection}. */
+    void readWords(int firstWord, long selection, long[] words);
 
     int countMatches();
 
     /** Returns a bit for each record, or null without a filter and for a table that skips rows. The time follows the source's size. */
-    static @Nullable SlotMask createInRowOrder(SourceMatches source) {
+    static @Nullable ShiftedBits createInRowOrder(SourceMatches source) {
         RowMatches filter = source.filter();
         SlotOrder order = source.view().table().getOrder();
-        return filter == null || !order.hasConsecutiveRows() ? null : new ShiftedBits(filter.getBits(), source.view().startSlot());
+        return filter == null || !order.hasConsecutiveRows()
+                ? null
+                : new ShiftedBits(filter.getBits(), source.view().startSlot());
     }
 
     record ShiftedBits(FixedBitSet bits, int firstSlot) implements SlotMask {
-        @Override
-        public long getWord(int wordIndex) {
+        /** Returns the bits of the 64 slots from {@code 64 * wordIndex}, which are clear beyond the filter's range. */
+        long getWord(int wordIndex) {
             int index = wordIndex - firstSlot / Long.SIZE;
             int shift = firstSlot % Long.SIZE;
-            return shift == 0 ? getSourceWord(index) : (getSourceWord(index) << shift) | (getSourceWord(index - 1) >>> -shift);
+            return shift == 0
+                    ? getSourceWord(index)
+                    : (getSourceWord(index) << shift) | (getSourceWord(index - 1) >>> -shift);
+        }
+
+        @Override
+        public void readWords(int firstWord, long selection, long[] words) {
+            if (firstSlot == 0 && firstWord + words.length <= bits.getBits().length) {
+                System.arraycopy(bits.getBits(), firstWord, words, 0, words.length);
+                return;
+            }
+            for (long remaining = selection; remaining != 0; remaining &= remaining - 1) {
+                int index = Long.numberOfTrailingZeros(remaining);
+                words[index] = getWord(firstWord + index);
+            }
         }
 
         private long getSourceWord(int index) {
@@ -41,8 +57,11 @@ sealed interface SlotMask {
 
     record Positions(PositionSet positions) implements SlotMask {
         @Override
-        public long getWord(int wordIndex) {
-            return wordIndex < positions.getWordCount() ? positions.getWord(wordIndex) : 0;
+        public void readWords(int firstWord, long selection, long[] words) {
+            for (long remaining = selection; remaining != 0; remaining &= remaining - 1) {
+                int index = Long.numberOfTrailingZeros(remaining);
+                words[index] = positions.getWord(firstWord + index);
+            }
         }
 
         @Override

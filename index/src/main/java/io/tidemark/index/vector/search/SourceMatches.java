@@ -1,7 +1,7 @@
 package io.tidemark.index.vector.search;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.index.filter.RowMatches;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a source that are in a query's collection and match its filter, whether or not they are visible. */
 record SourceMatches(SourceView view, @Nullable RowMatches filter) {

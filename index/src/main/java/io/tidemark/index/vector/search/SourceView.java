@@ -8,7 +8,15 @@ import io.tidemark.index.vector.store.VectorTable;
  *
  * @param startSlot with {@code endSlot}, a range of the table that holds the collection's rows, and in a head also those of others
  */
-record SourceView(Rows rows, VectorTable table, boolean isHead, long collectionId, long snapshotTs, int startSlot, int endSlot, int visibleRowCount) {
+record SourceView(
+        Rows rows,
+        VectorTable table,
+        boolean isHead,
+        long collectionId,
+        long snapshotTs,
+        int startSlot,
+        int endSlot,
+        int visibleRowCount) {
     int getSlotCount() {
         return endSlot - startSlot;
     }
@@ -20,7 +28,8 @@ record SourceView(Rows rows, VectorTable table, boolean isHead, long collectionI
     void retainVisibleRows(RowBuffer buffer) {
         int keptCount = 0;
         for (int start = 0; start < buffer.count; start += Long.SIZE) {
-            long visible = rows.findVisibleRows(buffer.rows, start, Math.min(Long.SIZE, buffer.count - start), snapshotTs);
+            long visible =
+                    rows.findVisibleRows(buffer.rows, start, Math.min(Long.SIZE, buffer.count - start), snapshotTs);
             keptCount = buffer.moveRows(start, visible, keptCount);
         }
         buffer.count = keptCount;

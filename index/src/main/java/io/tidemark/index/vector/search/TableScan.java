@@ -9,9 +9,6 @@ sealed interface TableScan permits CodeScan, ExactScan {
 
     Range getRange();
 
-    /** Estimates the share of the range's codes that the scan reads. */
-    double estimateCodeShare();
-
-    /** Gets the range's part of each window, in ascending order. */
-    void scanSlots(int startSlot, int endSlot);
+    /** Gets the range's part of each window, in ascending order. Returns a slot before which it needs no further window. */
+    int scanSlots(int startSlot, int endSlot);
 }

@@ -1,8 +1,8 @@
 package io.tidemark.index.vector.store;
 
-import java.util.Arrays;
 import io.tidemark.index.io.Columns;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Slots in row order, each with its list as an int16. */

@@ -1,14 +1,14 @@
 package io.tidemark.index.vector.store;
 
-import java.lang.foreign.Arena;
-import java.util.Arrays;
 import io.tidemark.index.io.Columns;
-import io.tidemark.index.vector.code.ListScores;
-import java.lang.foreign.MemorySegment;
 import io.tidemark.index.memory.Prefetcher;
-import io.tidemark.index.vector.code.ScalarQuantizer;
-import java.lang.foreign.ValueLayout;
+import io.tidemark.index.vector.code.ListScores;
+import io.tidemark.index.vector.code.ProductQuantizer;
 import io.tidemark.index.vector.code.VectorSpace;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 
 /**
  * Appends rows to a table, and replaces it with one of twice the size when it is full. A search keeps using the table that it started with,
@@ -45,8 +45,9 @@ public final class HeadTable {
         if (slot >= table.getSlotCount()) {
             growTable(2 * Integer.highestOneBit(slot));
         }
-        MemorySegment.copy(record, 0, table.getRecords(), ValueLayout.JAVA_BYTE, (long) slot * record.length, record.length);
-        table.getCodes().setCode(slot, ScalarQuantizer.encodeDirection(direction));
+        MemorySegment.copy(
+                record, 0, table.getRecords(), ValueLayout.JAVA_BYTE, (long) slot * record.length, record.length);
+        table.getCodes().setCodes(slot, ProductQuantizer.encodeDirection(direction));
         ListScores scores = SCRATCH_SCORES.get();
         scores.computeScores(direction);
         slotLists.setAtIndex(Columns.SHORT, slot, (short) scores.findNearestList());
@@ -59,13 +60,7 @@ public final class HeadTable {
     private void growTable(int slotCount) {
         VectorTable larger = allocateTable(slotCount);
         larger.getRecords().copyFrom(table.getRecords());
-        long[] words = new long[Long.SIZE];
-        for (int slot = 0; slot < endSlot; slot += Long.SIZE) {
-            for (int word = 0; word < space.getCodeWordCount(); word++) {
-                table.getCodes().readWords(slot, word, words);
-                larger.getCodes().writeWords(slot, word, words);
-            }
-        }
+        larger.getCodes().memory().copyFrom(table.getCodes().memory());
         table = larger;
     }
 
@@ -73,7 +68,8 @@ public final class HeadTable {
     private VectorTable allocateTable(int slotCount) {
         long codeBytes = CodeMatrix.computeSizeBytes(space, slotCount);
         long listOffset = codeBytes + (long) slotCount * space.getRecordBytes();
-        MemorySegment memory = Arena.ofAuto().allocate(listOffset + AscendingOrder.computeSizeBytes(slotCount), Prefetcher.LINE_BYTES);
+        MemorySegment memory =
+                Arena.ofAuto().allocate(listOffset + AscendingOrder.computeSizeBytes(slotCount), Prefetcher.LINE_BYTES);
         slotLists = memory.asSlice(listOffset).copyFrom(slotLists);
         if (!space.isEmbedding()) {
             slotRows = Arrays.copyOf(slotRows, slotCount);

@@ -1,19 +1,22 @@
 package io.tidemark.index.vector.store;
 
-import static io.tidemark.index.vector.kernel.PlaneKernels.BLOCK_SLOT_COUNT;
-import io.tidemark.index.io.Columns;
-import java.io.IOException;
-import org.apache.lucene.store.IndexOutput;
 import static io.tidemark.index.vector.code.ListScores.LIST_COUNT;
-import java.lang.foreign.MemorySegment;
+import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
+
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.vector.kernel.NativeMemory;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Objects;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * Slots by list and then by row. It is stored as each list's first slot and the slot count (int32), each slot's record index, and each
  * record's slot. Those two columns have 3 bytes a value, or 4 above 2^24 slots, and one byte of padding follows them.
  */
 public final class ListOrder extends SlotOrder {
+    private static final int SAMPLE_INTERVAL = 128;
     private static final int DIRECTORY_BYTES = (LIST_COUNT + 1) * Integer.BYTES;
 
     private final int firstRow;
@@ -21,8 +24,8 @@ public final class ListOrder extends SlotOrder {
     private final int valueBytes;
     private final MemorySegment columns;
     private final int[] firstSlots;
-    /** The list of each block's first slot. */
-    private final char[] blockLists;
+    /** The list of every slot that is a multiple of {@link #SAMPLE_INTERVAL}. */
+    private final char[] sampledLists;
 
     ListOrder(MemorySegment memory, int slotCount, int firstRow) {
         this.firstRow = firstRow;
@@ -30,10 +33,10 @@ public final class ListOrder extends SlotOrder {
         valueBytes = computeValueBytes(slotCount);
         firstSlots = memory.asSlice(0, DIRECTORY_BYTES).toArray(Columns.INT);
         columns = memory.asSlice(DIRECTORY_BYTES, computeSizeBytes(slotCount) - DIRECTORY_BYTES);
-        blockLists = new char[Math.ceilDiv(slotCount, BLOCK_SLOT_COUNT)];
-        for (int block = 0, list = 0; block < blockLists.length; block++) {
-            list = findList(block * BLOCK_SLOT_COUNT, list);
-            blockLists[block] = (char) list;
+        sampledLists = new char[Math.ceilDiv(slotCount, SAMPLE_INTERVAL)];
+        for (int sample = 0, list = 0; sample < sampledLists.length; sample++) {
+            list = findList(sample * SAMPLE_INTERVAL, list);
+            sampledLists[sample] = (char) list;
         }
     }
 
@@ -87,9 +90,22 @@ public final class ListOrder extends SlotOrder {
         return firstSlots;
     }
 
-    /** Returns the slot count for {@code LIST_COUNT}. */
-    public int getFirstSlot(int list) {
-        return firstSlots[list];
+    /** Returns a bit for each block that has a slot of one of {@code lists}, which has a bit for each list. */
+    public FixedBitSet findBlocks(long[] lists) {
+        int blockCount = Math.ceilDiv(slotCount, BLOCK_SLOT_COUNT);
+        long[] words = new long[blockCount / Long.SIZE + 2];
+        for (int index = 0; index < lists.length; index++) {
+            for (long remaining = lists[index]; remaining != 0; remaining &= remaining - 1) {
+                int list = index * Long.SIZE + Long.numberOfTrailingZeros(remaining);
+                int endBlock = (firstSlots[list + 1] + BLOCK_SLOT_COUNT - 1) >> 6;
+                for (int block = firstSlots[list] >> 6; block < endBlock; block += Long.SIZE) {
+                    long blocks = -1L >>> -Math.min(Long.SIZE, endBlock - block);
+                    words[block >> 6] |= blocks << block;
+                    words[(block >> 6) + 1] |= blocks >>> 1 >>> ~block;
+                }
+            }
+        }
+        return new FixedBitSet(words, blockCount);
     }
 
     @Override
@@ -128,14 +144,16 @@ public final class ListOrder extends SlotOrder {
         int length = slotCount;
         int mask = -1 >>> (Integer.SIZE - Byte.SIZE * valueBytes);
         for (int i = 0; i < count; i++) {
-            values[i] = valueBase + (NativeMemory.getInt(address + Objects.checkIndex(values[i] - indexBase, length) * stride) & mask);
+            values[i] = valueBase
+                    + (NativeMemory.getInt(address + Objects.checkIndex(values[i] - indexBase, length) * stride)
+                            & mask);
         }
     }
 
     @Override
     public void findLists(int[] slots, int count, int[] lists) {
         for (int i = 0; i < count; i++) {
-            lists[i] = findList(slots[i], blockLists[slots[i] / BLOCK_SLOT_COUNT]);
+            lists[i] = findList(slots[i], sampledLists[slots[i] / SAMPLE_INTERVAL]);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.tidemark.index.vector.store;
 
-import java.util.Arrays;
 import io.tidemark.index.io.Columns;
-import org.apache.lucene.store.IndexOutput;
-import java.lang.foreign.MemorySegment;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.vector.code.VectorSpace;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.apache.lucene.store.IndexOutput;
 
 /**
  * Reads the body of a vector file: tables of consecutive rows, a directory of int32 triples (row count, client dimension count, 1 for list
@@ -19,7 +19,8 @@ public final class SegmentTables implements TableFinder {
 
     public SegmentTables(MemorySegment body) {
         int tableCount = body.get(Columns.INT, body.byteSize() - Integer.BYTES);
-        MemorySegment directory = body.asSlice(body.byteSize() - Integer.BYTES * ((long) ENTRY_INT_COUNT * tableCount + 1));
+        MemorySegment directory =
+                body.asSlice(body.byteSize() - Integer.BYTES * ((long) ENTRY_INT_COUNT * tableCount + 1));
         firstRows = new int[tableCount];
         tables = new VectorTable[tableCount];
         MemorySegment remainder = body;
@@ -35,8 +36,12 @@ public final class SegmentTables implements TableFinder {
                     space,
                     remainder,
                     CodeMatrix.wrapMemory(codes, space, rowCount),
-                    isListOrdered ? new ListOrder(order, rowCount, firstRow) : new AscendingOrder(order, rowCount, firstRow, null));
-            remainder = skipSection(order, isListOrdered ? ListOrder.computeSizeBytes(rowCount) : AscendingOrder.computeSizeBytes(rowCount));
+                    isListOrdered
+                            ? new ListOrder(order, rowCount, firstRow)
+                            : new AscendingOrder(order, rowCount, firstRow, null));
+            remainder = skipSection(
+                    order,
+                    isListOrdered ? ListOrder.computeSizeBytes(rowCount) : AscendingOrder.computeSizeBytes(rowCount));
             firstRow += rowCount;
         }
     }

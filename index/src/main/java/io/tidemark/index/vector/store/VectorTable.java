@@ -1,8 +1,8 @@
 package io.tidemark.index.vector.store;
 
+import io.tidemark.index.vector.code.VectorSpace;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import io.tidemark.index.vector.code.VectorSpace;
 
 /** The vectors of some rows of one source, all in one space. It keeps its memory reachable. Compared by identity. */
 public final class VectorTable {
@@ -41,6 +41,12 @@ public final class VectorTable {
 
     public void readRecord(int row, byte[] destination, int destinationOffset) {
         int recordBytes = space.getRecordBytes();
-        MemorySegment.copy(records, ValueLayout.JAVA_BYTE, (long) order.countRowsBelow(row) * recordBytes, destination, destinationOffset, recordBytes);
+        MemorySegment.copy(
+                records,
+                ValueLayout.JAVA_BYTE,
+                (long) order.countRowsBelow(row) * recordBytes,
+                destination,
+                destinationOffset,
+                recordBytes);
     }
 }

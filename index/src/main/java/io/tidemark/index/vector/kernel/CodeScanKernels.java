@@ -1,0 +1,231 @@
+package io.tidemark.index.vector.kernel;
+
+import static io.tidemark.index.vector.kernel.NativeMemory.ADDRESS_MASK;
+import static io.tidemark.index.vector.kernel.NativeMemory.ALL;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Sums one table entry for each of a row's 16 codes, for a <em>block</em> of 64 rows at a time. Sums are bytes that wrap.
+ *
+ * <p>A call covers a <em>window</em> of up to 64 blocks. {@code blocks} has a bit for each that is to be processed. {@code masks} has a bit for each
+ * row, and {@code keptMasks} gets those whose sum reaches {@code minimumSum}. The result has the blocks that keep a row.
+ */
+public final class CodeScanKernels {
+    public static final int BLOCK_SLOT_COUNT = Long.SIZE;
+    public static final int MAX_BLOCK_COUNT = Long.SIZE;
+    public static final int SUBSPACE_COUNT = 16;
+    public static final int ENTRY_COUNT = 64;
+    /** Entry {@code AXIS_COUNT + i} of a table is the negation of entry {@code i}, except for the bias. */
+    public static final int AXIS_COUNT = ENTRY_COUNT / 2;
+    /** Subtracted from each entry, because high sums matter and low ones do not. */
+    public static final int TABLE_BIAS = 3;
+    /** {@link #scaleTotals} divides by 2 to this power. */
+    public static final int TOTAL_SHIFT = 7;
+
+    private static final VectorSpecies<Byte> BYTES = VectorSpecies.of(byte.class, CpuFeatures.PERMUTE_SHAPE);
+    private static final VectorSpecies<Short> SHORTS = BYTES.withLanes(short.class);
+    private static final int LANE_COUNT = BYTES.length();
+    private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+
+    /** Whether {@link #scanWithWholeTables} is available. */
+    public static final boolean HAS_WHOLE_TABLES = LANE_COUNT == ENTRY_COUNT;
+
+    private CodeScanKernels() {}
+
+    /** Keeps each table in a register, so that a lookup for 64 rows is one permute. */
+    public static long scanWithWholeTables(
+            long codeAddress,
+            long blockBytes,
+            long blocks,
+            byte[] tables,
+            byte minimumSum,
+            long[] masks,
+            long[] keptMasks,
+            long sumAddress) {
+        ByteVector table0 = ByteVector.fromArray(BYTES, tables, 0);
+        ByteVector table1 = ByteVector.fromArray(BYTES, tables, 64);
+        ByteVector table2 = ByteVector.fromArray(BYTES, tables, 128);
+        ByteVector table3 = ByteVector.fromArray(BYTES, tables, 192);
+        ByteVector table4 = ByteVector.fromArray(BYTES, tables, 256);
+        ByteVector table5 = ByteVector.fromArray(BYTES, tables, 320);
+        ByteVector table6 = ByteVector.fromArray(BYTES, tables, 384);
+        ByteVector table7 = ByteVector.fromArray(BYTES, tables, 448);
+        ByteVector table8 = ByteVector.fromArray(BYTES, tables, 512);
+        ByteVector table9 = ByteVector.fromArray(BYTES, tables, 576);
+        ByteVector table10 = ByteVector.fromArray(BYTES, tables, 640);
+        ByteVector table11 = ByteVector.fromArray(BYTES, tables, 704);
+        ByteVector table12 = ByteVector.fromArray(BYTES, tables, 768);
+        ByteVector table13 = ByteVector.fromArray(BYTES, tables, 832);
+        ByteVector table14 = ByteVector.fromArray(BYTES, tables, 896);
+        ByteVector table15 = ByteVector.fromArray(BYTES, tables, 960);
+
+        ByteVector minimum = ByteVector.broadcast(BYTES, minimumSum);
+        long keptBlocks = 0;
+        for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
+            int block = Long.numberOfTrailingZeros(remaining);
+            long codes = (codeAddress + block * blockBytes) & ADDRESS_MASK;
+            ByteVector lowSums = ByteVector.fromMemorySegment(BYTES, ALL, codes, ORDER)
+                    .selectFrom(table0)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 64, ORDER)
+                            .selectFrom(table1))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 128, ORDER)
+                            .selectFrom(table2))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 192, ORDER)
+                            .selectFrom(table3))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 256, ORDER)
+                            .selectFrom(table4))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 320, ORDER)
+                            .selectFrom(table5))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 384, ORDER)
+                            .selectFrom(table6))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 448, ORDER)
+                            .selectFrom(table7));
+            ByteVector highSums = ByteVector.fromMemorySegment(BYTES, ALL, codes + 512, ORDER)
+                    .selectFrom(table8)
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 576, ORDER)
+                            .selectFrom(table9))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 640, ORDER)
+                            .selectFrom(table10))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 704, ORDER)
+                            .selectFrom(table11))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 768, ORDER)
+                            .selectFrom(table12))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 832, ORDER)
+                            .selectFrom(table13))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 896, ORDER)
+                            .selectFrom(table14))
+                    .add(ByteVector.fromMemorySegment(BYTES, ALL, codes + 960, ORDER)
+                            .selectFrom(table15));
+            ByteVector sums = lowSums.add(highSums);
+            sums.intoMemorySegment(ALL, (sumAddress + (long) block * BLOCK_SLOT_COUNT) & ADDRESS_MASK, ORDER);
+            long mask = masks[block] & sums.compare(VectorOperators.GE, minimum).toLong();
+            keptMasks[block] = mask;
+            keptBlocks |= ((mask | -mask) >>> 63) << block;
+        }
+        return keptBlocks;
+    }
+
+    /** Looks a code's axis up in one or two registers and then applies its sign, for two vectors of rows at a time. */
+    public static long scanWithHalfTables(
+            long codeAddress,
+            long blockBytes,
+            long blocks,
+            byte[] tables,
+            byte minimumSum,
+            long[] masks,
+            long[] keptMasks,
+            long sumAddress) {
+        ByteVector zero = ByteVector.zero(BYTES);
+        ByteVector minimum = ByteVector.broadcast(BYTES, minimumSum);
+        ByteVector lastAxis = ByteVector.broadcast(BYTES, (byte) (AXIS_COUNT - 1));
+        ByteVector upperBit = ByteVector.broadcast(BYTES, (byte) LANE_COUNT);
+        ByteVector oppositeSum = ByteVector.broadcast(BYTES, (byte) (-2 * TABLE_BIAS));
+        long keptBlocks = 0;
+        for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
+            int block = Long.numberOfTrailingZeros(remaining);
+            long mask = 0;
+            for (int lane = 0; lane < BLOCK_SLOT_COUNT; lane += 2 * LANE_COUNT) {
+                long laneAddress = codeAddress + block * blockBytes + lane;
+                ByteVector firstSums = zero;
+                ByteVector secondSums = zero;
+                // A table and the codes of a subspace both take 64 bytes.
+                for (int offset = 0; offset < SUBSPACE_COUNT * ENTRY_COUNT; offset += ENTRY_COUNT) {
+                    long codes = (laneAddress + offset) & ADDRESS_MASK;
+                    ByteVector firstCodes = ByteVector.fromMemorySegment(BYTES, ALL, codes, ORDER);
+                    ByteVector secondCodes = ByteVector.fromMemorySegment(BYTES, ALL, codes + LANE_COUNT, ORDER);
+                    ByteVector table = ByteVector.fromArray(BYTES, tables, offset);
+                    ByteVector first = firstCodes.selectFrom(table);
+                    ByteVector second = secondCodes.selectFrom(table);
+                    if (LANE_COUNT < AXIS_COUNT) {
+                        table = ByteVector.fromArray(BYTES, tables, offset + LANE_COUNT);
+                        first = first.blend(
+                                firstCodes.selectFrom(table),
+                                firstCodes.and(upperBit).eq(upperBit));
+                        second = second.blend(
+                                secondCodes.selectFrom(table),
+                                secondCodes.and(upperBit).eq(upperBit));
+                    }
+                    firstSums = firstSums.add(
+                            first.blend(oppositeSum.sub(first), firstCodes.compare(VectorOperators.GT, lastAxis)));
+                    secondSums = secondSums.add(
+                            second.blend(oppositeSum.sub(second), secondCodes.compare(VectorOperators.GT, lastAxis)));
+                }
+                long output = (sumAddress + (long) block * BLOCK_SLOT_COUNT + lane) & ADDRESS_MASK;
+                firstSums.intoMemorySegment(ALL, output, ORDER);
+                secondSums.intoMemorySegment(ALL, output + LANE_COUNT, ORDER);
+                mask |= (firstSums.lt(minimum).toLong()
+                                | (secondSums.lt(minimum).toLong() << LANE_COUNT))
+                        << lane;
+            }
+            mask = masks[block] & ~mask;
+            keptMasks[block] = mask;
+            keptBlocks |= ((mask | -mask) >>> 63) << block;
+        }
+        return keptBlocks;
+    }
+
+    /** Adds each sum to a 16-bit total, which is first ANDed with {@code totalMask}. A vector of even rows precedes one of odd rows. */
+    public static void addToTotals(long sumAddress, long blocks, short totalMask, long totalAddress) {
+        for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
+            long firstSlot = (long) Long.numberOfTrailingZeros(remaining) * BLOCK_SLOT_COUNT;
+            for (int lane = 0; lane < BLOCK_SLOT_COUNT; lane += LANE_COUNT) {
+                long totals = (totalAddress + 2 * (firstSlot + lane)) & ADDRESS_MASK;
+                ShortVector pairs = ShortVector.fromMemorySegment(
+                        SHORTS, ALL, (sumAddress + firstSlot + lane) & ADDRESS_MASK, ORDER);
+                ShortVector.fromMemorySegment(SHORTS, ALL, totals, ORDER)
+                        .and(totalMask)
+                        .add(pairs.lanewise(LSHL, 8).lanewise(ASHR, 8))
+                        .intoMemorySegment(ALL, totals, ORDER);
+                ShortVector.fromMemorySegment(SHORTS, ALL, totals + LANE_COUNT, ORDER)
+                        .and(totalMask)
+                        .add(pairs.lanewise(ASHR, 8))
+                        .intoMemorySegment(ALL, totals + LANE_COUNT, ORDER);
+            }
+        }
+    }
+
+    /** Sets each sum to its total times {@code factor}, shifted by {@link #TOTAL_SHIFT} and clamped to a byte. */
+    public static long scaleTotals(
+            long totalAddress,
+            long blocks,
+            short factor,
+            byte minimumSum,
+            long[] masks,
+            long[] keptMasks,
+            long sumAddress) {
+        long keptBlocks = 0;
+        for (long remaining = blocks; remaining != 0; remaining &= remaining - 1) {
+            int block = Long.numberOfTrailingZeros(remaining);
+            long mask = 0;
+            for (int lane = 0; lane < BLOCK_SLOT_COUNT; lane += LANE_COUNT) {
+                long slot = (long) block * BLOCK_SLOT_COUNT + lane;
+                long totals = (totalAddress + 2 * slot) & ADDRESS_MASK;
+                ShortVector even = ShortVector.fromMemorySegment(SHORTS, ALL, totals, ORDER)
+                        .mul(factor)
+                        .lanewise(ASHR, TOTAL_SHIFT)
+                        .max(Byte.MIN_VALUE)
+                        .min(Byte.MAX_VALUE);
+                ShortVector odd = ShortVector.fromMemorySegment(SHORTS, ALL, totals + LANE_COUNT, ORDER)
+                        .mul(factor)
+                        .lanewise(ASHR, TOTAL_SHIFT)
+                        .max(Byte.MIN_VALUE)
+                        .min(Byte.MAX_VALUE);
+                ByteVector sums =
+                        even.and((short) 0xFF).or(odd.lanewise(LSHL, 8)).reinterpretAsBytes();
+                sums.intoMemorySegment(ALL, (sumAddress + slot) & ADDRESS_MASK, ORDER);
+                mask |= sums.compare(VectorOperators.GE, minimumSum).toLong() << lane;
+            }
+            mask &= masks[block];
+            keptMasks[block] = mask;
+            keptBlocks |= ((mask | -mask) >>> 63) << block;
+        }
+        return keptBlocks;
+    }
+}

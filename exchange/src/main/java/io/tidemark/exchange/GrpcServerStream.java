@@ -12,6 +12,7 @@ public final class GrpcServerStream implements InboundStream.Output {
     private static final int REQUEST_WINDOW = 64;
 
     private final ServerCallStreamObserver<ExchangeResponse> output;
+    private volatile long eventLoopDelayNanos;
 
     // Confined to the transport's callbacks, which are serialized.
     private int consumedMessageCount;
@@ -33,6 +34,7 @@ public final class GrpcServerStream implements InboundStream.Output {
         return new StreamObserver<>() {
             @Override
             public void onNext(ExchangeRequest message) {
+                eventLoopDelayNanos = ProcessDelay.measureEventLoopNanos();
                 stream.receiveMessage(message, System.nanoTime());
                 consumedMessageCount++;
                 requestMessages();
@@ -65,7 +67,7 @@ public final class GrpcServerStream implements InboundStream.Output {
 
     @Override
     public void sendMessage(ExchangeResponse message) {
-        output.onNext(message);
+        output.onNext(ProcessDelay.addDelay(message, eventLoopDelayNanos));
     }
 
     @Override

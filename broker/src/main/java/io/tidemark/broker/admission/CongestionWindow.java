@@ -27,8 +27,8 @@ final class CongestionWindow {
     /** Lowers the size by at most three quarters in each round trip, so that reads keep starting. */
     private static final double MIN_ERROR = -6;
 
-    /** Shedding ends after one {@code Retry-After} interval without a refusal. */
-    private static final long SHEDDING_NANOS = Duration.ofSeconds(1).toNanos();
+    /** Shedding ends after one {@code Retry-After} interval without a refusal, and a limit after one without congestion. */
+    private static final long EXPIRY_NANOS = Duration.ofSeconds(1).toNanos();
 
     int readCount;
 
@@ -38,22 +38,35 @@ final class CongestionWindow {
     private final int minSize;
     private double size = MAX_SIZE;
     private long sheddingEndNanos;
+    private long lastCongestionNanos;
 
     CongestionWindow(int minSize, long nowNanos) {
         this.minSize = minSize;
         sheddingEndNanos = nowNanos;
+        lastCongestionNanos = nowNanos;
     }
 
     int getSize() {
         return (int) size;
     }
 
+    /** Removes a limit that no read has confirmed lately, so that reads that wait for a failed partition cannot fill it. */
+    void expireLimit(long nowNanos) {
+        if (isLimitExpired(nowNanos)) {
+            size = MAX_SIZE;
+        }
+    }
+
+    private boolean isLimitExpired(long nowNanos) {
+        return nowNanos - lastCongestionNanos >= EXPIRY_NANOS;
+    }
+
     boolean isFull() {
         return readCount >= getSize();
     }
 
-    boolean hasRoomForWrite() {
-        return writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * size);
+    boolean hasRoomForWrite(long nowNanos) {
+        return isLimitExpired(nowNanos) || writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * size);
     }
 
     /** Returns true if a read has waited in vain, and requests have been refused ever since. */
@@ -66,7 +79,7 @@ final class CongestionWindow {
     }
 
     void recordRefusal(long nowNanos) {
-        sheddingEndNanos = nowNanos + SHEDDING_NANOS;
+        sheddingEndNanos = nowNanos + EXPIRY_NANOS;
     }
 
     /** Call it while the read still counts in {@link #readCount}. */
@@ -74,6 +87,7 @@ final class CongestionWindow {
         long targetNanos = isShedding(nowNanos) ? SHEDDING_TARGET_NANOS : BURST_TARGET_NANOS;
         double error = Math.max(MIN_ERROR, 1 - (double) delayNanos / targetNanos);
         if (error < 0) {
+            lastCongestionNanos = nowNanos;
             size = Math.min(size, Math.max(readCount, writeCount / WRITES_PER_READ) + 1);
         }
         // The additive term makes the windows of several brokers converge.

@@ -7,22 +7,16 @@ import java.util.concurrent.TimeUnit;
 public final class ReadDelays {
     private long collectionNanos;
     private long sharedNanos;
-    private long schedulingNanos;
 
-    /** The lanes run in parallel, so the longest wait counts. */
+    /** A read waits behind its own collection in one round, in both lanes at once, and for shared threads in every round. */
     public void recordResponse(ReaderResponse response) {
         recordCollectionDelay(TimeUnit.MILLISECONDS.toNanos(response.getQueueDelayMs()));
-        sharedNanos = Math.max(sharedNanos, TimeUnit.MILLISECONDS.toNanos(response.getSharedQueueDelayMs()));
+        sharedNanos += TimeUnit.MILLISECONDS.toNanos(response.getSharedQueueDelayMs());
     }
 
     /** Records a wait behind other reads of the same collection. */
     public void recordCollectionDelay(long delayNanos) {
         collectionNanos = Math.max(collectionNanos, delayNanos);
-    }
-
-    /** Records the time from a result's arrival until the read's thread ran, which shows that this broker lacks CPU. */
-    public void addSchedulingDelay(long delayNanos) {
-        schedulingNanos += delayNanos;
     }
 
     long getCollectionNanos() {
@@ -31,9 +25,5 @@ public final class ReadDelays {
 
     long getSharedNanos() {
         return sharedNanos;
-    }
-
-    long getSchedulingNanos() {
-        return schedulingNanos;
     }
 }

@@ -40,7 +40,6 @@ final class ReadQueue {
                     .thenComparingLong(reads -> reads.sequenceNumber));
 
     private final CongestionWindow sharedWindow;
-    private final QueueDelay schedulingDelay;
     private int waitingCount;
     private long nextSequenceNumber;
     private long lastSweepNanos;
@@ -54,11 +53,7 @@ final class ReadQueue {
         long sequenceNumber;
         long lastReadNanos;
 
-        /** When a read last found a window full. */
-        long lastCongestionNanos;
-
         CollectionReads(long nowNanos) {
-            lastCongestionNanos = nowNanos - IDLE_TIMEOUT_NANOS;
             window = new CongestionWindow(MIN_COLLECTION_WINDOW, nowNanos);
         }
 
@@ -69,7 +64,6 @@ final class ReadQueue {
 
     ReadQueue(long nowNanos) {
         sharedWindow = new CongestionWindow(MIN_SHARED_WINDOW, nowNanos);
-        schedulingDelay = new QueueDelay(nowNanos);
         lastSheddingEndNanos = nowNanos;
         lastSweepNanos = nowNanos;
     }
@@ -100,14 +94,12 @@ final class ReadQueue {
         readyCollections.remove(reads);
         reads.lastReadNanos = nowNanos;
         removeIdleCollections(nowNanos);
-        boolean hasRoom = !reads.window.isFull() && !sharedWindow.isFull();
-        if (!hasRoom) {
-            reads.lastCongestionNanos = nowNanos;
-        }
+        reads.window.expireLimit(nowNanos);
+        sharedWindow.expireLimit(nowNanos);
         int freeCount = MAX_READ_COUNT - sharedWindow.readCount - waitingCount;
         if (reads.window.readCount + reads.countWaitingReads() >= freeCount) {
             shedRead(reads, ticket, nowNanos);
-        } else if (hasRoom) {
+        } else if (!reads.window.isFull() && !sharedWindow.isFull()) {
             startRead(reads, ticket);
         } else if (isShedding(reads, nowNanos) && reads.recent.size() > reads.window.readCount) {
             // It would be refused after its wait.
@@ -117,6 +109,7 @@ final class ReadQueue {
             waitingCount++;
         }
         updateCollection(reads);
+        startWaitingReads();
     }
 
     /** Defers or refuses a read that still waits at its {@link ReadTicket#getReviewNanos}. */
@@ -148,13 +141,15 @@ final class ReadQueue {
         }
         ticket.state = State.FINISHED;
         CollectionReads reads = detachCollection(ticket.collectionId);
-        schedulingDelay.recordWait(delays.getSchedulingNanos(), nowNanos);
         reads.window.recordDelay(delays.getCollectionNanos(), nowNanos);
-        sharedWindow.recordDelay(
-                delays.getSharedNanos() + schedulingDelay.computeSustainedNanos(delays.getSchedulingNanos()), nowNanos);
+        sharedWindow.recordDelay(delays.getSharedNanos(), nowNanos);
         reads.window.readCount--;
         sharedWindow.readCount--;
         updateCollection(reads);
+        startWaitingReads();
+    }
+
+    private void startWaitingReads() {
         while (!sharedWindow.isFull() && !readyCollections.isEmpty()) {
             CollectionReads next = readyCollections.removeFirst();
             ReadTicket started = (next.recent.isEmpty() ? next.deferred : next.recent).removeFirst();
@@ -168,16 +163,13 @@ final class ReadQueue {
     /** Returns true if a write to the collection needs {@link #tryStartWrite}. */
     boolean limitsWrites(long collectionId, long nowNanos) {
         CollectionReads reads = collections.get(collectionId);
-        // Few reads raise the windows slowly, so refused writes must not prolong the shedding by themselves.
-        return reads != null
-                && reads.window.isShedding(nowNanos)
-                && nowNanos - reads.lastCongestionNanos < IDLE_TIMEOUT_NANOS;
+        return reads != null && reads.window.isShedding(nowNanos);
     }
 
     /** Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. */
     boolean tryStartWrite(long collectionId, long nowNanos) {
         CongestionWindow window = Objects.requireNonNull(collections.get(collectionId)).window;
-        if (!window.hasRoomForWrite() || !sharedWindow.hasRoomForWrite()) {
+        if (!window.hasRoomForWrite(nowNanos) || !sharedWindow.hasRoomForWrite(nowNanos)) {
             recordRefusal(window, nowNanos);
             return false;
         }

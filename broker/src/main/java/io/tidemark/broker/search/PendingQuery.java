@@ -40,10 +40,6 @@ final class PendingQuery {
 
     /** Blocks for the merged result of all partitions, at most until the read's deadline, and throws its failure. */
     ReaderResponse awaitResult() {
-        if (!parts.isDone()) {
-            parts.join();
-            read.getDelays().addSchedulingDelay(System.nanoTime() - arrivalNanos);
-        }
         ReaderResponse result = ResultMerger.mergeResults(parts.join());
         read.getStageListener().recordDuration(getStage(), arrivalNanos - startNanos);
         read.getDelays().recordResponse(result);

@@ -102,6 +102,18 @@ class ReadQueueTest {
     }
 
     @Test
+    void readsThatWaitForAFailedPartitionDoNotFillAnOldLimit() {
+        server.reportsSharedDelay = true;
+        addLoad(3 * CAPACITY, 0, 2_000);
+        SimulatedServer failed = new SimulatedServer(CAPACITY);
+        failed.roundTripNanos = 1_000 * MS;
+        simulation.addLoad(queue, failed, () -> 2, 500, 3_100, 5_000);
+        List<Outcome> outcomes = addLoad(20, 3_100, 5_000);
+        simulation.runEvents();
+        assertThat(outcomes).allMatch(outcome -> outcome.isAnswered() && outcome.latencyMs() < 10);
+    }
+
+    @Test
     void onlyTheWritesOfAShedCollectionAreLimited() {
         addLoad(3 * CAPACITY, 0, 3_000);
         long nowNanos = 2_000 * MS;

@@ -25,14 +25,17 @@ public final class ResultMerger {
             return parts.getFirst();
         }
         ReaderResponse.Builder merged = ReaderResponse.newBuilder();
+        int totalSharedDelayMs = 0;
         for (ReaderResponse part : parts) {
             if (part.hasFailure()) {
                 return part;
             }
             addFieldTypes(part, merged);
             merged.setQueueDelayMs(Math.max(merged.getQueueDelayMs(), part.getQueueDelayMs()));
-            merged.setSharedQueueDelayMs(Math.max(merged.getSharedQueueDelayMs(), part.getSharedQueueDelayMs()));
+            totalSharedDelayMs += part.getSharedQueueDelayMs();
         }
+        // The maximum of hundreds of threads' delays would be high at any load.
+        merged.setSharedQueueDelayMs(totalSharedDelayMs / parts.size());
         ReaderResponse first = parts.getFirst();
         if (first.hasStatistics()) {
             merged.setStatistics(sumStatistics(parts));

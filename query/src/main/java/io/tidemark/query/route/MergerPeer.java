@@ -12,15 +12,21 @@ import io.tidemark.query.stream.Peer;
 /** Another broker, in its function as a merger. */
 final class MergerPeer extends Peer {
     private final ReaderPool readers;
+    private final HeartbeatJitter jitter;
     private volatile boolean canMerge;
+    private volatile long lastStateNanos;
 
-    MergerPeer(NodeInfo node, Link.Factory links, Scheduler scheduler, ReaderPool readers) {
+    MergerPeer(NodeInfo node, Link.Factory links, Scheduler scheduler, ReaderPool readers, HeartbeatJitter jitter) {
         super(node, Role.BROKER, links, scheduler);
         this.readers = readers;
+        this.jitter = jitter;
     }
 
     boolean isUsable(long nowNanos) {
-        return canMerge && !isSuspected() && getSilenceNanos(nowNanos) < ProgressRelay.RELAY_TIMEOUT_NANOS;
+        return canMerge
+                && !isSuspected()
+                && getSilenceNanos(nowNanos)
+                        < ProgressRelay.RELAY_TIMEOUT_NANOS + jitter.getTimeoutExtensionNanos(nowNanos);
     }
 
     @Override
@@ -28,6 +34,10 @@ final class MergerPeer extends Peer {
         if (message.hasMergerState()) {
             MergerState state = message.getMergerState();
             long nowNanos = scheduler.readNanos();
+            if (canMerge) {
+                jitter.recordGap(nowNanos - lastStateNanos, nowNanos);
+            }
+            lastStateNanos = nowNanos;
             state.getReadersList().forEach(relay -> readers.receiveRelay(relay, nowNanos));
             canMerge = state.getIsAcceptingBatches() && !isCutOffFromReaders(state, nowNanos);
         }

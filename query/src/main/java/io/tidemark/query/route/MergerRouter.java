@@ -32,6 +32,7 @@ public final class MergerRouter implements Router {
     private final BatchTarget localMerger;
     private final Link.Factory links;
     private final Scheduler scheduler;
+    private final HeartbeatJitter jitter;
 
     // Guarded by this.
     private final Map<NodeInfo, MergerPeer> peers = new LinkedHashMap<>();
@@ -51,6 +52,7 @@ public final class MergerRouter implements Router {
         this.localMerger = localMerger;
         this.links = links;
         this.scheduler = scheduler;
+        jitter = new HeartbeatJitter(scheduler.readNanos());
         brokers = List.of(localMerger);
     }
 
@@ -66,11 +68,15 @@ public final class MergerRouter implements Router {
         removed.clear();
         Map<String, BatchTarget> brokersByName = new TreeMap<>(Map.of(brokerName, localMerger));
         for (NodeInfo node : nodes) {
-            MergerPeer peer = peers.computeIfAbsent(node, _ -> new MergerPeer(node, links, scheduler, readers));
+            MergerPeer peer = peers.computeIfAbsent(node, _ -> new MergerPeer(node, links, scheduler, readers, jitter));
             peer.getLink().openStream();
             brokersByName.put(node.getName(), peer);
         }
         brokers = List.copyOf(brokersByName.values());
+    }
+
+    HeartbeatJitter getJitter() {
+        return jitter;
     }
 
     public int countRanges() {
@@ -143,7 +149,8 @@ public final class MergerRouter implements Router {
         if (!(slow instanceof MergerPeer peer)) {
             return List.of();
         }
-        if (peer.getSilenceNanos(scheduler.readNanos()) >= HEDGE_DELAY_NANOS) {
+        long nowNanos = scheduler.readNanos();
+        if (peer.getSilenceNanos(nowNanos) >= HEDGE_DELAY_NANOS + jitter.getTimeoutExtensionNanos(nowNanos)) {
             peer.markSuspected();
             recordFailover(scope.lane());
             return chooseRoutes(scope, isAllowed);

@@ -35,9 +35,9 @@ public record ProgressRelay(ReaderPool readers, MergerRouter mergers) {
         if (ownReaders.size() > MAX_UNPACED_READER_COUNT) {
             intervalMs = Math.max(intervalMs, ownReaders.size() * 1000 / PROGRESS_MESSAGES_PER_SECOND);
         }
+        long timeoutNanos = RELAY_TIMEOUT_NANOS + mergers.getJitter().getTimeoutExtensionNanos(nowNanos);
         for (ReaderPeer reader : readers.getReaders()) {
-            boolean isSubscribed =
-                    ownReaders.contains(reader) || nowNanos - reader.getLastRelayNanos() >= RELAY_TIMEOUT_NANOS;
+            boolean isSubscribed = ownReaders.contains(reader) || nowNanos - reader.getLastRelayNanos() >= timeoutNanos;
             reader.setProgressInterval(isSubscribed ? intervalMs : ReaderPeer.UNSUBSCRIBED);
         }
         MergerState.Builder state = MergerState.newBuilder();

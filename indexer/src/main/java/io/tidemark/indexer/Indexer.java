@@ -29,7 +29,8 @@ public final class Indexer implements AutoCloseable {
         VerifiedStore verifiedStore = new VerifiedStore(store, controller);
         SegmentCache cache = new SegmentCache(cacheDirectory, verifiedStore);
         inventory = new StoreInventory(config, view, store, verifiedStore);
-        BackgroundBudget budget = new BackgroundBudget(() -> 0);
+        // An indexer runs no searches, so all of its time is spare.
+        BackgroundBudget budget = new BackgroundBudget(/* spareTimeShare= */ () -> 1);
         scrubber = new StoreScrubber(config, view, verifiedStore, cache, budget);
         uploader = new CacheUploader(
                 verifiedStore, controller, cacheDirectory, () -> IntStream.range(0, view.getPartitionCount()));

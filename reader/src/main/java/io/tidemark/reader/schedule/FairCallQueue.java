@@ -84,8 +84,11 @@ final class FairCallQueue {
         boolean wasIdle = flow.isIdle();
         flow.entries.add(new CallFlow.Entry(call, nowNanos, heapBytes));
         if (flow.entries.size() == 1) {
-            flow.isNewlyActive = wasIdle && flow.virtualNanos - virtualNanos < QUANTUM_NANOS;
-            chargeFlow(flow, Math.max(0, virtualNanos - flow.virtualNanos));
+            long leadNanos = flow.virtualNanos - virtualNanos;
+            flow.isNewlyActive = wasIdle && leadNanos < QUANTUM_NANOS;
+            // The clock stops while a long call waits for a thread, and short calls must not pay for that time later.
+            long maxLeadNanos = wasIdle && !flow.hasLongCalls() ? QueueDelay.TARGET_NANOS : Long.MAX_VALUE;
+            chargeFlow(flow, Math.clamp(leadNanos, 0, maxLeadNanos) - leadNanos);
         }
         return true;
     }

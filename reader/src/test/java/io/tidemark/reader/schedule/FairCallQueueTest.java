@@ -106,6 +106,23 @@ class FairCallQueueTest {
     }
 
     @Test
+    void callsThatRanWhileLongOnesWaitedDoNotCountAgainstTheirCollectionLater() {
+        for (int collectionId = 10; collectionId < 13; collectionId++) {
+            offerCalls(collectionId, FACETS, 1);
+        }
+        startTurn();
+        startTurn();
+        for (int i = 0; i < 500; i++) {
+            offerCalls(1, KEYWORD, 1);
+            runTurn(MS);
+        }
+        offerCalls(2, KEYWORD, 500);
+        runTurns(20);
+        offerCalls(1, KEYWORD, 1);
+        assertThat(List.of(runTurn(MS), runTurn(MS))).anyMatch(turn -> turn.flow.key.collectionId() == 1);
+    }
+
+    @Test
     void anUnexpectedlySlowCallDelaysAnotherCollectionByOneQuantum() {
         offerCalls(1, KEYWORD, 2);
         startTurn();

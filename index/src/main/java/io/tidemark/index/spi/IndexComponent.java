@@ -18,11 +18,6 @@ public interface IndexComponent<I> {
     /** The caller stores this in the file's header and refuses any other version. */
     int getFormatVersion();
 
-    /** Returns the oldest version that {@link #openSegment} reads. */
-    default int getMinFormatVersion() {
-        return getFormatVersion();
-    }
-
     Head<I> createHead(Rows rows);
 
     /**

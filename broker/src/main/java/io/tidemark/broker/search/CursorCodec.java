@@ -80,7 +80,8 @@ final class CursorCodec {
                     .putInt(request.sort().getSerializedSize())
                     .putBytes(request.sort().toByteArray());
         }
-        if (!request.weights().equals(LaneWeights.EQUAL)) {
+        // Other modes ignore the weights, so their cursors outlast a change of the default weights.
+        if (request.mode() == SearchMode.HYBRID && !request.weights().equals(LaneWeights.EQUAL)) {
             hasher.putChar('w')
                     .putDouble(request.weights().keyword())
                     .putDouble(request.weights().vector());

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.apache.lucene.util.BitUtil;
 
 /** Splits text into normalized tokens. A malformed byte sequence separates tokens. ASCII text does not load ICU. */
 public final class Analyzer {
@@ -127,8 +128,10 @@ public final class Analyzer {
     }
 
     private static byte[] copyToBuffer(ByteString utf8) {
-        byte[] buffer = utf8.size() <= REUSED_BUFFER_BYTES ? BUFFERS.get() : new byte[utf8.size()];
+        int paddedSize = utf8.size() + Long.BYTES;
+        byte[] buffer = paddedSize <= REUSED_BUFFER_BYTES ? BUFFERS.get() : new byte[paddedSize];
         utf8.copyTo(buffer, 0);
+        BitUtil.VH_LE_LONG.set(buffer, utf8.size(), 0L);
         return buffer;
     }
 }

@@ -1,26 +1,23 @@
 package io.tidemark.text;
 
-/** Finds the runs of letters and digits in ASCII text, without allocation. */
-final class AsciiTokenizer {
-    /** Maps an ASCII character to its lower case, with the sign bit set if it is a letter or a digit. */
-    private static final byte[] FOLDED_BYTES = new byte[256];
+import org.apache.lucene.util.BitUtil;
 
-    static {
-        for (int value = 0; value < 128; value++) {
-            FOLDED_BYTES[value] = (byte) (Character.toLowerCase(value) | (Character.isLetterOrDigit(value) ? 0x80 : 0));
-        }
-        // As in FoldedCharacter.
-        FOLDED_BYTES['`'] = '\'';
-    }
+/** Finds the runs of letters and digits in ASCII text, without allocation. Eight zero bytes must follow the text. */
+final class AsciiTokenizer {
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
+
+    /** A multiplication by this gathers the low bit of each byte in the top byte. */
+    private static final long GATHER_MULTIPLIER = 0x0102040810204080L;
 
     private AsciiTokenizer() {}
 
     static boolean isAscii(byte[] buffer, int length) {
-        int union = 0;
-        for (int i = 0; i < length; i++) {
-            union |= buffer[i];
+        long union = 0;
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            union |= (long) BitUtil.VH_LE_LONG.get(buffer, offset);
         }
-        return union >= 0;
+        return (union & HIGH_BITS) == 0;
     }
 
     /**
@@ -50,11 +47,20 @@ final class AsciiTokenizer {
     /** Lower-cases a block in place and returns a mask of its letters and digits. */
     private static long foldBlock(byte[] buffer, int blockStart, int blockLength) {
         long tokenBytes = 0;
-        for (int i = 0; i < blockLength; i++) {
-            int folded = FOLDED_BYTES[buffer[blockStart + i] & 0xFF];
-            buffer[blockStart + i] = (byte) (folded & 0x7F);
-            tokenBytes |= (long) (folded >>> 31) << i;
+        for (int i = 0; i < blockLength; i += Long.BYTES) {
+            long bytes = (long) BitUtil.VH_LE_LONG.get(buffer, blockStart + i);
+            long letters = markRange(bytes | (' ' * LOW_BITS), 'a', 'z');
+            // As in FoldedCharacter, a backtick becomes an apostrophe.
+            long folded = (bytes | (' ' * letters)) ^ (('`' ^ '\'') * markRange(bytes, '`', '`'));
+            BitUtil.VH_LE_LONG.set(buffer, blockStart + i, folded);
+            tokenBytes |= (((letters | markRange(bytes, '0', '9')) * GATHER_MULTIPLIER) >>> 56) << i;
         }
         return tokenBytes;
+    }
+
+    /** Returns 1 in each byte that is within the inclusive range, and 0 in the others. */
+    private static long markRange(long asciiBytes, int minimum, int maximum) {
+        return (((asciiBytes + (128 - minimum) * LOW_BITS) & ~(asciiBytes + (127 - maximum) * LOW_BITS)) & HIGH_BITS)
+                >>> 7;
     }
 }

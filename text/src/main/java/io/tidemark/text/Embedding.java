@@ -1,7 +1,11 @@
 package io.tidemark.text;
 
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 
 /** The hash embedding: the clamped sum of one pseudo-random sign vector for each distinct token. */
 public final class Embedding {
@@ -12,11 +16,24 @@ public final class Embedding {
     private static final long LOW_BIT_OF_EACH_BYTE = 0x0101010101010101L;
     private static final int MAX_BYTE_COUNTER = 255;
 
+    /** By count, the factor that cancels that many zero bytes at the end of the input of FNV-1a. */
+    private static final long[] PADDING_INVERSES = IntStream.range(0, Long.BYTES)
+            .mapToLong(count -> BigInteger.valueOf(FNV_PRIME)
+                    .modPow(BigInteger.valueOf(-count), BigInteger.ONE.shiftLeft(Long.SIZE))
+                    .longValue())
+            .toArray();
+
+    private static final int MAX_REUSED_TEXT_BYTES = 4096;
+    private static final ThreadLocal<DistinctTokenHashes> TOKEN_SETS =
+            ThreadLocal.withInitial(DistinctTokenHashes::new);
+
     private Embedding() {}
 
     /** Returns {@link #DIMENSION_COUNT} components in [-127, 127]; all are 0 if {@code utf8} has no token. */
     public static byte[] embedText(ByteString utf8) {
-        DistinctTokenHashes tokens = new DistinctTokenHashes(utf8.size());
+        DistinctTokenHashes tokens =
+                utf8.size() <= MAX_REUSED_TEXT_BYTES ? TOKEN_SETS.get() : new DistinctTokenHashes();
+        tokens.clearTokens(utf8.size());
         Analyzer.tokenizeStandard(utf8, tokens);
         int[] setBitCounts = new int[DIMENSION_COUNT];
         for (int start = 0; start < tokens.count; start += MAX_BYTE_COUNTER) {
@@ -45,7 +62,18 @@ public final class Embedding {
     /** FNV-1a 64 followed by the SplitMix64 finalizer. */
     static long hashToken(byte[] buffer, int offset, int length) {
         long hash = FNV_OFFSET_BASIS;
-        for (int i = offset; i < offset + length; i++) {
+        int end = offset + length;
+        int i = offset;
+        // Whole words avoid a mispredicted loop exit for most tokens.
+        for (; i < end && i + Long.BYTES <= buffer.length; i += Long.BYTES) {
+            int paddingCount = (i + Long.BYTES - end) & ~((i + Long.BYTES - end) >> 31);
+            long bytes = (long) BitUtil.VH_LE_LONG.get(buffer, i) & (-1L >>> (Byte.SIZE * paddingCount));
+            for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+                hash = (hash ^ ((bytes >>> shift) & 0xFF)) * FNV_PRIME;
+            }
+            hash *= PADDING_INVERSES[paddingCount];
+        }
+        for (; i < end; i++) {
             hash = (hash ^ (buffer[i] & 0xFF)) * FNV_PRIME;
         }
         hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
@@ -57,29 +85,33 @@ public final class Embedding {
     private static final class DistinctTokenHashes implements TokenConsumer {
         private static final int SLOTS_PER_TOKEN = 4;
 
-        private long[] hashes;
+        private static final int INITIAL_CAPACITY = 1024;
+
+        private long[] hashes = new long[INITIAL_CAPACITY];
         /** Each token's offset in the high half and its length in the low half. */
-        private long[] slices;
+        private long[] slices = new long[INITIAL_CAPACITY];
         /** A token's index plus 1, or 0 for an empty slot. */
-        private int[] slots;
+        private int[] slots = new int[INITIAL_CAPACITY * SLOTS_PER_TOKEN];
+
+        /** A short text uses only the first slots, so that few must be cleared. */
+        private int slotCount;
 
         private int count;
 
-        DistinctTokenHashes(int textLength) {
-            int capacity = Integer.highestOneBit(Math.clamp(textLength / 3, 8, 1024));
-            hashes = new long[capacity];
-            slices = new long[capacity];
-            slots = new int[capacity * SLOTS_PER_TOKEN];
+        void clearTokens(int textLength) {
+            count = 0;
+            slotCount = SLOTS_PER_TOKEN * Integer.highestOneBit(Math.clamp(textLength, 8, INITIAL_CAPACITY));
+            Arrays.fill(slots, 0, slotCount, 0);
         }
 
         @Override
         public void acceptToken(byte[] buffer, int offset, int length) {
-            if (count == hashes.length) {
+            if (count * SLOTS_PER_TOKEN == slotCount) {
                 doubleCapacity();
             }
             long hash = hashToken(buffer, offset, length);
-            int mask = slots.length - 1;
-            int slot = TokenTable.computeFirstSlot(hash, slots.length);
+            int mask = slotCount - 1;
+            int slot = TokenTable.computeFirstSlot(hash, slotCount);
             for (; slots[slot] != 0; slot = (slot + 1) & mask) {
                 int index = slots[slot] - 1;
                 if (hashes[index] == hash && hasSameBytes(slices[index], buffer, offset, length)) {
@@ -97,12 +129,13 @@ public final class Embedding {
         }
 
         private void doubleCapacity() {
-            hashes = Arrays.copyOf(hashes, 2 * count);
-            slices = Arrays.copyOf(slices, 2 * count);
-            slots = new int[2 * count * SLOTS_PER_TOKEN];
-            int mask = slots.length - 1;
+            hashes = ArrayUtil.grow(hashes, 2 * count);
+            slices = ArrayUtil.grow(slices, 2 * count);
+            slotCount *= 2;
+            slots = new int[Math.max(slots.length, slotCount)];
+            int mask = slotCount - 1;
             for (int index = 0; index < count; index++) {
-                int slot = TokenTable.computeFirstSlot(hashes[index], slots.length);
+                int slot = TokenTable.computeFirstSlot(hashes[index], slotCount);
                 while (slots[slot] != 0) {
                     slot = (slot + 1) & mask;
                 }

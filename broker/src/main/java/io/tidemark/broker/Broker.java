@@ -101,7 +101,12 @@ public final class Broker implements AutoCloseable {
                         credentials,
                         new CollectionRoutes(view, collections, emptyWrites, searches, documents).listRoutes(),
                         new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials)));
-        readiness = new Readiness(selector::checkReady, warmUp::isNeeded, warmUp::startRequests);
+        readiness = new Readiness(
+                selector::checkReady,
+                () -> view.getLatestCut().getManifestVersion(),
+                Ticker.systemTicker(),
+                warmUp::isNeeded,
+                warmUp::startRequests);
         List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
                         view,
                         collections,

@@ -104,11 +104,15 @@ abstract class BrokerFixture {
         List<FakeReader> readers = new ArrayList<>(keywordReaders);
         readers.addAll(vectorReaders);
         controller.assignments = readers.stream().map(FakeReader::getAssignment).toList();
+        restartBroker();
+        AWAIT.until(() -> sendRequest("GET", "/readyz", null).status() == 200);
+    }
+
+    void restartBroker() throws IOException {
         if (broker != null) {
             broker.close();
         }
         broker = Broker.start(context, controller, log);
-        AWAIT.until(() -> sendRequest("GET", "/readyz", null).status() == 200);
     }
 
     private List<FakeReader> startReaders(Lane lane, List<List<Integer>> placement) {

@@ -2,19 +2,21 @@ package io.tidemark.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.broker.warmup.WarmUp;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class WarmUpTest extends BrokerFixture {
     @Test
-    void searchesForStoredWordsAndChangesNoDocument() {
+    void searchesForStoredWordsAndChangesNoDocument() throws IOException {
         writeDocuments(List.of(Map.of("id", "t-1", "text", "kettle", "attributes", Map.of("priority", 3))));
         int changeCount = log.changes.size();
         Operation upsert = log.changes.getLast().record().getOperations(0);
@@ -31,6 +33,11 @@ final class WarmUpTest extends BrokerFixture {
                         : response);
 
         addSegment(WarmUp.MIN_ROW_COUNT);
+        // Without readers, the new broker opens its port before its warm-up can start.
+        List<Assignment> assignments = controller.assignments;
+        controller.assignments = List.of();
+        restartBroker();
+        controller.assignments = assignments;
 
         AWAIT.until(() -> log.changes.size() > changeCount);
         AWAIT.until(() -> keywordReaders.stream()
@@ -41,7 +48,9 @@ final class WarmUpTest extends BrokerFixture {
         assertThat(log.changes.stream().skip(changeCount))
                 .allMatch(change -> change.record().equals(WriteRecord.getDefaultInstance()));
         assertThat(sendRequest("GET", "/metrics", null).raw().body())
-                .contains("tidemark_request_duration_seconds_count{operation=\"write\"} 1\n");
+                .contains("tidemark_request_duration_seconds_count{operation=\"write\"} 0\n");
+        assertThat(sendRequest("GET", "/readyz", null).requireError(503, "unavailable"))
+                .contains("warming up");
     }
 
     private void addSegment(int rowCount) {

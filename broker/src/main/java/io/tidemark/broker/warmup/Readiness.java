@@ -1,42 +1,68 @@
 package io.tidemark.broker.warmup;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts the {@link WarmUp} once the cluster serves enough rows. Only a broker that has never been ready waits for it,
- * so the warm-up during a cluster's first load turns no client away. Thread-safe.
+ * Decides when the {@link WarmUp} runs. A starting broker runs it before it is ready. A broker whose cluster gets its data
+ * later stays ready, and waits until the index is idle, so that the warm-up takes no CPU from the load. Thread-safe.
  */
 public final class Readiness {
+    /** Three default flush intervals without a flush or a merge. */
+    static final Duration MIN_IDLE_DURATION = Duration.ofSeconds(30);
+
     private final Runnable clusterCheck;
+    private final LongSupplier manifestVersionSupplier;
     private final BooleanSupplier needsWarmUp;
     private final Supplier<Future<?>> warmUpStarter;
 
     // Guarded by this.
+    private final Stopwatch idleTime;
+    private long manifestVersion;
     private @Nullable Future<?> warmUp;
     private boolean hasBeenReady;
 
     /** @param clusterCheck throws a {@link TidemarkException} unless searches can succeed; it must not block */
-    public Readiness(Runnable clusterCheck, BooleanSupplier needsWarmUp, Supplier<Future<?>> warmUpStarter) {
+    public Readiness(
+            Runnable clusterCheck,
+            LongSupplier manifestVersionSupplier,
+            Ticker ticker,
+            BooleanSupplier needsWarmUp,
+            Supplier<Future<?>> warmUpStarter) {
         this.clusterCheck = clusterCheck;
+        this.manifestVersionSupplier = manifestVersionSupplier;
         this.needsWarmUp = needsWarmUp;
         this.warmUpStarter = warmUpStarter;
+        idleTime = Stopwatch.createStarted(ticker);
     }
 
     /** Throws the reason for which clients should use another broker. */
     public synchronized void checkReady() {
         clusterCheck.run();
-        if (warmUp == null && needsWarmUp.getAsBoolean()) {
+        if (warmUp == null && (!hasBeenReady || pollIndexIdleness()) && needsWarmUp.getAsBoolean()) {
             warmUp = warmUpStarter.get();
         }
         if (isAwaitingWarmUp()) {
             throw new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is warming up; use another, or wait");
         }
         hasBeenReady = true;
+    }
+
+    private synchronized boolean pollIndexIdleness() {
+        long currentVersion = manifestVersionSupplier.getAsLong();
+        if (currentVersion != manifestVersion) {
+            manifestVersion = currentVersion;
+            idleTime.reset().start();
+        }
+        return idleTime.elapsed().compareTo(MIN_IDLE_DURATION) >= 0;
     }
 
     public boolean isReady() {

@@ -3,6 +3,7 @@ package io.tidemark.broker.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ClusterStatus;
@@ -13,11 +14,20 @@ final class ReadinessTest {
     private final CompletableFuture<Boolean> warmUp = new CompletableFuture<>();
     private boolean isClusterServing = true;
     private boolean needsWarmUp = true;
+    private long manifestVersion;
+    private long nowNanos;
+    private final Ticker ticker = new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    };
     private int startCount;
-    private final Readiness readiness = new Readiness(this::checkCluster, () -> needsWarmUp, () -> {
-        startCount++;
-        return warmUp;
-    });
+    private final Readiness readiness =
+            new Readiness(this::checkCluster, () -> manifestVersion, ticker, () -> needsWarmUp, () -> {
+                startCount++;
+                return warmUp;
+            });
 
     @Test
     void waitsForTheClusterAndThenForOneWarmUp() {
@@ -39,12 +49,21 @@ final class ReadinessTest {
     }
 
     @Test
-    void staysReadyDuringTheWarmUpOfAFirstLoad() {
+    void warmsUpOnlyAfterALoadHasEndedAndStaysReady() {
         needsWarmUp = false;
         assertThat(readiness.isReady()).isTrue();
         assertThat(startCount).isZero();
 
         needsWarmUp = true;
+        for (int flush = 0; flush < 3; flush++) {
+            manifestVersion++;
+            readiness.startDueWarmUp();
+            nowNanos += Readiness.MIN_IDLE_DURATION.toNanos() - 1;
+            readiness.startDueWarmUp();
+        }
+        assertThat(startCount).isZero();
+
+        nowNanos++;
         readiness.startDueWarmUp();
         assertThat(startCount).isOne();
         assertThat(readiness.isReady()).isTrue();

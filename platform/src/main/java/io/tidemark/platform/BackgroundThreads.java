@@ -1,12 +1,8 @@
 package io.tidemark.platform;
 
-import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.ThreadFactory;
@@ -25,8 +21,6 @@ public final class BackgroundThreads {
     private static final int NICE_VALUE = 10;
 
     private static final int SEARCH_NICE_VALUE = 5;
-    /** A ninth of a search thread's weight. */
-    private static final int COMPILER_NICE_VALUE = 15;
 
     private BackgroundThreads() {}
 
@@ -59,29 +53,6 @@ public final class BackgroundThreads {
                 },
                 null,
                 false);
-    }
-
-    /** For a node that compiles beside other nodes' searches. */
-    public static void lowerCompilerBelowSearches() {
-        lowerCompilerPriority(COMPILER_NICE_VALUE);
-    }
-
-    /** For a reader on cores of its own, where neither the compiler nor uncompiled searches may starve the other. */
-    public static void lowerCompilerToSearches() {
-        lowerCompilerPriority(SEARCH_NICE_VALUE);
-    }
-
-    /** Lowers the JIT's threads, and so those that they start later. It needs Linux's {@code /proc}. */
-    private static void lowerCompilerPriority(int niceValue) {
-        try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-            for (Path thread : threads) {
-                if (Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
-                    lowerPriority(Integer.parseInt(thread.getFileName().toString()), niceValue);
-                }
-            }
-        } catch (IOException e) {
-            LOGGER.debug("Cannot list the compiler threads: {}", e.toString());
-        }
     }
 
     /** The JVM ignores {@link Thread#setPriority} on Linux. On other systems, setpriority affects the whole process. */

@@ -8,6 +8,7 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.reader.replica.ReplicaSet;
 import io.tidemark.reader.replica.ReplicaSupervisor;
+import io.tidemark.reader.rpc.Call;
 import io.tidemark.reader.rpc.ReaderRpcService;
 import io.tidemark.reader.schedule.CallSplitter;
 import io.tidemark.reader.schedule.SnapshotGate;
@@ -16,6 +17,7 @@ import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +63,7 @@ public final class ReaderServer implements AutoCloseable {
                                 controller.getView()::isCollectionDropped,
                                 splitter::recordSize)::executeCalls);
         gate = new SnapshotGate(replicas::isAwaitingSnapshot, calls -> workers.submitCalls(splitter.splitCalls(calls)));
-        service = new ReaderRpcService(gate::submitCalls, replicas::getProgress);
+        service = new ReaderRpcService(this::acceptCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
         progressThread = Thread.ofPlatform().daemon().name("reader-progress").unstarted(this::runProgressLoop);
         warmUpThread = BackgroundThreads.createFactory("reader-warm-up-")
@@ -90,6 +92,13 @@ public final class ReaderServer implements AutoCloseable {
 
     private long getSearchNanos() {
         return workers.getBusyNanos();
+    }
+
+    private void acceptCalls(List<Call> calls) {
+        if (!calls.isEmpty()) {
+            supervisor.recordRead(calls.getFirst().getScope().collectionId());
+        }
+        gate.submitCalls(calls);
     }
 
     private void runWarmUp(Path directory, Duration duration) {

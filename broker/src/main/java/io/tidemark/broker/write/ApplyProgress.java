@@ -9,8 +9,8 @@ interface ApplyProgress {
      */
     long getAppliedTs(long collectionId, long nowNanos);
 
-    /** Returns for how long after its commit a bulk write keeps its credits, so that searches keep their share of the readers. */
-    long getBulkCreditDelayNanos(long nowNanos);
+    /** Returns true while a reader that has applied the bulk write at {@code commitTs} keeps its credits in favour of searches. */
+    boolean holdsBulkCredits(long commitTs, long nowNanos);
 
     /** Returns the largest number of partitions that one of the readers serves. */
     int countPartitionsPerReader();

@@ -23,7 +23,7 @@ final class PartitionCredits {
     private static final long MIN_BASE_BYTES = 16 << 10;
     private static final long MAX_BASE_BYTES = 256 << 10;
 
-    private record CommittedWrite(long bytes, long commitTs, long admissionNanos, long commitNanos) {}
+    private record CommittedWrite(long bytes, long commitTs, long admissionNanos) {}
 
     private static final class Account {
         final Deque<CommittedWrite> committedWrites = new ArrayDeque<>();
@@ -76,8 +76,8 @@ final class PartitionCredits {
     }
 
     /** The credits return once the readers have applied {@code commitTs}. */
-    void recordCommit(WriteFlow flow, long bytes, long commitTs, long admissionNanos, long nowNanos) {
-        getAccount(flow).committedWrites.add(new CommittedWrite(bytes, commitTs, admissionNanos, nowNanos));
+    void recordCommit(WriteFlow flow, long bytes, long commitTs, long admissionNanos) {
+        getAccount(flow).committedWrites.add(new CommittedWrite(bytes, commitTs, admissionNanos));
     }
 
     /** The credits return at once, and grant no new ones. */
@@ -98,16 +98,17 @@ final class PartitionCredits {
         accounts.forEach((flow, account) -> {
             long appliedTs = progress.getAppliedTs(flow.collectionId(), nowNanos);
             account.hasCollectionBacklog = appliedTs < partitionTs;
-            returnCredits(account, appliedTs, flow.isBulk() ? progress.getBulkCreditDelayNanos(nowNanos) : 0, nowNanos);
+            returnCredits(flow, account, appliedTs, nowNanos);
         });
         accounts.values().removeIf(account -> account.heldBytes == 0);
     }
 
-    private void returnCredits(Account account, long appliedTs, long delayNanos, long nowNanos) {
+    private void returnCredits(WriteFlow flow, Account account, long appliedTs, long nowNanos) {
         Deque<CommittedWrite> writes = account.committedWrites;
         while (!writes.isEmpty()
                 && writes.getFirst().commitTs() <= appliedTs
-                && nowNanos - writes.getFirst().commitNanos() >= delayNanos) {
+                && !(flow.isBulk()
+                        && progress.holdsBulkCredits(writes.getFirst().commitTs(), nowNanos))) {
             CommittedWrite write = writes.removeFirst();
             account.heldBytes -= write.bytes();
             heldBytes -= write.bytes();

@@ -30,10 +30,8 @@ final class ReaderApplyProgress implements ApplyProgress {
     }
 
     @Override
-    public long getBulkCreditDelayNanos(long nowNanos) {
-        return TimeUnit.MILLISECONDS.toNanos(lanes.stream()
-                .mapToInt(lane -> lane.replicas.getBulkCreditDelayMs(nowNanos))
-                .reduce(0, Math::max));
+    public boolean holdsBulkCredits(long commitTs, long nowNanos) {
+        return lanes.stream().anyMatch(lane -> lane.replicas.holdsBulkCredits(commitTs, nowNanos));
     }
 
     @Override

@@ -116,7 +116,7 @@ final class WriteCredits {
                 long nowNanos = ticker.read();
                 cost.bytesByPartition()
                         .forEach((partition, bytes) -> getCredits(partition, nowNanos)
-                                .recordCommit(cost.flow(), bytes, commitTs, admissionNanos, nowNanos));
+                                .recordCommit(cost.flow(), bytes, commitTs, admissionNanos));
             }
         }
 

@@ -25,7 +25,7 @@ class WriteCreditsTest {
     private final Map<Long, Long> laggingTsByCollection = new HashMap<>();
     private long nowMs;
     private long appliedTs;
-    private long bulkCreditDelayMs;
+    private long firstUncreditedTs = Long.MAX_VALUE;
     private final WriteCredits credits = createCredits();
 
     @Test
@@ -86,11 +86,12 @@ class WriteCreditsTest {
     void readerDelaysTheCreditsOfBulkWrites() {
         commitTwoLargeWrites();
         appliedTs = 2;
-        bulkCreditDelayMs = 400;
+        firstUncreditedTs = 1;
         WriteCredits.Request waiting = requestCredits(IMPORT, 0, LARGE_BYTES);
 
-        advanceTime(399);
+        advanceTime(400);
         assertThat(waiting.isAdmitted()).isFalse();
+        firstUncreditedTs = 2;
         advanceTime(1);
         assertThat(waiting.isAdmitted()).isTrue();
     }
@@ -183,8 +184,8 @@ class WriteCreditsTest {
             }
 
             @Override
-            public long getBulkCreditDelayNanos(long nowNanos) {
-                return TimeUnit.MILLISECONDS.toNanos(bulkCreditDelayMs);
+            public boolean holdsBulkCredits(long commitTs, long nowNanos) {
+                return commitTs >= firstUncreditedTs;
             }
 
             @Override

@@ -134,12 +134,11 @@ public final class PartitionReplicas {
         return readers.stream().map(reader -> reader.getNode().getName()).toList();
     }
 
-    /** Returns the largest {@code bulk_credit_delay_ms} of a responsive replica. */
-    public int getBulkCreditDelayMs(long nowNanos) {
+    /** Returns true if a responsive replica has applied {@code commitTs}, and still holds the credits of a bulk write there. */
+    public boolean holdsBulkCredits(long commitTs, long nowNanos) {
         return readers.stream()
-                .filter(reader -> getResponsiveTs(reader, NO_COLLECTION, nowNanos) > 0)
-                .mapToInt(reader -> reader.getServedPartitions().getBulkCreditDelayMs())
-                .reduce(0, Math::max);
+                .anyMatch(reader -> getResponsiveTs(reader, NO_COLLECTION, nowNanos) >= commitTs
+                        && reader.getServedPartitions().holdsBulkCredits(commitTs));
     }
 
     /** Returns the largest number of partitions that the reader of a replica serves. */

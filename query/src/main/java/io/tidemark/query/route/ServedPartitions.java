@@ -16,7 +16,7 @@ final class ServedPartitions {
 
     private final BitSet served = new BitSet();
     private final BitSet overloaded = new BitSet();
-    private final int bulkCreditDelayMs;
+    private final long firstUncreditedTs;
     // Starts at firstPartition, so that a report costs little on a reader with one of hundreds of partitions.
     private final long[] appliedTimestamps;
     private final int firstPartition;
@@ -25,7 +25,7 @@ final class ServedPartitions {
     private ServedPartitions(ReaderProgress progress, Lane lane) {
         lagsByPartition = Multimaps.index(progress.getCollectionLagsList(), CollectionLag::getPartition);
         progress.getOverloadedPartitionsList().forEach(overloaded::set);
-        bulkCreditDelayMs = progress.getBulkCreditDelayMs();
+        firstUncreditedTs = progress.getFirstUncreditedTs();
         for (PartitionProgress group : progress.getPartitionsList()) {
             for (int i = 0; group.getLane() == lane && i < group.getPartitionsCount(); i++) {
                 served.set(group.getPartitions(i));
@@ -80,8 +80,8 @@ final class ServedPartitions {
         return served.isEmpty();
     }
 
-    int getBulkCreditDelayMs() {
-        return bulkCreditDelayMs;
+    boolean holdsBulkCredits(long commitTs) {
+        return firstUncreditedTs != 0 && commitTs >= firstUncreditedTs;
     }
 
     boolean isOverloaded(int partition) {

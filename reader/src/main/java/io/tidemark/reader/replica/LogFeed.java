@@ -30,7 +30,7 @@ final class LogFeed implements LogClient.LogConsumer {
 
     private final ClusterView view;
     private final ForkJoinPool replayPool;
-    private final BulkCreditDelay creditDelay;
+    private final BulkCreditQueue creditQueue;
     private final Runnable progressListener;
     private final List<Replica> replicas;
     private final int subscribedPartitionCount;
@@ -43,10 +43,10 @@ final class LogFeed implements LogClient.LogConsumer {
             List<Replica> replicas,
             ClusterView view,
             ForkJoinPool replayPool,
-            BulkCreditDelay creditDelay,
+            BulkCreditQueue creditQueue,
             Runnable progressListener) {
         this.replayPool = replayPool;
-        this.creditDelay = creditDelay;
+        this.creditQueue = creditQueue;
         this.replicas = new CopyOnWriteArrayList<>(replicas);
         this.subscribedPartitionCount = replicas.size();
         this.view = view;
@@ -92,7 +92,7 @@ final class LogFeed implements LogClient.LogConsumer {
             // Unlike ForkJoinTask.join, this wait never runs the task on the calling thread.
             CompletableFuture.runAsync(applyInParallel, replayPool).join();
         }
-        creditDelay.recordBatch(startNanos, System.nanoTime());
+        creditQueue.addBatch(mutations, startNanos, System.nanoTime());
         appliedTs = throughTs;
         progressListener.run();
     }

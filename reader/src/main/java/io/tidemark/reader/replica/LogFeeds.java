@@ -19,7 +19,7 @@ final class LogFeeds {
     private final LogClient log;
     private final ClusterView view;
     private final ForkJoinPool replayPool;
-    private final BulkCreditDelay creditDelay;
+    private final BulkCreditQueue creditQueue;
     private final Runnable progressListener;
     private final List<LogFeed> feeds = new ArrayList<>();
 
@@ -27,12 +27,12 @@ final class LogFeeds {
             LogClient log,
             ClusterView view,
             ForkJoinPool replayPool,
-            BulkCreditDelay creditDelay,
+            BulkCreditQueue creditQueue,
             Runnable progressListener) {
         this.log = log;
         this.view = view;
         this.replayPool = replayPool;
-        this.creditDelay = creditDelay;
+        this.creditQueue = creditQueue;
         this.progressListener = progressListener;
     }
 
@@ -60,7 +60,7 @@ final class LogFeeds {
 
     private void startFeed(List<Replica> replicas) {
         if (!replicas.isEmpty()) {
-            LogFeed feed = new LogFeed(replicas, view, replayPool, creditDelay, progressListener);
+            LogFeed feed = new LogFeed(replicas, view, replayPool, creditQueue, progressListener);
             feed.start(log);
             feeds.add(feed);
         }

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ public final class ReplicaSet {
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private volatile boolean isAdvertising;
     private volatile List<Integer> overloadedPartitions = List.of();
-    private volatile IntSupplier bulkCreditDelayMs = () -> 0;
+    private volatile LongSupplier firstUncreditedTs = () -> 0;
 
     public ReplicaSet(Lane lane, long maxDeltaRowCount) {
         this.lane = lane;
@@ -64,9 +64,9 @@ public final class ReplicaSet {
     public ReaderProgress getProgress() {
         return ReaderProgress.newBuilder()
                 .addAllOverloadedPartitions(overloadedPartitions)
-                .setBulkCreditDelayMs(bulkCreditDelayMs.getAsInt())
                 .addAllPartitions(groupPartitions(PartitionIndex::getAppliedTs))
                 .addAllCollectionLags(listCollectionLags())
+                .setFirstUncreditedTs(firstUncreditedTs.getAsLong())
                 .build();
     }
 
@@ -115,8 +115,8 @@ public final class ReplicaSet {
         }
     }
 
-    void setBulkCreditDelay(BulkCreditDelay delay) {
-        bulkCreditDelayMs = () -> delay.getDelayMs(System.nanoTime());
+    void setBulkCreditQueue(BulkCreditQueue queue) {
+        firstUncreditedTs = () -> queue.getFirstQueuedTs(System.nanoTime());
     }
 
     Collection<Replica> getReplicas() {

@@ -92,6 +92,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final ExecutorService largeWriteExecutor =
             Executors.newCachedThreadPool(BackgroundThreads.createSearchFactory("reader-large-write-"));
 
+    private final SearchLoad searchLoad;
     private final BackgroundBudget budget;
     private final CacheErasureTracker erasureTracker;
     private final EventLoop erasureLoop = new EventLoop("reader-erasure");
@@ -126,11 +127,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.view = view;
         this.store = new VerifiedStore(store, controller);
         Path directory = config.dataDirectory().resolve(role.getWireName());
-        SearchLoad searchLoad = new SearchLoad(searchNanos, Ticker.systemTicker());
+        this.searchLoad = new SearchLoad(searchNanos, Ticker.systemTicker());
         this.budget = new BackgroundBudget(searchLoad::getSpareTimeShare);
-        BulkCreditDelay creditDelay = new BulkCreditDelay(searchLoad::getSpareTimeShare, System.nanoTime());
-        replicas.setBulkCreditDelay(creditDelay);
-        this.feeds = new LogFeeds(log, view, replayPool, creditDelay, progressListener);
+        BulkCreditQueue creditQueue = new BulkCreditQueue(searchLoad::getBulkTimeShare, System.nanoTime());
+        replicas.setBulkCreditQueue(creditQueue);
+        this.feeds = new LogFeeds(log, view, replayPool, creditQueue, progressListener);
         this.segmentDirectory = Files.createDirectories(directory.resolve("segments"));
         this.erasureTracker = new CacheErasureTracker(
                 directory, view, replicas, () -> Assignments.getPartitions(view, config.name(), role));
@@ -168,6 +169,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
     /** A seal has the priority of the mutations that made it necessary. */
     private void submitSeal(Runnable task) {
         (replayPool.equals(ForkJoinTask.getPool()) ? replayPool : sealExecutor).execute(task);
+    }
+
+    /** Records the arrival of a read, to which the bulk writes of other collections then yield. */
+    public void recordRead(long collectionId) {
+        searchLoad.recordRead(collectionId);
     }
 
     public void fillReport(NodeReport.Builder report) {

@@ -11,6 +11,9 @@ final class SearchLoad {
 
     private static final long TIME_CONSTANT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A reader that applies an import for a larger share of the time also saturates its cores with seals and collections. */
+    private static final double SHARED_BULK_TIME_SHARE = 1.0 / 3;
+
     private final LongSupplier busyNanos;
     private final Ticker ticker;
 
@@ -18,12 +21,32 @@ final class SearchLoad {
     private long sampleNanos;
     private long sampledBusyNanos;
     private double meanRunningCount;
+    private long latestCollectionId;
+    private long latestReadNanos;
+    /** Of the latest read of a collection other than {@link #latestCollectionId}. */
+    private long otherReadNanos;
 
     /** @param busyNanos returns the elapsed time of all searches so far, summed over the threads */
     SearchLoad(LongSupplier busyNanos, Ticker ticker) {
         this.busyNanos = busyNanos;
         this.ticker = ticker;
         sampleNanos = ticker.read();
+        latestReadNanos = sampleNanos - TIME_CONSTANT_NANOS;
+        otherReadNanos = latestReadNanos;
+    }
+
+    synchronized void recordRead(long collectionId) {
+        if (collectionId != latestCollectionId) {
+            latestCollectionId = collectionId;
+            otherReadNanos = latestReadNanos;
+        }
+        latestReadNanos = ticker.read();
+    }
+
+    /** Returns the time share of a collection's bulk writes, which is lower while any other collection is read. */
+    synchronized double getBulkTimeShare(long collectionId) {
+        long idleNanos = ticker.read() - (collectionId == latestCollectionId ? otherReadNanos : latestReadNanos);
+        return getSpareTimeShare() * (idleNanos < TIME_CONSTANT_NANOS ? SHARED_BULK_TIME_SHARE : 1);
     }
 
     /** Returns a value from 0 to 1. It ignores the core count, because other processes may be using the cores. */

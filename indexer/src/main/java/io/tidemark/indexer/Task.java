@@ -14,6 +14,9 @@ final class Task {
         REPAIR(2, 4),
         MIGRATION(1, 1);
 
+        /** Unlike merges, the migrations of all the largest segments are due at once. */
+        private static final long HEAP_BYTES_PER_MIGRATION = 768 << 20;
+
         private final int minThreadCount;
         private final int processorDivisor;
 
@@ -23,7 +26,12 @@ final class Task {
         }
 
         int getThreadCount() {
-            return Math.max(minThreadCount, Runtime.getRuntime().availableProcessors() / processorDivisor);
+            Runtime runtime = Runtime.getRuntime();
+            int threadCount = runtime.availableProcessors() / processorDivisor;
+            if (this == MIGRATION) {
+                threadCount = (int) Math.min(threadCount, runtime.maxMemory() / HEAP_BYTES_PER_MIGRATION);
+            }
+            return Math.max(minThreadCount, threadCount);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The keyword index of a head: each collection appends to the last of its own blocks. */
 final class HeadIndex extends KeywordIndex implements IndexComponent.Head<KeywordIndex> {
@@ -22,7 +23,10 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
     /** The number of entries of the head's end log that their blocks have received. */
     private volatile int distributedCount;
 
+    // Used only by the appending thread.
     private long termCount;
+    private long lastCollectionId;
+    private @Nullable HeadBlock lastBlock;
 
     HeadIndex(Rows rows) {
         super(rows);
@@ -91,6 +95,9 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
     }
 
     private HeadBlock findOpenBlock(long collectionId) {
+        if (lastBlock != null && collectionId == lastCollectionId && !lastBlock.isFull()) {
+            return lastBlock;
+        }
         List<HeadBlock> blocks = listBlocks(collectionId);
         if (blocks.isEmpty() || blocks.getLast().isFull()) {
             blocks = ImmutableList.<HeadBlock>builder()
@@ -99,7 +106,9 @@ final class HeadIndex extends KeywordIndex implements IndexComponent.Head<Keywor
                     .build();
             blocksByCollection.put(collectionId, blocks);
         }
-        return blocks.getLast();
+        lastCollectionId = collectionId;
+        lastBlock = blocks.getLast();
+        return lastBlock;
     }
 
     private synchronized int assignRow(HeadBlock block) {

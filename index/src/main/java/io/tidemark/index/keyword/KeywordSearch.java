@@ -11,7 +11,6 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.condition.ConditionalSearch;
-import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.scan.BlockFilter;
 import io.tidemark.index.keyword.scan.Bm25;
 import io.tidemark.index.keyword.scan.QueryBlock;
@@ -32,7 +31,9 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             List<ByteString> terms) {
-        return countVisibleRows(TermLookup.findTerms(partitions, collectionId, snapshotTs, terms), terms.size());
+        StatisticsCounter counter = new StatisticsCounter(terms.size());
+        TermLookup.findTerms(partitions, collectionId, snapshotTs, terms, counter);
+        return counter.toStatistics();
     }
 
     /** Returns the best hits of all partitions, scored with the request's statistics or else with their own. */
@@ -58,8 +59,10 @@ public final class KeywordSearch {
             LongConsumer responseSizeCheck) {
         int termCount = request.getTermsCount();
 
-        List<BlockTerms> blocks = TermLookup.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
-        Statistics statistics = request.hasStatistics() ? request.getStatistics() : countVisibleRows(blocks, termCount);
+        StatisticsCounter counter = request.hasStatistics() ? null : new StatisticsCounter(termCount);
+        List<BlockTerms> blocks =
+                TermLookup.findTerms(partitions, collectionId, snapshotTs, request.getTermsList(), counter);
+        Statistics statistics = counter == null ? request.getStatistics() : counter.toStatistics();
         checkArgument(
                 statistics.getDocumentFrequenciesCount() == termCount,
                 "The request has %s terms but %s document frequencies",
@@ -91,8 +94,10 @@ public final class KeywordSearch {
             long collectionId,
             long snapshotTs,
             KeywordRequest request) {
-        List<BlockTerms> blocks = TermLookup.findTerms(partitions, collectionId, snapshotTs, request.getTermsList());
-        Statistics statistics = countVisibleRows(blocks, request.getTermsCount());
+        StatisticsCounter counter = new StatisticsCounter(request.getTermsCount());
+        List<BlockTerms> blocks =
+                TermLookup.findTerms(partitions, collectionId, snapshotTs, request.getTermsList(), counter);
+        Statistics statistics = counter.toStatistics();
         Candidates candidates = new QueryScan(
                         listQueryBlocks(blocks, collectionId, request),
                         new Bm25(request.getStatistics()),
@@ -100,27 +105,6 @@ public final class KeywordSearch {
                         () -> false)
                 .findCandidates();
         return ReaderResponse.newBuilder().setStatistics(statistics).setCandidates(candidates.toByteString());
-    }
-
-    private static Statistics countVisibleRows(List<BlockTerms> blocks, int termCount) {
-        long documentCount = 0;
-        long totalLength = 0;
-        long[] documentFrequencies = new long[termCount];
-        for (BlockTerms terms : blocks) {
-            documentCount += terms.snapshot().countDocuments();
-            totalLength += terms.snapshot().sumLengths();
-            for (int term = 0; term < termCount; term++) {
-                Postings postings = terms.postings()[term];
-                documentFrequencies[term] +=
-                        postings == null ? 0 : terms.snapshot().countDocuments(postings);
-            }
-        }
-        Statistics.Builder statistics =
-                Statistics.newBuilder().setDocumentCount(documentCount).setTotalLength(totalLength);
-        for (long frequency : documentFrequencies) {
-            statistics.addDocumentFrequencies(frequency);
-        }
-        return statistics.build();
     }
 
     /** Returns the blocks that can have a hit. */

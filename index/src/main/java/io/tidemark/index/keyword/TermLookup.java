@@ -11,20 +11,26 @@ import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.PartitionSources.Source;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up a query's terms in all blocks. Each step runs for many blocks before the next one, so that their cache misses overlap. */
 final class TermLookup {
     /** The lines that this many lookups load stay in the L2 cache from one step to the next. */
-    private static final int LOOKUPS_PER_BATCH = 1024;
+    private static final int LOOKUPS_PER_BATCH = 256;
 
     private TermLookup() {}
 
-    /** Returns the collection's blocks that have searched rows. */
+    /**
+     * Returns the collection's blocks that have searched rows.
+     *
+     * @param counter receives each block while its postings are in the CPU cache
+     */
     static List<BlockTerms> findTerms(
             List<PartitionSources<KeywordIndex>> partitions,
             long collectionId,
             long snapshotTs,
-            List<ByteString> terms) {
+            List<ByteString> terms,
+            @Nullable StatisticsCounter counter) {
         List<BlockSnapshot> snapshots = new ArrayList<>();
         List<Source<KeywordIndex>> sources = new ArrayList<>();
         for (PartitionSources<KeywordIndex> partition : partitions) {
@@ -43,6 +49,13 @@ final class TermLookup {
         int batchSize = 1 + LOOKUPS_PER_BATCH / Math.max(1, keys.count);
         for (int start = 0; start < snapshots.size(); start += batchSize) {
             int end = Math.min(snapshots.size(), start + batchSize);
+            for (int step = 0; step < BlockSnapshot.PREFETCH_STEP_COUNT; step++) {
+                int checksum = 0;
+                for (int i = start; i < end; i++) {
+                    checksum += snapshots.get(i).prefetchFields(step);
+                }
+                prefetcher.keepResult(checksum);
+            }
             for (int i = start; i < end; i++) {
                 snapshots.get(i).block.prefetchSlots(keys, prefetcher);
             }
@@ -61,6 +74,9 @@ final class TermLookup {
                 }
             }
             prefetcher.loadLines();
+            for (int i = start; counter != null && i < end; i++) {
+                counter.addBlock(blocks.get(i));
+            }
         }
         return blocks;
     }

@@ -184,7 +184,7 @@ class KeywordSearchTest {
     }
 
     @Test
-    void movesCachedCountsAlongTheEndLogInBothDirections() throws IOException {
+    void movesCachedCountsAndHiddenRowsInBothDirections() throws IOException {
         Random random = new Random(6);
         List<Version> versions = IntStream.range(0, 10_000)
                 .mapToObj(row -> new Version(
@@ -192,14 +192,14 @@ class KeywordSearchTest {
                         ByteString.copyFromUtf8("d" + row),
                         String.join(" ", generateTokens(random, 1 + random.nextInt(40), 100)),
                         0,
-                        1,
+                        1 + random.nextInt(2500),
                         2 + random.nextInt(10_000)))
                 .toList();
         NaiveScorer scorer = new NaiveScorer(versions);
         Source<KeywordIndex> head = KeywordSources.createHead(versions);
         List<String> terms = generateTokens(random, 8, 100);
         for (Source<KeywordIndex> source : List.of(head, KeywordSources.writeSegment(List.of(head), _ -> true))) {
-            for (long snapshotTs : new long[] {3000, 3003, 3001, 3010, 3008, 3040, 10, 3041}) {
+            for (long snapshotTs : new long[] {3000, 3003, 3001, 3010, 3008, 3040, 1000, 1030, 990, 10, 3041}) {
                 scorer.assertSearchIsExact(
                         List.of(new PartitionSources<>(List.of(source))), 1, snapshotTs, createRequest(10, terms));
             }

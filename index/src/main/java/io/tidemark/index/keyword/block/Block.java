@@ -7,6 +7,7 @@ import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
+import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Block {
     public final Rows rows;
+    final VisibilityCache visibilityCache = new VisibilityCache();
     final LiveCounts liveCounts = new LiveCounts();
 
     protected Block(Rows rows) {
@@ -39,8 +41,13 @@ public abstract class Block {
     /** Returns the sum of the lengths of the searched rows, visible or not. */
     public abstract long sumLengths(int searchedRowCount);
 
-    /** Returns the searched rows that were committed after {@code snapshotTs}, or null if there can be none. */
-    public abstract @Nullable FixedBitSet findUncommittedRows(long snapshotTs);
+    /**
+     * Returns ints that include the ranks that were committed in (afterTs, throughTs], unless no snapshot before their commit
+     * searches them.
+     */
+    public MemorySegment listCommittedRanks(long afterTs, long throughTs) {
+        return MemorySegment.NULL;
+    }
 
     /** Writes the rows of {@code count} entries of the block's end log, from {@code firstEntry}. */
     public abstract void readEndLog(int firstEntry, int count, int[] endedRows);
@@ -61,6 +68,9 @@ public abstract class Block {
 
     /** Writes the source rows and the lengths of {@code blockRows[start, end)} to the same indexes. */
     public abstract void readRows(int[] blockRows, int start, int end, int[] sourceRows, int[] lengths);
+
+    /** As {@link BlockSnapshot#prefetchFields}. It takes no lock. */
+    protected abstract int prefetchFields(int step);
 
     /** Starts to load the dictionary slots of {@code keys} into the CPU cache. */
     public abstract void prefetchSlots(TermBatch keys, Prefetcher prefetcher);

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** What the queries of one snapshot share in one block. Thread-safe. */
 public final class BlockSnapshot {
 
+    public static final int PREFETCH_STEP_COUNT = 3;
+
     public final Block block;
     public final long snapshotTs;
 
@@ -17,7 +19,8 @@ public final class BlockSnapshot {
     /** The number of searched rows. No later row is visible. */
     public final int rowCount;
 
-    private final int endedCount;
+    /** The length of the block's end log at the snapshot. */
+    final int endedCount;
 
     /** Computed on first use, because a later page has its statistics in its cursor. A race only repeats the work. */
     private @Nullable Visibility visibility;
@@ -34,9 +37,29 @@ public final class BlockSnapshot {
         rowCount = ranges[ranges.length - 1].getEndRow();
     }
 
+    /**
+     * Loads the objects that a search reads into the CPU cache, one link of each chain of references for each step, and returns an
+     * arbitrary value. A reader with hundreds of small blocks spends most of a query on those misses unless they overlap.
+     */
+    public int prefetchFields(int step) {
+        Visibility current = visibility;
+        return switch (step) {
+            case 0 -> ranges.length + block.prefetchFields(step) + (current == null ? 0 : current.documentCount());
+            case 1 ->
+                ranges[0].rowCount()
+                        + block.prefetchFields(step)
+                        + (current == null ? 0 : current.hiddenRows().rowCount);
+            default ->
+                ranges[0].minLengths().length
+                        + ranges[0].maxLengths().length
+                        + block.prefetchFields(step)
+                        + (current == null ? 0 : current.hiddenRows().getWords(ranges[0]).length);
+        };
+    }
+
     /** Does the work for the ended rows that the first count would otherwise do. */
     public void processEndedRows() {
-        block.liveCounts.findEndedRows(block, ranges, endedCount);
+        block.visibilityCache.advanceEndedRows(this);
     }
 
     public int countDocuments() {
@@ -92,10 +115,9 @@ public final class BlockSnapshot {
     }
 
     private Visibility computeVisibility() {
-        HiddenRows endedRows = block.liveCounts.findEndedRows(block, ranges, endedCount);
-        FixedBitSet uncommittedRows = block.findUncommittedRows(snapshotTs);
-        boolean isEndLogPrefix = uncommittedRows == null && endedRows.rowLimit <= rowCount;
-        HiddenRows hiddenRows = isEndLogPrefix ? endedRows : endedRows.adjustRows(block, ranges, uncommittedRows);
+        HiddenRows hiddenRows = block.visibilityCache.findHiddenRows(this);
+        // A segment's hidden rows include all of those entries, and a head's include no other row.
+        boolean isEndLogPrefix = hiddenRows.rowCount == endedCount;
         return new Visibility(
                 hiddenRows,
                 isEndLogPrefix,

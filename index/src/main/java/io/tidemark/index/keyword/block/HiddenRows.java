@@ -1,11 +1,10 @@
 package io.tidemark.index.keyword.block;
 
-import io.tidemark.index.filter.RowSet;
+import io.tidemark.index.io.Columns;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of a block's rows. It has one bitmap for each range, and shares the unchanged ones with the set that it was
@@ -15,7 +14,7 @@ final class HiddenRows {
     static final HiddenRows EMPTY = new HiddenRows(new long[0][], 0, 0, 0);
 
     private static final long[] NO_WORDS = {};
-    private static final int BATCH_SIZE = 64;
+    private static final int BATCH_SIZE = Long.SIZE;
 
     private final long[][] bitmaps;
     final int rowCount;
@@ -40,38 +39,64 @@ final class HiddenRows {
         return ranges[index];
     }
 
-    /** Returns the first {@code endedCount} rows of the block's end log. This set must be a prefix of that log too. */
-    HiddenRows moveAlongEndLog(Block block, LengthRange[] ranges, int endedCount) {
-        if (endedCount == rowCount) {
-            return this;
-        }
-        Editor editor = new Editor(ranges);
-        int end = Math.max(rowCount, endedCount);
-        int[] rows = new int[Math.min(BATCH_SIZE, Math.abs(endedCount - rowCount))];
-        int[] sourceRows = new int[rows.length];
-        int[] lengths = new int[rows.length];
-        for (int entry = Math.min(rowCount, endedCount); entry < end; entry += rows.length) {
-            int count = Math.min(rows.length, end - entry);
-            block.readEndLog(entry, count, rows);
-            block.readRows(rows, 0, count, sourceRows, lengths);
-            for (int i = 0; i < count; i++) {
-                editor.setRow(rows[i], lengths[i], endedCount > rowCount);
+    static HiddenRows testAllRows(BlockSnapshot snapshot) {
+        RowBatch batch = new RowBatch(snapshot, BATCH_SIZE);
+        long[][] bitmaps = new long[snapshot.ranges.length][];
+        int rowCount = 0;
+        long totalLength = 0;
+        for (LengthRange range : snapshot.ranges) {
+            long[] words = new long[range.getWordCount()];
+            bitmaps[range.index()] = words;
+            for (int word = 0; word < words.length; word++) {
+                int count = Math.min(Long.SIZE, range.rowCount() - Long.SIZE * word);
+                for (int i = 0; i < count; i++) {
+                    batch.rows[i] = range.startRow() + Long.SIZE * word + i;
+                }
+                words[word] = batch.findHiddenRows(count);
+                rowCount += Long.bitCount(words[word]);
+                for (int i = 0; i < count; i++) {
+                    totalLength += batch.lengths[i] * ((words[word] >>> i) & 1);
+                }
             }
+        }
+        return new HiddenRows(bitmaps, rowCount, totalLength, snapshot.rowCount);
+    }
+
+    /** Adds the entries of the snapshot's end log that this set, a prefix of that log, lacks. */
+    HiddenRows extendEndLogPrefix(BlockSnapshot snapshot) {
+        Editor editor = new Editor(snapshot.ranges);
+        RowBatch batch = new RowBatch(snapshot, snapshot.endedCount - rowCount);
+        for (int entry = rowCount; entry < snapshot.endedCount; entry += BATCH_SIZE) {
+            int count = Math.min(BATCH_SIZE, snapshot.endedCount - entry);
+            snapshot.block.readEndLog(entry, count, batch.rows);
+            batch.readRows(count);
+            editor.setRows(batch, count, -1L);
         }
         return editor.build();
     }
 
-    /** Returns the union with {@code addedRows}, without the rows beyond {@code ranges}. */
-    HiddenRows adjustRows(Block block, LengthRange[] ranges, @Nullable FixedBitSet addedRows) {
-        Editor editor = new Editor(ranges);
-        for (int row = ranges[ranges.length - 1].getEndRow(); row < rowLimit; row++) {
-            editor.setRow(row, block.getLength(row), false);
+    /**
+     * Returns the hidden rows of {@code snapshot}. They can differ from this set in the entries of the end log between {@code
+     * endedCount} and the snapshot's, in the ints of {@code ranks}, and in the rows that the snapshot does not search.
+     */
+    HiddenRows testChangedRows(BlockSnapshot snapshot, int endedCount, MemorySegment ranks) {
+        Editor editor = new Editor(snapshot.ranges);
+        RowBatch batch = new RowBatch(snapshot, BATCH_SIZE);
+        int endEntry = Math.max(endedCount, snapshot.endedCount);
+        for (int entry = Math.min(endedCount, snapshot.endedCount); entry < endEntry; entry += BATCH_SIZE) {
+            int count = Math.min(BATCH_SIZE, endEntry - entry);
+            snapshot.block.readEndLog(entry, count, batch.rows);
+            editor.setRows(batch, count, batch.findHiddenRows(count));
         }
-        if (addedRows != null) {
-            RowSet.visitBits(addedRows, row -> {
-                editor.setRow(row, block.getLength(row), true);
-                return true;
-            });
+        for (long start = 0, rankCount = ranks.byteSize() / Integer.BYTES; start < rankCount; start += BATCH_SIZE) {
+            int count = (int) Math.min(BATCH_SIZE, rankCount - start);
+            for (int i = 0; i < count; i++) {
+                batch.rows[i] = snapshot.block.fromRank(Columns.getInt(ranks, start + i));
+            }
+            editor.setRows(batch, count, batch.findHiddenRows(count));
+        }
+        for (int row = snapshot.rowCount; row < editor.newRowLimit; row++) {
+            editor.setRow(row, snapshot.block.getLength(row), 0);
         }
         return editor.build();
     }
@@ -104,6 +129,30 @@ final class HiddenRows {
         return count;
     }
 
+    private static final class RowBatch {
+        final int[] rows;
+        final int[] lengths;
+        private final int[] sourceRows;
+        private final BlockSnapshot snapshot;
+
+        RowBatch(BlockSnapshot snapshot, int rowCount) {
+            this.snapshot = snapshot;
+            rows = new int[Math.clamp(rowCount, 0, BATCH_SIZE)];
+            lengths = new int[rows.length];
+            sourceRows = new int[rows.length];
+        }
+
+        void readRows(int count) {
+            snapshot.block.readRows(rows, 0, count, sourceRows, lengths);
+        }
+
+        /** Also reads the rows. Returns a bit for each one that is hidden. */
+        long findHiddenRows(int count) {
+            readRows(count);
+            return snapshot.block.rows.findVisibleRows(sourceRows, 0, count, snapshot.snapshotTs) ^ (-1L >>> -count);
+        }
+    }
+
     private final class Editor {
         private final LengthRange[] ranges;
         private final long[][] newBitmaps;
@@ -117,8 +166,14 @@ final class HiddenRows {
             Arrays.fill(newBitmaps, bitmaps.length, ranges.length, NO_WORDS);
         }
 
+        void setRows(RowBatch batch, int count, long hiddenBits) {
+            for (int i = 0; i < count; i++) {
+                setRow(batch.rows[i], batch.lengths[i], (int) (hiddenBits >>> i) & 1);
+            }
+        }
+
         @SuppressWarnings("ReferenceEquality")
-        void setRow(int row, int length, boolean isHidden) {
+        void setRow(int row, int length, int hiddenBit) {
             LengthRange range = findRange(ranges, row);
             int word = (row - range.startRow()) >>> 6;
             long[] words = newBitmaps[range.index()];
@@ -126,7 +181,7 @@ final class HiddenRows {
                 words = Arrays.copyOf(words, Math.max(Math.max(words.length, word + 1), range.getWordCount()));
                 newBitmaps[range.index()] = words;
             }
-            int change = (isHidden ? 1 : 0) - ((int) (words[word] >>> row) & 1);
+            int change = hiddenBit - ((int) (words[word] >>> row) & 1);
             words[word] ^= (change & 1L) << row;
             newRowCount += change;
             newTotalLength += (long) change * length;

@@ -8,18 +8,18 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /**
  * Counts the ended rows of a block that have a term. An ended row costs one bit, and its terms are never read: a rare term's
  * postings are intersected with those bits for each query. A frequent term keeps its last count, and moves it along the end log by
- * looking up the rows in between, unless counting again is cheaper. The heap is at most one bit a row and 16 bytes a frequent
+ * looking up the rows in between, unless counting again is cheaper. The heap is at most  16 bytes a frequent
  * term. Thread-safe.
  */
 final class LiveCounts {
     /** Looking up one row in a term's postings costs about as much as intersecting this many bytes of them. */
     private static final int BYTES_PER_LOOKUP = 256;
 
+    /** Intersecting fewer bytes costs less than the cache misses on the way to a counter. */
+    private static final int MIN_CACHED_BYTES = 1024;
+
     private static final int BATCH_SIZE = 256;
     private static final AtomicLongArray NO_COUNTERS = new AtomicLongArray(0);
-
-    /** The longest prefix of the end log that a snapshot has needed. */
-    private volatile HiddenRows latestEndedRows = HiddenRows.EMPTY;
 
     /**
      * By counter index, {@code n << 32 | count}: of the first n entries of the end log, count have the term. Zero is valid, and
@@ -27,24 +27,11 @@ final class LiveCounts {
      */
     private volatile AtomicLongArray counters = NO_COUNTERS;
 
-    /** Returns the first {@code endedCount} rows of the block's end log. */
-    HiddenRows findEndedRows(Block block, LengthRange[] ranges, int endedCount) {
-        HiddenRows latest = latestEndedRows;
-        if (endedCount > latest.rowCount) {
-            synchronized (this) {
-                latest = latestEndedRows.moveAlongEndLog(block, ranges, Math.max(endedCount, latestEndedRows.rowCount));
-                latestEndedRows = latest;
-            }
-        }
-        HiddenRows nearest = 2L * endedCount < latest.rowCount ? HiddenRows.EMPTY : latest;
-        return nearest.moveAlongEndLog(block, ranges, endedCount).coverRanges(ranges);
-    }
-
-    /** Counts the postings in {@code endedRows}, a result of {@link #findEndedRows} whose rows are all within {@code ranges}. */
+    /** Counts the postings in {@code endedRows}, a prefix of the end log whose rows are all within {@code ranges}. */
     int countEndedPostings(Block block, LengthRange[] ranges, HiddenRows endedRows, Postings postings) {
         int index = postings.getCounterIndex();
         long byteCount = (long) postings.getCountedBytes() + postings.getSingleBytes();
-        if (index == Postings.NO_COUNTER || byteCount < BYTES_PER_LOOKUP) {
+        if (index == Postings.NO_COUNTER || byteCount < MIN_CACHED_BYTES) {
             return endedRows.countPostings(postings, ranges);
         }
         AtomicLongArray current = index < counters.length() ? counters : growCounters(index);
@@ -59,7 +46,7 @@ final class LiveCounts {
             count = endedRows.countPostings(postings, ranges);
         } else if (endedCount > knownCount) {
             count = (int) counter + countLogEntries(block, ranges, postings, knownCount, endedCount);
-        } else if (latestEndedRows.rowLimit <= ranges[ranges.length - 1].getEndRow()) {
+        } else if (block.visibilityCache.getEndedRowLimit() <= ranges[ranges.length - 1].getEndRow()) {
             count = (int) counter - countLogEntries(block, ranges, postings, endedCount, knownCount);
         } else {
             // The counter can include later rows of a head, which these postings omit.

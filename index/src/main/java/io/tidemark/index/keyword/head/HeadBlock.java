@@ -184,11 +184,6 @@ public final class HeadBlock extends Block {
     }
 
     @Override
-    public @Nullable FixedBitSet findUncommittedRows(long snapshotTs) {
-        return null;
-    }
-
-    @Override
     public synchronized void readEndLog(int firstEntry, int count, int[] endedRows) {
         for (int i = 0; i < count; i++) {
             endedRows[i] = (int) endLog[firstEntry + i];
@@ -230,19 +225,25 @@ public final class HeadBlock extends Block {
     }
 
     @Override
+    protected int prefetchFields(int step) {
+        return step == 0 ? maxLength : dictionary.getSlotCount() + slices.prefetchFields();
+    }
+
+    @Override
     public void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
-        prefetcher.keepResult(dictionary.getSlotCount());
+        prefetcher.keepResult(dictionary.prefetchSlots(keys));
     }
 
     @Override
     public void prefetchTerms(TermBatch keys, Prefetcher prefetcher) {
-        prefetcher.keepResult(dictionary.prefetchSlots(keys));
+        // The slots can be followed only under the monitor, which findTerms takes.
     }
 
     @Override
     public synchronized @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] ranges) {
         slices.invertRows(vectors, rowCount, dictionary.getTermCount());
         dictionary.findTerms(keys);
+        slices.prefetchTerms(keys);
         @Nullable Postings[] postings = new Postings[keys.count];
         for (int term = 0; term < keys.count; term++) {
             int ordinal = keys.ordinals[term];

@@ -4,6 +4,7 @@ import io.tidemark.index.io.Columns;
 import io.tidemark.index.keyword.postings.ArrayPostings;
 import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.Buffers;
+import io.tidemark.index.keyword.term.TermBatch;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,19 @@ final class PostingSlices {
                 addPosting(HEADER_STRIDE * TermVectors.getOrdinal(entry), TermVectors.getSaturatedFrequency(entry));
             }
         }
+    }
+
+    int prefetchFields() {
+        return headers.length + postings.length;
+    }
+
+    /** Loads the first postings of the terms whose ordinals {@code keys} has, in a short loop whose cache misses overlap. */
+    void prefetchTerms(TermBatch keys) {
+        int sum = 0;
+        for (int term = 0; term < keys.count && postingsEnd > 0; term++) {
+            sum += postings[headers[HEADER_STRIDE * Math.max(0, keys.ordinals[term])]];
+        }
+        prefetchResult = sum;
     }
 
     /** Returns the term's postings in the first {@code searchedRowCount} rows, or null if it has none. */

@@ -67,6 +67,18 @@ final class ListKernels {
         return found;
     }
 
+    /** Loads the line where {@link #searchList} starts for each candidate, and returns an arbitrary value. */
+    static int prefetchList(long address, int size, LengthRange range, int[] rows, long candidates) {
+        int density = (size << Character.SIZE) / range.rowCount();
+        int sum = 0;
+        for (long bits = candidates; bits != 0; bits &= bits - 1) {
+            int estimate = (range.toOffset(rows[Long.numberOfTrailingZeros(bits)]) * density) >>> Character.SIZE;
+            sum += readChar(address, Math.max(0, estimate - WINDOW_SIZE / 2))
+                    + readChar(address, estimate + WINDOW_SIZE / 2);
+        }
+        return sum;
+    }
+
     private static final class Windows {
 
         /** Returns -1 or 1 if {@code row} belongs in an earlier or a later window, and otherwise 0. */

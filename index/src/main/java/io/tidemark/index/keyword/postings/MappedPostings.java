@@ -189,6 +189,9 @@ public final class MappedPostings extends Postings {
             return ListKernels.probeBitmap(getSingleAddress(range), range, rows, count);
         }
         int size = getSingleListSize(range);
+        if (size > 2 * ListKernels.WINDOW_SIZE) {
+            scratch[start] = ListKernels.prefetchList(getSingleAddress(range), size, range, rows, -1L >>> -count);
+        }
         return size == 0
                 ? 0
                 : ListKernels.searchList(getSingleAddress(range), size, range, rows, -1L >>> -count, scratch, start);

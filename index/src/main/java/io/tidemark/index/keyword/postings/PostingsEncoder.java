@@ -13,8 +13,8 @@ import org.apache.lucene.util.FixedBitSet;
  * can arrive in any order, and it takes about 2 bytes of heap for each row of the block. Not thread-safe.
  */
 public final class PostingsEncoder {
-    /** A bitmap is then no larger than the single list that it replaces. */
-    private static final int ROWS_PER_BITMAP_POSTING = 16;
+    /** A bitmap takes 2.5 times the bytes of a single list of this density. It is as fast to add, and faster to probe and to count. */
+    private static final int ROWS_PER_BITMAP_POSTING = 40;
 
     /** A column takes under twice the bytes of a bitmap and a counted list of this density, and is faster to add and to probe. */
     private static final int ROWS_PER_COLUMN_POSTING = 8;
@@ -102,7 +102,7 @@ public final class PostingsEncoder {
             code = Postings.COLUMN_CODE;
             countedSize = 0;
             drainColumn(startRow, count, Long.SIZE * wordCount);
-        } else if (code * ROWS_PER_BITMAP_POSTING >= Long.SIZE * wordCount || code >= Postings.BITMAP_CODE) {
+        } else if (code * ROWS_PER_BITMAP_POSTING >= Long.SIZE * wordCount) {
             code = Postings.BITMAP_CODE;
             appendBitmap(count, Long.BYTES * wordCount);
         } else {

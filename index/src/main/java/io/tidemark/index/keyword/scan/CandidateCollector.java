@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.scan;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.postings.LengthRange;
@@ -19,6 +20,9 @@ final class CandidateCollector {
 
     /** Covers the cancellation when float64 bounds are subtracted. */
     private static final double ABSOLUTE_MARGIN = 1e-7;
+
+    /** Comparing an id with this one loads its first byte into the CPU cache. */
+    private static final ByteString LOWEST_ID = ByteString.copyFrom(new byte[1]);
 
     private final Bm25 bm25;
     private final ScoredRowSink sink;
@@ -145,10 +149,10 @@ final class CandidateCollector {
         ranges.clear();
     }
 
-    /** Reads each block's rows in one short loop, and loads their ids in another, so that the cache misses overlap. */
+    /** Reads each block's rows in one short loop, and loads their timestamps and ids in others, so that the cache misses overlap. */
     @SuppressWarnings("ReferenceEquality")
     private void readRows() {
-        long timestampSum = 0;
+        long checksum = 0;
         for (int start = 0, end = 0; start < count; start = end) {
             Block block = ranges.get(rangeIndexes[start]).block().block;
             while (end < count && ranges.get(rangeIndexes[end]).block().block == block) {
@@ -156,11 +160,13 @@ final class CandidateCollector {
             }
             block.readRows(rows, start, end, sourceRows, lengths);
             for (int i = start; i < end; i++) {
-                // A segment keeps a row's id in the cache line of its commit timestamp.
-                timestampSum += block.rows.getCommitTs(sourceRows[i]);
+                checksum += block.rows.getCommitTs(sourceRows[i]);
+            }
+            for (int i = start; i < end; i++) {
+                checksum += block.rows.compareId(sourceRows[i], LOWEST_ID);
             }
         }
-        Prefetcher.getForThread().keepResult((int) timestampSum);
+        Prefetcher.getForThread().keepResult((int) checksum);
     }
 
     /** Returns a bound that at least the sink's depth of candidates reach, and few more. */

@@ -27,7 +27,7 @@ final class RangePlan {
 
     private static final int TYPICAL_ROWS_PER_DENSE_POSTING = 8;
     private static final int COUNTED_POSTING_COST = 2;
-    private static final int BITMAP_ROWS_PER_COST = SumKernels.LANES * 3 / 4;
+    private static final int BITMAP_ROWS_PER_COST = 3 * SumKernels.LANES / 4;
     private static final int COLUMN_ROWS_PER_COST = SumKernels.LANES / 4;
 
     /** The cost of refining one candidate and looking it up in one term. */
@@ -45,6 +45,9 @@ final class RangePlan {
 
     /** A {@link GainCurve} usually adds at most this share of its term's maximum score to a bound. */
     private static final double COLUMN_EXCESS = 0.03;
+
+    /** It adds this much more if columns decide the ranking, because the best rows then have high frequencies. */
+    private static final double DOMINANT_COLUMN_EXCESS = 0.2;
 
     private static final byte CLOSED = 0;
     private static final byte HALF_OPEN = 1;
@@ -74,6 +77,8 @@ final class RangePlan {
     /** The query's terms, with the most selective first. */
     private final int[] lookupOrder;
 
+    // The sums of the maximum scores of all terms, and of those whose column is added.
+    private double totalScore;
     private double columnScore;
 
     private final Bm25 bm25;
@@ -151,6 +156,7 @@ final class RangePlan {
         addedCost = 0;
         denseCount = 0;
         lookupTermCount = -1;
+        totalScore = openScore;
         columnScore = 0;
         for (int tier : tierOrder) {
             int term = TierOrder.getTerm(tier);
@@ -288,7 +294,8 @@ final class RangePlan {
 
     /** Returns about how much rounding and the curves of columns raise a bound. */
     float getTypicalExcess() {
-        return (float) (presentCount * scorePerSum / 4 + COLUMN_EXCESS * columnScore);
+        double columnExcess = COLUMN_EXCESS + DOMINANT_COLUMN_EXCESS * columnScore / totalScore;
+        return (float) (presentCount * scorePerSum / 4 + columnExcess * columnScore);
     }
 
     boolean hasColumns() {

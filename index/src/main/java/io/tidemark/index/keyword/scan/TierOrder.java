@@ -6,6 +6,9 @@ import java.util.List;
 
 /** Orders a query's tiers by their size for each unit of idf. Term t has the counted tier {@code 2 * t} and the single tier {@code 2 * t + 1}. */
 final class TierOrder {
+    /** The sizes come from this many leading blocks, which are the largest. */
+    private static final int SAMPLED_BLOCK_COUNT = 8;
+
     private TierOrder() {}
 
     static int getTerm(int tier) {
@@ -19,7 +22,7 @@ final class TierOrder {
     /** A term's counted tier precedes its single tier. */
     static int[] sortTiers(List<QueryBlock> blocks, Bm25 bm25) {
         long[] keys = new long[2 * bm25.getTermCount()];
-        for (QueryBlock block : blocks) {
+        for (QueryBlock block : blocks.subList(0, Math.min(blocks.size(), SAMPLED_BLOCK_COUNT))) {
             for (int term = 0; term < bm25.getTermCount(); term++) {
                 Postings postings = block.terms.postings()[term];
                 if (postings != null) {

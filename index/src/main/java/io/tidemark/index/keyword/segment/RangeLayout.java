@@ -16,13 +16,13 @@ final class RangeLayout {
     private static final int MIN_RANGE_ROW_COUNT = 4096;
 
     /** A range ends where a single occurrence scores less than in its first row by this factor. */
-    private static final double MAX_SCORE_RATIO = 1.15;
+    private static final double MAX_SCORE_RATIO = 1.3;
 
     /** A bound of a length is tight if it changes the score of a single occurrence by at most this factor. */
     private static final double MAX_STEP_RATIO = 1.02;
 
     /** The same for a range's line, which only bounds gains, and so has a third of the effect or less. */
-    private static final double MAX_LINE_RATIO = 1.05;
+    private static final double MAX_LINE_RATIO = 1.1;
 
     private static final int MIN_STEP_SHIFT = 4;
 

@@ -2,7 +2,6 @@ package io.tidemark.index.keyword.segment;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.index.filter.RowOrder;
-import io.tidemark.index.filter.RowSet;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.block.TermCursor;
@@ -45,10 +44,8 @@ public final class SegmentBlock extends Block {
     private final TermDictionary dictionary;
     private final RowOrder rowOrder = new LengthRowOrder();
 
-    /** The ranks that were committed after recentRanksTs, the oldest snapshot so far. The monitor guards both. */
-    private FixedBitSet recentRanks = new FixedBitSet(0);
-
-    private long recentRanksTs = Long.MAX_VALUE;
+    /** Guarded by the monitor. */
+    private @Nullable RecentCommits recentCommits;
 
     SegmentBlock(Rows rows, Rows.RowRange sourceRange, MemorySegment body, BlockFooter footer, long hashSeed) {
         super(rows);
@@ -84,32 +81,18 @@ public final class SegmentBlock extends Block {
     }
 
     @Override
-    public @Nullable FixedBitSet findUncommittedRows(long snapshotTs) {
-        if (snapshotTs >= rows.getMaxCommitTs()) {
-            return null;
-        }
-        FixedBitSet uncommittedRows = new FixedBitSet(getRowCount());
-        RowSet.visitBits(findRecentRanks(snapshotTs), rank -> {
-            if (rows.getCommitTs(startRow + rank) > snapshotTs) {
-                uncommittedRows.set(fromRank(rank));
-            }
-            return true;
-        });
-        return uncommittedRows.scanIsEmpty() ? null : uncommittedRows;
+    public MemorySegment listCommittedRanks(long afterTs, long throughTs) {
+        return afterTs >= Math.min(throughTs, rows.getMaxCommitTs())
+                ? MemorySegment.NULL
+                : findRecentCommits(afterTs).listRanks(afterTs, throughTs);
     }
 
-    /** Returns a read-only superset of the ranks that were committed after {@code snapshotTs}. */
-    private synchronized FixedBitSet findRecentRanks(long snapshotTs) {
-        if (snapshotTs < recentRanksTs) {
-            FixedBitSet ranks = new FixedBitSet(getRowCount());
-            long[] words = ranks.getBits();
-            for (int rank = 0; rank < ranks.length(); rank++) {
-                words[rank >>> 6] |= ((snapshotTs - rows.getCommitTs(startRow + rank)) >>> 63) << rank;
-            }
-            recentRanks = ranks;
-            recentRanksTs = snapshotTs;
+    private synchronized RecentCommits findRecentCommits(long afterTs) {
+        if (recentCommits == null || afterTs < recentCommits.afterTs) {
+            // Twice the needed interval, so that ever older snapshots rebuild it only a logarithmic number of times.
+            recentCommits = new RecentCommits(rows, sourceRange, afterTs - (rows.getMaxCommitTs() - afterTs));
         }
-        return recentRanks;
+        return recentCommits;
     }
 
     @Override
@@ -152,6 +135,11 @@ public final class SegmentBlock extends Block {
             sourceRows[i] = startRow + ((int) entry & ~(-1 << rowBits));
             lengths[i] = (int) (entry >>> rowBits);
         }
+    }
+
+    @Override
+    protected int prefetchFields(int step) {
+        return step == 0 ? rowBits : dictionary.prefetchFields(step - 1);
     }
 
     @Override

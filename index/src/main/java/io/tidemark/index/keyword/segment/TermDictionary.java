@@ -60,6 +60,10 @@ final class TermDictionary {
         rowCount = ranges[ranges.length - 1].getEndRow();
     }
 
+    int prefetchFields(int step) {
+        return step == 0 ? slotCount : (int) data.byteSize();
+    }
+
     void prefetchSlots(TermBatch keys, Prefetcher prefetcher) {
         int slotBytes = SlotFormat.computeSlotBytes(offsetBits);
         for (int term = 0; term < keys.count; term++) {

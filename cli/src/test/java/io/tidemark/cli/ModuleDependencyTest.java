@@ -39,6 +39,20 @@ class ModuleDependencyTest {
                 .check(CLASSES);
     }
 
+    /** {@code bin/server.options} selects this code by its class name. */
+    @Test
+    void onlyKernelsOperateOnVectors() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.tidemark.benchmarks..")
+                .and()
+                .haveNameNotMatching(".*Kernels(\\$.*)?")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("jdk\\.incubator\\.vector\\.\\w*Vector")
+                .check(CLASSES);
+    }
+
     @Test
     void verifierSharesNoSearchCode() {
         noClasses()

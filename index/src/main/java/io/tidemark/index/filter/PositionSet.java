@@ -89,6 +89,20 @@ public final class PositionSet {
                 & -((nonzeroWords[wordIndex >>> 6] >>> wordIndex) & 1);
     }
 
+    /**
+     * Sets {@code output[i]} to word {@code firstIndex + i} for each bit {@code i} of the result, which is {@code selection} without words
+     * that are known to be zero. {@code firstIndex} is a multiple of 64.
+     */
+    public long readWords(int firstIndex, long selection, long[] output) {
+        long storedWords = summary == null ? -1L : summary[firstIndex >>> 6];
+        int firstRank = summary == null ? firstIndex : ranks[firstIndex >>> 6];
+        for (long remaining = selection & storedWords; remaining != 0; remaining &= remaining - 1) {
+            int index = Long.numberOfTrailingZeros(remaining);
+            output[index] = words[firstRank + Long.bitCount(storedWords & ~(-1L << index))];
+        }
+        return selection & storedWords;
+    }
+
     /** Returns the index of the first nonzero word in [startIndex, endIndex), or {@code endIndex}. */
     public int findNextWord(int startIndex, int endIndex) {
         long[] nonzeroWords = summary;

@@ -9,7 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.apache.lucene.store.IndexOutput;
 
-/** Builds and opens vector indexes. A row is embedded and encoded in a head; seals and merges copy its vector, code and list. */
+/** Builds and opens vector indexes. A row is embedded and encoded in a head; seals and merges copy its vector and codes. */
 public final class VectorComponent implements IndexComponent<VectorIndex> {
     /** List order slows a search without lists by about 12%, so partitions of the recommended 500,000 documents must not get it. */
     public static final VectorComponent INSTANCE = new VectorComponent(/* minListRowCount= */ 700_000);

@@ -28,7 +28,7 @@ final class VectorHead implements IndexComponent.Head<VectorIndex>, VectorIndex 
         }
     }
 
-    /** The text is not embedded again. Encoding takes about as long as the 18 cache misses of reading the codes and the list. */
+    /** The text is not embedded again. Encoding takes about as long as the 16 cache misses of reading the codes. */
     @Override
     public void appendCopy(long collectionId, Operation upsert, VectorIndex source, int sourceRow) {
         VectorTable table = source.findTable(collectionId, sourceRow);

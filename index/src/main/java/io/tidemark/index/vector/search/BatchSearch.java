@@ -57,7 +57,7 @@ public final class BatchSearch {
             }
             // Only the leading hits of all partitions show whether a query needs more.
             for (DeepSearch search : deepSearches) {
-                search.searchRows(this::runScans);
+                search.searchRows();
             }
             return queries.stream().map(query -> query.hits.toHits()).toList();
         } finally {
@@ -94,35 +94,9 @@ public final class BatchSearch {
                     unfinished.add(search);
                 }
             }
-            runScans(scans);
+            TableScan.runScans(scans);
             scans.clear();
             searches = unfinished;
         } while (!searches.isEmpty());
-    }
-
-    private void runScans(List<? extends TableScan> scans) {
-        Map<TableScan.Range, List<TableScan>> groups = new LinkedHashMap<>();
-        for (TableScan scan : scans) {
-            groups.computeIfAbsent(scan.getRange(), _ -> new ArrayList<>()).add(scan);
-        }
-        groups.forEach(this::runGroup);
-    }
-
-    private void runGroup(TableScan.Range range, List<TableScan> scans) {
-        int[] nextSlots = new int[scans.size()];
-        int[] activeIndexes = new int[scans.size()];
-        int windowSize = range.windowSlotCount();
-        for (int window = range.startSlot() & -windowSize; window < range.endSlot(); window += windowSize) {
-            int startSlot = Math.max(range.startSlot(), window);
-            int endSlot = Math.min(range.endSlot(), window + windowSize);
-            int activeCount = 0;
-            for (int i = 0; i < nextSlots.length; i++) {
-                activeIndexes[activeCount] = i;
-                activeCount += (nextSlots[i] - endSlot) >>> 31;
-            }
-            for (int i = 0; i < activeCount; i++) {
-                nextSlots[activeIndexes[i]] = scans.get(activeIndexes[i]).scanSlots(startSlot, endSlot);
-            }
-        }
     }
 }

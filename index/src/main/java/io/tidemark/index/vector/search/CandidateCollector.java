@@ -1,7 +1,6 @@
 package io.tidemark.index.vector.search;
 
 import io.tidemark.index.vector.code.QueryCode;
-import io.tidemark.index.vector.kernel.CodeScanKernels;
 import io.tidemark.index.vector.store.ListOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,13 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class CandidateCollector {
     static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
-    /** The level is predicted again when the scanned matches have grown by this factor. */
-    private static final double PREDICTION_INTERVAL_FACTOR = 1.5;
+    /** The candidates are processed when a scan has added this many, and a quarter of all. */
+    private static final int MIN_REPORT_COUNT = 100;
 
-    /** With fewer candidates, a prediction costs more than it saves. */
-    private static final int MIN_PREDICTION_COUNT = 100;
-
-    private final QuerySearch query;
+    private final boolean hasListOrder;
     private final boolean usesLists;
     private final double totalMatchCount;
     private final List<CodeScan> scans;
@@ -32,10 +28,8 @@ final class CandidateCollector {
     private int minimumLevel;
     private int overflowLevel = -1;
     private double targetCount;
-    private int candidateCount;
-    private long stepBlockCount;
+
     private double scannedMatchCount;
-    private double nextPredictionMatchCount;
 
     /** Receives the visible matches of one source, with their scores and estimates. */
     interface RowConsumer {
@@ -47,7 +41,7 @@ final class CandidateCollector {
 
     /** @param expectedCount the number of live matches that are expected to be candidates */
     CandidateCollector(QuerySearch query, List<SourceMatches> sources, boolean usesLists, double expectedCount) {
-        this.query = query;
+        hasListOrder = !sources.isEmpty() && sources.getFirst().view().table().getOrder() instanceof ListOrder;
         this.usesLists = usesLists;
         double candidateShare = Math.min(1, expectedCount / estimateLiveCount(sources));
         scans = new ArrayList<>(sources.size());
@@ -86,14 +80,26 @@ final class CandidateCollector {
         region = newRegion;
         streamConsumer = consumer;
         minimumLevel = newRegion.minimumLevel();
-        stepBlockCount = minimumLevel == 0 ? 1 : CodeScanKernels.MAX_BLOCK_COUNT;
         scannedMatchCount = 0;
-        nextPredictionMatchCount = 0;
-        clearCandidates();
         for (CodeScan scan : scans) {
-            scan.selectLists(newRegion);
+            scan.candidates.clear();
+            scan.startScan(newRegion);
+            scan.continueScan(minimumLevel, MIN_REPORT_COUNT);
         }
         return scans;
+    }
+
+    /** Returns the scans that add the lists down to {@code minimumListScore} to the last predicting scan, once. */
+    List<CodeScan> extendScan(int minimumListScore) {
+        region = new Region(minimumListScore, region.endListScore(), minimumLevel, region.endLevel());
+        // The histogram already has a whole scan.
+        scannedMatchCount = Double.POSITIVE_INFINITY;
+        return scans.stream().filter(scan -> scan.extendScan(region)).toList();
+    }
+
+    /** Returns true if the last scan has kept the candidates of the highest levels. */
+    boolean hasHighestLevels() {
+        return streamConsumer == null && region.endLevel() == QueryCode.END_LEVEL && minimumLevel < QueryCode.END_LEVEL;
     }
 
     /** Returns the region whose matches are all among the candidates, or were streamed. */
@@ -101,21 +107,9 @@ final class CandidateCollector {
         return region.withLevels(minimumLevel, region.endLevel());
     }
 
-    int getMinimumLevel() {
-        return minimumLevel;
-    }
-
-    boolean isCollecting() {
-        return minimumLevel < region.endLevel();
-    }
-
     /** Returns the highest level that a predicting scan last dropped for lack of memory, or -1. Only a streaming scan is sure to cover it. */
     int getOverflowLevel() {
         return overflowLevel;
-    }
-
-    long getStepBlockCount() {
-        return stepBlockCount;
     }
 
     /** Returns the highest level from which [level, endLevel) has about {@code count} live matches, or the minimum level. */
@@ -123,38 +117,40 @@ final class CandidateCollector {
         return histogram.findLevel(minimumLevel, endLevel, count);
     }
 
-    /** @param earlierCount the number of the scan's candidates before this step */
-    void recordStep(CodeScan scan, int earlierCount, int blockCount, double liveMatchCount) {
-        stepBlockCount += blockCount;
-        scannedMatchCount += liveMatchCount;
-        if (scan.candidates.getCount() == earlierCount) {
-            return;
-        }
-        candidateCount += scan.candidates.getCount() - earlierCount;
-        if (streamConsumer != null) {
-            if (candidateCount >= RowBuffer.CAPACITY) {
-                flushStream();
-            }
-            return;
-        }
-        histogram.addCandidates(scan.candidates, earlierCount, (float) scan.getLiveMatchesPerCandidate());
-        if (scannedMatchCount > nextPredictionMatchCount && candidateCount >= MIN_PREDICTION_COUNT) {
-            nextPredictionMatchCount = PREDICTION_INTERVAL_FACTOR * scannedMatchCount;
-            boolean isClustered = scan.source.view().table().getOrder() instanceof ListOrder;
+    /** Streams the candidates so far, or predicts a level from them. */
+    void processCandidates() {
+        flushCandidates();
+        if (streamConsumer == null) {
             minimumLevel = histogram.predictLevel(
-                    minimumLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount), isClustered);
+                    minimumLevel, targetCount, Math.min(1, scannedMatchCount / totalMatchCount), hasListOrder);
+            if (countCandidates() > MAX_CANDIDATE_COUNT) {
+                dropLowestLevels();
+            }
         }
-        if (candidateCount > MAX_CANDIDATE_COUNT) {
-            dropLowestLevels();
+        int reportCount = MIN_REPORT_COUNT + countCandidates() / 4;
+        for (CodeScan scan : scans) {
+            scan.continueScan(minimumLevel < region.endLevel() ? minimumLevel : QueryCode.END_LEVEL, reportCount);
         }
     }
 
-    /** Passes the remaining candidates of a streaming scan to its consumer. */
-    void flushStream() {
-        if (streamConsumer != null) {
+    /** Passes the latest candidates to the histogram or the stream. Call it at the end of a scan. */
+    void flushCandidates() {
+        if (streamConsumer == null) {
+            for (CodeScan scan : scans) {
+                scannedMatchCount += scan.reportProgress(histogram);
+            }
+        } else {
             minimumLevel = Math.max(minimumLevel, streamConsumer.getAsInt());
-            clearCandidates();
+            scans.forEach(scan -> scan.candidates.clear());
         }
+    }
+
+    private int countCandidates() {
+        int count = 0;
+        for (CodeScan scan : scans) {
+            count += scan.candidates.getCount();
+        }
+        return count;
     }
 
     private void dropLowestLevels() {
@@ -173,31 +169,15 @@ final class CandidateCollector {
             }
         }
 
-        candidateCount = 0;
         for (CodeScan scan : scans) {
             scan.candidates.retainLevels(minimumLevel, region.endLevel());
-            candidateCount += scan.candidates.getCount();
-        }
-    }
-
-    private void clearCandidates() {
-        candidateCount = 0;
-        for (CodeScan scan : scans) {
-            scan.candidates.clear();
         }
     }
 
     /** Scores the candidates in {@code scoredRegion}. */
     void scoreCandidates(Region scoredRegion, RowConsumer consumer) {
-        RowBuffer buffer = query.workspace.buffer;
         for (CodeScan scan : scans) {
-            for (int index = 0; index < scan.candidates.getCount(); ) {
-                index = scan.selectRows(index, scoredRegion, usesLists, buffer);
-                if (buffer.count > 0) {
-                    query.scoreRows(scan.source.view(), consumer.getMinimumScore(), buffer);
-                    consumer.acceptRows(scan.source.view(), buffer);
-                }
-            }
+            scan.scoreCandidates(scoredRegion, usesLists, consumer);
         }
     }
 }

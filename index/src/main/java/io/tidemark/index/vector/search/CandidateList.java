@@ -6,7 +6,7 @@ import io.tidemark.index.vector.kernel.NativeMemory;
 import io.tidemark.index.vector.kernel.SelectionKernels;
 import java.util.Arrays;
 
-/** The slots that a scan of one source has collected, ascending, with their levels. */
+/** The slots that a scan of one source has collected, with their levels. */
 final class CandidateList {
     private static final int[] NO_SLOTS = new int[0];
     private static final byte[] NO_SUMS = new byte[0];

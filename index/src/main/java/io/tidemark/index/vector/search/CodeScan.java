@@ -5,10 +5,9 @@ import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 import io.tidemark.index.filter.LaneFilter;
 import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.filter.RowMatches;
-import io.tidemark.index.vector.code.ListScores;
+import io.tidemark.index.vector.code.QueryCode;
+import io.tidemark.index.vector.store.CodeMatrix;
 import io.tidemark.index.vector.store.ListOrder;
-import io.tidemark.index.vector.store.SlotOrder;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,29 +15,43 @@ import org.jspecify.annotations.Nullable;
  * only on the candidates that are scored, so that its cost does not follow the source's size.
  */
 final class CodeScan implements TableScan {
-    /** The codes of a window stay in the level 1 or 2 cache while the queries of a batch take turns. */
-    private static final int WINDOW_BYTES = 1 << 16;
-    /** Amortizes loading a chunk's tables. */
-    private static final int MIN_WINDOW_BLOCK_COUNT = 16;
+    /** An embedding's codes then stay in the level 1 cache while the queries of a batch take turns. */
+    private static final int WINDOW_BLOCK_COUNT = 32;
 
     // A mask costs less than tests once more than one in this many slots would be tested.
     private static final int ROW_ORDER_SLOTS_PER_TEST = 256;
     private static final int LIST_ORDER_SLOTS_PER_TEST = 2048;
+
+    /** In list order, a denser mask skips few blocks, and reading it costs more than testing the candidates. */
+    private static final int MIN_SLOTS_PER_MASKED_MATCH = 24;
 
     final SourceMatches source;
     final CandidateList candidates;
 
     private final QuerySearch query;
     private final CandidateCollector collector;
+    private final LevelScanner scanner;
+    private final CodeMatrix codes;
+    private final QueryCode queryCode;
+    private final int startSlot;
+    private final int endSlot;
     private final @Nullable SlotMask mask;
     private final @Nullable LaneFilter laneFilter;
     private final double liveMatchesPerSlot;
     private final double liveMatchesPerCandidate;
 
     /** A bit for each block that has a slot of a selected list; null for all blocks. */
-    private @Nullable FixedBitSet selectedBlocks;
+    private long @Nullable [] selectedBlocks;
 
-    private int scannedEndSlot;
+    private int minimumLevel;
+    /** The collector has seen this many of the candidates, and gets the later ones when there are {@link #reportCount}. */
+    private int reportedCount;
+
+    private int reportCount;
+    /** Since the last report, the live matches that the scan has passed. */
+    private double unreportedMatchCount;
+
+    private int scannedEndBlock;
 
     /** @param candidateShare the share of all slots that is expected to reach the scan's level */
     CodeScan(QuerySearch query, SourceMatches source, CandidateCollector collector, double candidateShare) {
@@ -46,13 +59,21 @@ final class CodeScan implements TableScan {
         this.source = source;
         this.collector = collector;
         SourceView view = source.view();
+        scanner = query.workspace.scanner;
+        codes = view.table().getCodes();
+        queryCode = query.getCode();
+        startSlot = view.startSlot();
+        endSlot = view.endSlot();
         RowMatches filter = source.filter();
         if (view.table().getOrder() instanceof ListOrder order) {
             laneFilter = filter != null && candidateShare * LIST_ORDER_SLOTS_PER_TEST > 1
                     ? filter.toLaneFilter(order)
                     : null;
-            PositionSet positions =
-                    laneFilter == null ? null : laneFilter.findPositions((long) (candidateShare * view.getSlotCount()));
+            PositionSet positions = laneFilter == null
+                            || filter == null
+                            || filter.estimateRowCount() > view.getSlotCount() / MIN_SLOTS_PER_MASKED_MATCH
+                    ? null
+                    : laneFilter.findPositions((long) (candidateShare * view.getSlotCount()));
             mask = positions == null ? null : new SlotMask.Positions(positions);
         } else {
             laneFilter = null;
@@ -72,92 +93,118 @@ final class CodeScan implements TableScan {
                 : source.view().getSlotCount();
     }
 
-    double getLiveMatchesPerCandidate() {
-        return liveMatchesPerCandidate;
+    /** Prepares a scan that collects at least the rows of {@code region}. */
+    void startScan(Region region) {
+        scannedEndBlock = 0;
+        unreportedMatchCount = 0;
+        selectedBlocks = !region.hasAllLists() && source.view().table().getOrder() instanceof ListOrder order
+                ? findBlocks(order, region)
+                : null;
     }
 
-    /** Prepares a scan that collects at least the rows of {@code region}. */
-    void selectLists(Region region) {
-        scannedEndSlot = source.view().startSlot();
-        selectedBlocks = !region.hasAllLists() && source.view().table().getOrder() instanceof ListOrder order
-                ? order.findBlocks(query.getListScores().selectLists(region.minimumListScore(), region.endListScore()))
-                : null;
+    /** Prepares a scan of the blocks that {@code region} adds to those of {@link #startScan}. Returns false if that one covered all blocks. */
+    boolean extendScan(Region region) {
+        long[] scannedBlocks = selectedBlocks;
+        if (scannedBlocks == null || !(source.view().table().getOrder() instanceof ListOrder order)) {
+            return false;
+        }
+        selectedBlocks = findBlocks(order, region);
+        for (int i = 0; i < scannedBlocks.length; i++) {
+            selectedBlocks[i] &= ~scannedBlocks[i];
+        }
+        return true;
+    }
+
+    private long[] findBlocks(ListOrder order, Region region) {
+        return order.findBlocks(query.getListScores().selectLists(region.minimumListScore(), region.endListScore()));
+    }
+
+    /** Collects from {@code level} on, and reports to the collector after {@code candidateCount} further candidates. */
+    void continueScan(int level, int candidateCount) {
+        minimumLevel = level;
+        reportedCount = candidates.getCount();
+        reportCount = reportedCount + candidateCount;
+    }
+
+    /** Adds the candidates since {@link #continueScan} to {@code histogram}. Returns the live matches that the scan has passed since the last call. */
+    double reportProgress(LevelHistogram histogram) {
+        histogram.addCandidates(candidates, reportedCount, liveMatchesPerCandidate);
+        reportedCount = candidates.getCount();
+        double matchCount = unreportedMatchCount;
+        unreportedMatchCount = 0;
+        return matchCount;
     }
 
     @Override
     public Range getRange() {
-        int slotCount = Integer.highestOneBit(
-                WINDOW_BYTES / source.view().table().getSpace().getCodeCount());
-        return source.view().createRange(Math.max(slotCount, MIN_WINDOW_BLOCK_COUNT * BLOCK_SLOT_COUNT));
+        return source.view().createRange(WINDOW_BLOCK_COUNT);
     }
 
     @Override
-    public int scanSlots(int startSlot, int endSlot) {
-        for (int slot = startSlot; slot < endSlot; ) {
-            // The level is low until the first predictions, and admits most slots.
-            long stepSlotCount = collector.getStepBlockCount() * BLOCK_SLOT_COUNT;
-            int stopSlot = (int) Math.min(endSlot, (slot & -BLOCK_SLOT_COUNT) + stepSlotCount);
-            scanStep(slot, stopSlot);
-            slot = stopSlot;
-        }
-        int endBlock = endSlot / BLOCK_SLOT_COUNT;
-        return selectedBlocks == null || endBlock >= selectedBlocks.length()
-                ? endSlot
-                : Math.min(selectedBlocks.length(), selectedBlocks.nextSetBit(endBlock)) * BLOCK_SLOT_COUNT;
+    public long @Nullable [] getSelectedBlocks() {
+        return selectedBlocks;
     }
 
-    private void scanStep(int startSlot, int endSlot) {
-        long blocks = selectedBlocks == null ? -1L : selectedBlocks.getBits()[startSlot / BLOCK_SLOT_COUNT / Long.SIZE];
-        LevelScanner scanner = query.workspace.scanner;
-        int selectedSlotCount = scanner.selectSlots(startSlot, endSlot, blocks, mask);
-        // In row order the matches can be adjacent, as those of a date range are.
-        double liveMatchCount = selectedBlocks == null
-                ? selectedSlotCount * liveMatchesPerCandidate
-                : (endSlot - scannedEndSlot) * liveMatchesPerSlot;
-        scannedEndSlot = endSlot;
-        int earlierCount = candidates.getCount();
-        if (collector.isCollecting()) {
-            scanner.collectCandidates(
-                    source.view().table().getCodes(), query.getCode(), collector.getMinimumLevel(), candidates);
+    @Override
+    public void scanBlocks(int firstBlock, long blocks) {
+        int endBlock = firstBlock + Long.SIZE - Long.numberOfLeadingZeros(blocks);
+        boolean isMasked =
+                mask != null || firstBlock * BLOCK_SLOT_COUNT < startSlot || endBlock * BLOCK_SLOT_COUNT > endSlot;
+        long matchingBlocks = isMasked ? scanner.applyMask(firstBlock, blocks, mask, startSlot, endSlot) : blocks;
+        if (selectedBlocks == null) {
+            // In row order the matches can be adjacent, as those of a date range are.
+            unreportedMatchCount += liveMatchesPerCandidate
+                    * (isMasked ? scanner.getMaskedSlotCount() : Long.bitCount(blocks) * BLOCK_SLOT_COUNT);
+        } else {
+            unreportedMatchCount += liveMatchesPerSlot * (endBlock - scannedEndBlock) * BLOCK_SLOT_COUNT;
+            scannedEndBlock = endBlock;
         }
-        collector.recordStep(this, earlierCount, (endSlot - startSlot) / BLOCK_SLOT_COUNT, liveMatchCount);
+        if (matchingBlocks != 0 && minimumLevel < QueryCode.END_LEVEL) {
+            scanner.collectCandidates(codes, firstBlock, matchingBlocks, isMasked, queryCode, minimumLevel, candidates);
+            if (candidates.getCount() >= reportCount) {
+                collector.processCandidates();
+            }
+        }
     }
 
-    /**
-     * Fills {@code buffer} with the matching rows of the candidates in {@code region}, from candidate {@code startIndex} on. Returns the
-     * {@code startIndex} of the next call.
-     */
-    int selectRows(int startIndex, Region region, boolean usesLists, RowBuffer buffer) {
-        if (startIndex == 0) {
-            candidates.selectLevels(region.minimumLevel(), region.endLevel());
+    /** Scores the matching candidates in {@code region}, and passes the visible ones that reach its minimum score to {@code consumer}. */
+    void scoreCandidates(Region region, boolean usesLists, CandidateCollector.RowConsumer consumer) {
+        RowBuffer buffer = query.workspace.buffer;
+        candidates.selectLevels(region.minimumLevel(), region.endLevel());
+        for (int index = 0; index < candidates.getCount(); ) {
+            index = candidates.readSelection(index, buffer);
+            if (buffer.count > 0) {
+                convertToMatchingRows(buffer);
+                query.scoreRows(source.view(), consumer.getMinimumScore(), buffer);
+                if (usesLists) {
+                    retainLists(region, buffer);
+                }
+                consumer.acceptRows(source.view(), buffer);
+            }
         }
-        int nextIndex = candidates.readSelection(startIndex, buffer);
-        if (buffer.count == 0) {
-            return nextIndex;
-        }
-        SlotOrder order = source.view().table().getOrder();
-        if (usesLists) {
-            order.findLists(buffer.rows, buffer.count, buffer.indexes);
-            retainLists(region, buffer);
-        }
+    }
+
+    private void convertToMatchingRows(RowBuffer buffer) {
         if (mask == null && laneFilter != null) {
             buffer.count = laneFilter.retainMatches(buffer.rows, buffer.estimates, 0, buffer.count);
         }
-        order.convertToRows(buffer.rows, buffer.count);
+        source.view().table().getOrder().convertToRows(buffer.rows, buffer.count);
         if (mask == null && laneFilter == null) {
             source.retainMatches(buffer);
         }
-        return nextIndex;
     }
 
+    /** A scanned block can have rows of other lists. */
     private void retainLists(Region region, RowBuffer buffer) {
-        ListScores listScores = query.getListScores();
+        System.arraycopy(buffer.rows, 0, buffer.indexes, 0, buffer.count);
+        source.view().table().convertToLists(buffer.indexes, buffer.count);
         int keptCount = 0;
         for (int i = 0; i < buffer.count; i++) {
-            int score = listScores.getScore(buffer.indexes[i]);
-            buffer.rows[keptCount] = buffer.rows[i];
-            buffer.estimates[keptCount] = buffer.estimates[i] | (score << Short.SIZE);
-            keptCount += (~(score - region.minimumListScore()) & (score - region.endListScore())) >>> 31;
+            int listScore = query.getListScores().getScore(buffer.indexes[i]);
+            if (region.containsRow(listScore, buffer.getLevel(i))) {
+                buffer.estimates[i] |= listScore << Short.SIZE;
+                buffer.moveRow(i, keptCount++);
+            }
         }
         buffer.count = keptCount;
     }

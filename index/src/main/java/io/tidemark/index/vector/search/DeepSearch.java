@@ -3,7 +3,6 @@ package io.tidemark.index.vector.search;
 import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.QueryCode;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Finds the hits of later or larger pages in one partition. A row that is not a leading row is eligible if it scores below the last
@@ -36,7 +35,7 @@ final class DeepSearch implements CandidateCollector.RowConsumer {
         this.endScore = endScore;
     }
 
-    void searchRows(Consumer<List<CodeScan>> scanRunner) {
+    void searchRows() {
         if (query.hits.isFullAt(endScore)) {
             return;
         }
@@ -48,11 +47,11 @@ final class DeepSearch implements CandidateCollector.RowConsumer {
                 ListScores.END_SCORE,
                 rule.computeDeepLevel(code, getMinimumScore()),
                 QueryCode.END_LEVEL);
-        scanRunner.accept(collector.startScan(region, () -> {
+        TableScan.runScans(collector.startScan(region, () -> {
             collector.scoreCandidates(region, this);
             return rule.computeDeepLevel(code, getMinimumScore());
         }));
-        collector.flushStream();
+        collector.flushCandidates();
     }
 
     @Override

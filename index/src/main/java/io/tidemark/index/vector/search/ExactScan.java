@@ -1,5 +1,7 @@
 package io.tidemark.index.vector.search;
 
+import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
+
 import io.tidemark.index.vector.store.SlotOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +22,19 @@ final class ExactScan implements TableScan {
 
     @Override
     public Range getRange() {
-        return source.view().createRange(RowBuffer.CAPACITY);
+        return source.view().createRange(RowBuffer.CAPACITY / BLOCK_SLOT_COUNT);
     }
 
     @Override
-    public int scanSlots(int startSlot, int endSlot) {
+    public long @Nullable [] getSelectedBlocks() {
+        return null;
+    }
+
+    @Override
+    public void scanBlocks(int firstBlock, long blocks) {
+        int endSlot = Math.min(
+                source.view().endSlot(),
+                (firstBlock + Long.SIZE - Long.numberOfLeadingZeros(blocks)) * BLOCK_SLOT_COUNT);
         RowBuffer buffer = query.workspace.buffer;
         while (nextRecord < endSlot) {
             if (mask == null) {
@@ -38,7 +48,6 @@ final class ExactScan implements TableScan {
                 query.hits.offerHit(buffer.scores[i], source.view(), buffer.rows[i]);
             }
         }
-        return nextRecord;
     }
 
     private void listAllRows(RowBuffer buffer) {

@@ -31,99 +31,89 @@ final class LevelScanner {
 
     private final long[] candidateMasks = new long[CodeScanKernels.MAX_BLOCK_COUNT];
 
-    private long[] selectedMasks = FULL_MASKS;
-    private int firstBlock;
-    private long selectedBlocks;
+    private int maskedSlotCount;
 
-    /**
-     * Selects the slots of [startSlot, endSlot) that are in {@code mask} and in one of {@code blocks}, and returns their number. The range must
-     * not cross a multiple of 64 blocks.
-     *
-     * @param blocks a bit for each block, modulo 64
-     */
-    int selectSlots(int startSlot, int endSlot, long blocks, @Nullable SlotMask mask) {
-        firstBlock = startSlot / MAX_SLOT_COUNT * CodeScanKernels.MAX_BLOCK_COUNT;
+    /** Keeps the slots of {@code blocks} that are in {@code mask} and in the source's range for the next scan. Returns the blocks that have one. */
+    long applyMask(int firstBlock, long blocks, @Nullable SlotMask mask, int startSlot, int endSlot) {
+        long maskedBlocks = blocks;
+        if (mask == null) {
+            Arrays.fill(masks, -1L);
+        } else {
+            maskedBlocks = mask.readWords(firstBlock, blocks, masks);
+        }
         int startBlock = startSlot / BLOCK_SLOT_COUNT - firstBlock;
         int lastBlock = (endSlot - 1) / BLOCK_SLOT_COUNT - firstBlock;
-        selectedBlocks = blocks & (-1L << startBlock) & (-1L >>> ~lastBlock);
-        if (mask == null && (startSlot | endSlot) % BLOCK_SLOT_COUNT == 0) {
-            selectedMasks = FULL_MASKS;
-            return Long.bitCount(selectedBlocks) * BLOCK_SLOT_COUNT;
+        if (startBlock >= 0) {
+            masks[startBlock] &= -1L << startSlot;
         }
-        selectedMasks = masks;
-        if (mask == null) {
-            Arrays.fill(masks, startBlock, lastBlock + 1, -1L);
-        } else {
-            mask.readWords(firstBlock, selectedBlocks, masks);
+        if (lastBlock < masks.length) {
+            masks[lastBlock] &= -1L >>> -endSlot;
         }
-        masks[startBlock] &= -1L << startSlot;
-        masks[lastBlock] &= -1L >>> -endSlot;
         long keptBlocks = 0;
         int slotCount = 0;
-        for (long remaining = selectedBlocks; remaining != 0; remaining &= remaining - 1) {
+        for (long remaining = maskedBlocks; remaining != 0; remaining &= remaining - 1) {
             int matchCount = Long.bitCount(masks[Long.numberOfTrailingZeros(remaining)]);
             keptBlocks |= Long.lowestOneBit(remaining) & (-matchCount >> 31);
             slotCount += matchCount;
         }
-        selectedBlocks = keptBlocks;
-        return slotCount;
+        maskedSlotCount = slotCount;
+        return keptBlocks;
     }
 
-    /** Appends the selected slots that reach {@code minimumLevel}, which is at most 255. */
-    void collectCandidates(CodeMatrix codes, QueryCode query, int minimumLevel, CandidateList candidates) {
-        if (selectedBlocks != 0) {
-            long blocks = computeSums(codes, query, (byte) (minimumLevel + Byte.MIN_VALUE));
-            candidates.addBlocks(firstBlock * BLOCK_SLOT_COUNT, blocks, candidateMasks, sums.address());
-        }
+    /** Returns the number of slots that the last {@link #applyMask} kept. */
+    int getMaskedSlotCount() {
+        return maskedSlotCount;
     }
 
-    private long computeSums(CodeMatrix codes, QueryCode query, byte minimumSum) {
+    /**
+     * Appends the slots that reach {@code minimumLevel}, which is at most 255, in block {@code firstBlock + i} for each bit {@code i} of {@code blocks}.
+     *
+     * @param isMasked whether only the slots of the last {@link #applyMask} count
+     */
+    void collectCandidates(
+            CodeMatrix codes,
+            int firstBlock,
+            long blocks,
+            boolean isMasked,
+            QueryCode query,
+            int minimumLevel,
+            CandidateList candidates) {
         long blockBytes = codes.getBlockBytes();
-        long sizeBytes = (Long.SIZE - Long.numberOfLeadingZeros(selectedBlocks)) * blockBytes;
+        long sizeBytes = (Long.SIZE - Long.numberOfLeadingZeros(blocks)) * blockBytes;
         long address = NativeMemory.getAddress(codes.memory())
                 + Objects.checkFromIndexSize(
                         firstBlock * blockBytes, sizeBytes, codes.memory().byteSize());
-        if (query.getChunkCount() == 1) {
-            return scanChunk(address, blockBytes, query.getTables(0), minimumSum);
-        }
+        long[] slotMasks = isMasked ? masks : FULL_MASKS;
+        byte minimumSum = (byte) (minimumLevel + Byte.MIN_VALUE);
+        long keptBlocks = codes.codeCount() == SUBSPACE_COUNT
+                ? scanChunk(address, blockBytes, blocks, query.getTables(0), minimumSum, slotMasks)
+                : scanChunks(address, blockBytes, blocks, query, minimumSum, slotMasks);
+        candidates.addBlocks(firstBlock * BLOCK_SLOT_COUNT, keptBlocks, candidateMasks, sums.address());
+    }
+
+    private long scanChunks(
+            long address, long blockBytes, long blocks, QueryCode query, byte minimumSum, long[] slotMasks) {
         long totalAddress = sums.address() + MAX_SLOT_COUNT;
         for (int chunk = 0; chunk < query.getChunkCount(); chunk++) {
             scanChunk(
                     address + (long) chunk * SUBSPACE_COUNT * BLOCK_SLOT_COUNT,
                     blockBytes,
+                    blocks,
                     query.getTables(chunk),
-                    Byte.MIN_VALUE);
-            CodeScanKernels.addToTotals(sums.address(), selectedBlocks, (short) (chunk == 0 ? 0 : -1), totalAddress);
+                    Byte.MIN_VALUE,
+                    slotMasks);
+            CodeScanKernels.addToTotals(sums.address(), blocks, (short) (chunk == 0 ? 0 : -1), totalAddress);
         }
         return CodeScanKernels.scaleTotals(
-                totalAddress,
-                selectedBlocks,
-                query.getTotalFactor(),
-                minimumSum,
-                selectedMasks,
-                candidateMasks,
-                sums.address());
+                totalAddress, blocks, query.getTotalFactor(), minimumSum, slotMasks, candidateMasks, sums.address());
     }
 
-    private long scanChunk(long address, long blockBytes, byte[] tables, byte minimumSum) {
+    private long scanChunk(
+            long address, long blockBytes, long blocks, byte[] tables, byte minimumSum, long[] slotMasks) {
         return CodeScanKernels.HAS_WHOLE_TABLES
                 ? CodeScanKernels.scanWithWholeTables(
-                        address,
-                        blockBytes,
-                        selectedBlocks,
-                        tables,
-                        minimumSum,
-                        selectedMasks,
-                        candidateMasks,
-                        sums.address())
+                        address, blockBytes, blocks, tables, minimumSum, slotMasks, candidateMasks, sums.address())
                 : CodeScanKernels.scanWithHalfTables(
-                        address,
-                        blockBytes,
-                        selectedBlocks,
-                        tables,
-                        minimumSum,
-                        selectedMasks,
-                        candidateMasks,
-                        sums.address());
+                        address, blockBytes, blocks, tables, minimumSum, slotMasks, candidateMasks, sums.address());
     }
 }

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class PartitionSearch implements CandidateCollector.RowConsumer {
     /** Each further scan of a band aims for this many times the candidates of the previous one. */
     private static final int TARGET_COUNT_FACTOR = 4;
-    /** A step scores at least this share of the scan's target. It bounds the rows that are scored and then not accepted. */
+
+    // A step scores this share of the scan's target, or this many bytes. They bound the rows that are scored and not
+    // accepted.
     private static final double STEP_SHARE = 0.2;
+    private static final double MAX_STEP_BYTES = 1 << 16;
 
     private final QuerySearch query;
     private final SearchRule rule;
@@ -60,8 +63,8 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
 
     /** Accepts the required candidates of the last scan. Returns true if the search is finished, and false if it needs another scan. */
     boolean scoreCandidates() {
+        collector.flushCandidates();
         if (isStreaming) {
-            collector.flushStream();
             extendBand(band.minimumLevel() - 1);
             isStreaming = false;
         }
@@ -74,7 +77,9 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
                     return true;
                 }
             } else if (collector.getRegion().containsRegion(band.withLevels(endLevel - 1, endLevel))) {
-                double stepCount = Math.max(leadingScores.getMissingRowCount(), STEP_SHARE * getTargetCount());
+                double stepCount = Math.max(
+                        leadingScores.getMissingRowCount(),
+                        Math.min(STEP_SHARE * getTargetCount(), MAX_STEP_BYTES / query.space.getRecordBytes()));
                 scoreLevels(Math.max(requiredLevel, collector.findLevel(endLevel, stepCount)), endLevel);
             } else {
                 return false;
@@ -135,13 +140,17 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
         if (nextLevel == collector.getOverflowLevel()) {
             return streamLevel(nextLevel);
         }
+        if (firstBand != null && bandScanCount == 0 && collector.hasHighestLevels()) {
+            bandScanCount++;
+            return collector.extendScan(band.minimumListScore());
+        }
         int minimumLevel = computeRequiredLevel();
         int minimumListScore = band.minimumListScore();
         if (bandScanCount++ == 0 && firstBand == null) {
-            minimumLevel = Math.max(minimumLevel, query.predictStopLevel());
+            double matchCount = CandidateCollector.estimateLiveCount(sources);
+            minimumLevel = Math.max(minimumLevel, query.predictStopLevel(predictedCount / matchCount));
             // A filter lowers the scores, so this includes the second band.
-            minimumListScore =
-                    Math.min(minimumListScore, rule.predictListScore(CandidateCollector.estimateLiveCount(sources)));
+            minimumListScore = Math.min(minimumListScore, rule.predictListScore(matchCount));
         }
         return collector.startPredictingScan(
                 new Region(minimumListScore, band.endListScore(), minimumLevel, nextLevel + 1), getTargetCount());

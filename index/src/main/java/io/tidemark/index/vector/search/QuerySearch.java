@@ -50,10 +50,13 @@ final class QuerySearch {
         stopLevelCount++;
     }
 
-    /** Returns a level that a partition seldom requires less than, or 0 for the first. Partitions are random samples of a collection. */
-    int predictStopLevel() {
+    /** Returns a level that a partition seldom requires less than. Partitions are random samples of a collection. */
+    int predictStopLevel(double candidateShare) {
         if (stopLevelCount == 0) {
-            return 0;
+            // Far more than this share of random vectors reach the level, in case the query's scores are lower than
+            // theirs.
+            double quantile = NormalDistribution.computeQuantile(Math.sqrt(candidateShare));
+            return candidateShare < 0.2 ? getCode().convertToLevel(quantile / Math.sqrt(space.getComponentCount())) : 0;
         }
         double allowance = STOP_LEVEL_ALLOWANCE
                 * Math.sqrt((1 + 1.0 / stopLevelCount) * QueryCode.ORTHOGONAL_VARIANCE / space.getComponentCount());

@@ -26,15 +26,15 @@ final class SearchRule {
 
     private static final Margins EMBEDDING_LIST_MARGINS = new Margins(1.7, 1.25);
     /** The hits of a learned vector are in few lists, so their misses do not average out within a query. */
-    private static final Margins CLIENT_LIST_MARGINS = new Margins(2.1, 1.6);
+    private static final Margins CLIENT_LIST_MARGINS = new Margins(1.9, 1.45);
     /** An estimate of the collection's scores varies by about this much of a list margin, which must not cause a second scan. */
-    private static final double LIST_MARGIN_TOLERANCE = 0.2;
+    private static final double LIST_MARGIN_TOLERANCE = 0.28;
 
     // These three affect only the cost.
     private static final double PREDICTION_ALLOWANCE = 0.22;
     private static final double PREDICTION_ALLOWANCE_SLOPE = 0.04;
     /** A second scan of a large partition shares its memory reads with few queries, and so costs several first ones. */
-    private static final double LISTED_CANDIDATE_FACTOR = 2;
+    private static final double LISTED_CANDIDATE_FACTOR = 1.6;
     /** Learned vectors have no predictable scores, so their first lists are only the nearest 3%, which serve to estimate the scores. */
     private static final double CLIENT_PRIOR_SCORE = 0.85;
 

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A filter's matches as a bitmap of a table's slots. */
 sealed interface SlotMask {
-    /** Sets at least {@code words[i]} to word {@code firstWord + i}, for each bit {@code i} of {@code selection}. */
-    void readWords(int firstWord, long selection, long[] words);
+    /** Sets at least {@code words[i]} to word {@code firstWord + i}, for each bit {@code i} of the result. The other words of {@code selection} are zero. */
+    long readWords(int firstWord, long selection, long[] words);
 
     int countMatches();
 
@@ -33,15 +33,16 @@ sealed interface SlotMask {
         }
 
         @Override
-        public void readWords(int firstWord, long selection, long[] words) {
+        public long readWords(int firstWord, long selection, long[] words) {
             if (firstSlot == 0 && firstWord + words.length <= bits.getBits().length) {
                 System.arraycopy(bits.getBits(), firstWord, words, 0, words.length);
-                return;
+                return selection;
             }
             for (long remaining = selection; remaining != 0; remaining &= remaining - 1) {
                 int index = Long.numberOfTrailingZeros(remaining);
                 words[index] = getWord(firstWord + index);
             }
+            return selection;
         }
 
         private long getSourceWord(int index) {
@@ -57,11 +58,8 @@ sealed interface SlotMask {
 
     record Positions(PositionSet positions) implements SlotMask {
         @Override
-        public void readWords(int firstWord, long selection, long[] words) {
-            for (long remaining = selection; remaining != 0; remaining &= remaining - 1) {
-                int index = Long.numberOfTrailingZeros(remaining);
-                words[index] = positions.getWord(firstWord + index);
-            }
+        public long readWords(int firstWord, long selection, long[] words) {
+            return positions.readWords(firstWord, selection, words);
         }
 
         @Override

@@ -21,8 +21,8 @@ record SourceView(
         return endSlot - startSlot;
     }
 
-    TableScan.Range createRange(int windowSlotCount) {
-        return new TableScan.Range(table, startSlot, endSlot, windowSlotCount);
+    TableScan.Range createRange(int windowBlockCount) {
+        return new TableScan.Range(table, startSlot, endSlot, windowBlockCount);
     }
 
     void retainVisibleRows(RowBuffer buffer) {

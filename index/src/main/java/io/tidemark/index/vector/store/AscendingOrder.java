@@ -1,27 +1,21 @@
 package io.tidemark.index.vector.store;
 
-import io.tidemark.index.io.Columns;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Slots in row order, each with its list as an int16. */
+/** Slots in row order. */
 final class AscendingOrder extends SlotOrder {
-    private final MemorySegment slotLists;
+
     private final int slotCount;
     private final int firstRow;
     private final int @Nullable [] slotRows;
 
     /** @param slotRows null for consecutive rows from {@code firstRow}; an unused slot has {@link Integer#MAX_VALUE} */
-    AscendingOrder(MemorySegment memory, int slotCount, int firstRow, int @Nullable [] slotRows) {
-        this.slotLists = memory.asSlice(0, computeSizeBytes(slotCount));
+    AscendingOrder(int slotCount, int firstRow, int @Nullable [] slotRows) {
+
         this.slotCount = slotCount;
         this.firstRow = firstRow;
         this.slotRows = slotRows;
-    }
-
-    static long computeSizeBytes(int slotCount) {
-        return (long) slotCount * Short.BYTES;
     }
 
     @Override
@@ -60,13 +54,6 @@ final class AscendingOrder extends SlotOrder {
         for (int i = 0; i < count; i++) {
             int slot = slotRows == null ? values[i] - firstRow : Arrays.binarySearch(slotRows, values[i]);
             values[i] = slot >= 0 && slot < slotCount ? slot : -1;
-        }
-    }
-
-    @Override
-    public void findLists(int[] slots, int count, int[] lists) {
-        for (int i = 0; i < count; i++) {
-            lists[i] = slotLists.getAtIndex(Columns.SHORT, slots[i]);
         }
     }
 }

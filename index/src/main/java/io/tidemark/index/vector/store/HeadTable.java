@@ -1,8 +1,6 @@
 package io.tidemark.index.vector.store;
 
-import io.tidemark.index.io.Columns;
 import io.tidemark.index.memory.Prefetcher;
-import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.ProductQuantizer;
 import io.tidemark.index.vector.code.VectorSpace;
 import java.lang.foreign.Arena;
@@ -17,11 +15,9 @@ import java.util.Arrays;
  * <p>All collections share a head's embeddings, whose slots are the head's rows. A collection with client vectors has slots only for its own rows.
  */
 public final class HeadTable {
-    private static final ThreadLocal<ListScores> SCRATCH_SCORES = ThreadLocal.withInitial(ListScores::new);
-
     private final VectorSpace space;
     private volatile VectorTable table;
-    private MemorySegment slotLists = MemorySegment.NULL;
+
     private int[] slotRows = new int[0];
     private int endSlot;
 
@@ -48,9 +44,6 @@ public final class HeadTable {
         MemorySegment.copy(
                 record, 0, table.getRecords(), ValueLayout.JAVA_BYTE, (long) slot * record.length, record.length);
         table.getCodes().setCodes(slot, ProductQuantizer.encodeDirection(direction));
-        ListScores scores = SCRATCH_SCORES.get();
-        scores.computeScores(direction);
-        slotLists.setAtIndex(Columns.SHORT, slot, (short) scores.findNearestList());
         if (!space.isEmbedding()) {
             slotRows[slot] = row;
         }
@@ -67,10 +60,8 @@ public final class HeadTable {
     /** Returns a table without records and codes, whose order is a copy of the current one. */
     private VectorTable allocateTable(int slotCount) {
         long codeBytes = CodeMatrix.computeSizeBytes(space, slotCount);
-        long listOffset = codeBytes + (long) slotCount * space.getRecordBytes();
         MemorySegment memory =
-                Arena.ofAuto().allocate(listOffset + AscendingOrder.computeSizeBytes(slotCount), Prefetcher.LINE_BYTES);
-        slotLists = memory.asSlice(listOffset).copyFrom(slotLists);
+                Arena.ofAuto().allocate(codeBytes + (long) slotCount * space.getRecordBytes(), Prefetcher.LINE_BYTES);
         if (!space.isEmbedding()) {
             slotRows = Arrays.copyOf(slotRows, slotCount);
             Arrays.fill(slotRows, endSlot, slotCount, Integer.MAX_VALUE);
@@ -79,6 +70,6 @@ public final class HeadTable {
                 space,
                 memory.asSlice(codeBytes),
                 CodeMatrix.wrapMemory(memory, space, slotCount),
-                new AscendingOrder(slotLists, slotCount, 0, space.isEmbedding() ? null : slotRows));
+                new AscendingOrder(slotCount, 0, space.isEmbedding() ? null : slotRows));
     }
 }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.util.FixedBitSet;
 
 /**
  * Slots by list and then by row. It is stored as each list's first slot and the slot count (int32), each slot's record index, and each
@@ -91,7 +90,7 @@ public final class ListOrder extends SlotOrder {
     }
 
     /** Returns a bit for each block that has a slot of one of {@code lists}, which has a bit for each list. */
-    public FixedBitSet findBlocks(long[] lists) {
+    public long[] findBlocks(long[] lists) {
         int blockCount = Math.ceilDiv(slotCount, BLOCK_SLOT_COUNT);
         long[] words = new long[blockCount / Long.SIZE + 2];
         for (int index = 0; index < lists.length; index++) {
@@ -105,7 +104,7 @@ public final class ListOrder extends SlotOrder {
                 }
             }
         }
-        return new FixedBitSet(words, blockCount);
+        return words;
     }
 
     @Override
@@ -150,10 +149,11 @@ public final class ListOrder extends SlotOrder {
         }
     }
 
-    @Override
-    public void findLists(int[] slots, int count, int[] lists) {
+    /** Replaces each row in {@code values[0, count)} with its list. */
+    void convertToLists(int[] values, int count) {
+        convertToPositions(values, count);
         for (int i = 0; i < count; i++) {
-            lists[i] = findList(slots[i], sampledLists[slots[i] / SAMPLE_INTERVAL]);
+            values[i] = findList(values[i], sampledLists[values[i] / SAMPLE_INTERVAL]);
         }
     }
 

@@ -10,6 +10,8 @@ final class MergeInputs {
     private final VectorTable[] tables;
     private final int[] inputRows;
 
+    private final int[] singleValue = new int[1];
+
     MergeInputs(Rows rows, List<? extends Input<? extends TableFinder>> inputs) {
         tables = new VectorTable[rows.getRowCount()];
         inputRows = new int[tables.length];
@@ -40,16 +42,16 @@ final class MergeInputs {
         tables[row].readRecord(inputRows[row], destination, destinationOffset);
     }
 
-    /** Fills the arrays with the slot in its input table, and the list, of each row from {@code startRow} on. */
-    void findSlots(int startRow, int[] slots, char[] lists) {
-        int[] value = new int[1];
-        for (int i = 0; i < slots.length; i++) {
-            SlotOrder order = tables[startRow + i].getOrder();
-            value[0] = inputRows[startRow + i];
-            order.convertToPositions(value, 1);
-            slots[i] = value[0];
-            order.findLists(value, 1, value);
-            lists[i] = (char) value[0];
-        }
+    int findList(int row) {
+        singleValue[0] = inputRows[row];
+        tables[row].convertToLists(singleValue, 1);
+        return singleValue[0];
+    }
+
+    /** Returns the row's slot in its input table. */
+    int findSlot(int row) {
+        singleValue[0] = inputRows[row];
+        tables[row].getOrder().convertToPositions(singleValue, 1);
+        return singleValue[0];
     }
 }

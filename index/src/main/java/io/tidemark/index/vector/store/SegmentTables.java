@@ -9,7 +9,7 @@ import org.apache.lucene.store.IndexOutput;
 
 /**
  * Reads the body of a vector file: tables of consecutive rows, a directory of int32 triples (row count, client dimension count, 1 for list
- * order), and the int32 table count. A table is its records, its {@link CodeMatrix} and its {@link SlotOrder}, each aligned to 64 bytes.
+ * order), and the int32 table count. A table is its records, its {@link CodeMatrix} and any {@link ListOrder}, each aligned to 64 bytes.
  */
 public final class SegmentTables implements TableFinder {
     private static final int ENTRY_INT_COUNT = 3;
@@ -38,10 +38,8 @@ public final class SegmentTables implements TableFinder {
                     CodeMatrix.wrapMemory(codes, space, rowCount),
                     isListOrdered
                             ? new ListOrder(order, rowCount, firstRow)
-                            : new AscendingOrder(order, rowCount, firstRow, null));
-            remainder = skipSection(
-                    order,
-                    isListOrdered ? ListOrder.computeSizeBytes(rowCount) : AscendingOrder.computeSizeBytes(rowCount));
+                            : new AscendingOrder(rowCount, firstRow, null));
+            remainder = skipSection(order, isListOrdered ? ListOrder.computeSizeBytes(rowCount) : 0);
             firstRow += rowCount;
         }
     }

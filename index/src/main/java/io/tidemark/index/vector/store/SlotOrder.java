@@ -12,9 +12,6 @@ public abstract sealed class SlotOrder extends RowOrder permits AscendingOrder, 
     /** The inverse of {@link #countRowsBelow}. */
     public abstract int getRecordRow(int recordIndex);
 
-    /** Writes the list of each of {@code slots[0, count)} to {@code lists}. */
-    public abstract void findLists(int[] slots, int count, int[] lists);
-
     /** Returns false if the table skips rows of the source. */
     public abstract boolean hasConsecutiveRows();
 

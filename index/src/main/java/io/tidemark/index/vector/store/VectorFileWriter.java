@@ -69,18 +69,19 @@ public final class VectorFileWriter {
     private void writeTable(TablePlan plan) throws IOException {
         writeRecords(plan);
         output.alignFilePointer(Prefetcher.LINE_BYTES);
-        char[] recordLists = new char[plan.rowCount()];
+
         int[] inputSlots = new int[plan.rowCount()];
-        inputs.findSlots(plan.startRow(), inputSlots, recordLists);
+        Arrays.setAll(inputSlots, record -> inputs.findSlot(plan.startRow() + record));
         if (plan.isListOrdered()) {
+            char[] recordLists = new char[plan.rowCount()];
+            for (int record = 0; record < recordLists.length; record++) {
+                recordLists[record] = (char) inputs.findList(plan.startRow() + record);
+            }
             int[] slotRecords = ListOrder.sortRecords(recordLists);
             writeCodes(plan, inputSlots, slot -> slotRecords[slot]);
             ListOrder.writeOrder(recordLists, slotRecords, output);
         } else {
             writeCodes(plan, inputSlots, slot -> slot);
-            for (char list : recordLists) {
-                output.writeShort((short) list);
-            }
         }
         output.alignFilePointer(Prefetcher.LINE_BYTES);
     }

@@ -1,15 +1,22 @@
 package io.tidemark.index.vector.store;
 
+import io.tidemark.index.vector.code.ListScores;
 import io.tidemark.index.vector.code.VectorSpace;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
 
 /** The vectors of some rows of one source, all in one space. It keeps its memory reachable. Compared by identity. */
 public final class VectorTable {
+    private static final ThreadLocal<ListScores> SCRATCH_SCORES = ThreadLocal.withInitial(ListScores::new);
+
     private final VectorSpace space;
     private final MemorySegment records;
     private final CodeMatrix codes;
     private final SlotOrder order;
+
+    /** In row order, each record's list plus 1, or 0 until it is computed. A race only repeats the computation. */
+    private volatile char @Nullable [] cachedLists;
 
     VectorTable(VectorSpace space, MemorySegment records, CodeMatrix codes, SlotOrder order) {
         this.space = space;
@@ -37,6 +44,36 @@ public final class VectorTable {
 
     public int getSlotCount() {
         return order.getPositionCount();
+    }
+
+    /** Replaces each row in {@code values[0, count)} with its list. Few collections use lists, so only list order stores them. */
+    public void convertToLists(int[] values, int count) {
+        if (order instanceof ListOrder listOrder) {
+            listOrder.convertToLists(values, count);
+            return;
+        }
+        char[] lists = cachedLists;
+        if (lists == null) {
+            lists = new char[getSlotCount()];
+            cachedLists = lists;
+        }
+        for (int i = 0; i < count; i++) {
+            int index = order.countRowsBelow(values[i]);
+            int list = lists[index] - 1;
+            if (list < 0) {
+                list = computeList(values[i]);
+                lists[index] = (char) (list + 1);
+            }
+            values[i] = list;
+        }
+    }
+
+    private int computeList(int row) {
+        byte[] record = new byte[space.getRecordBytes()];
+        readRecord(row, record, 0);
+        ListScores scores = SCRATCH_SCORES.get();
+        scores.computeScores(space.computeDirection(record));
+        return scores.findNearestList();
     }
 
     public void readRecord(int row, byte[] destination, int destinationOffset) {

@@ -11,8 +11,8 @@ final class SearchLoad {
 
     private static final long TIME_CONSTANT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A reader that applies an import for a larger share of the time also saturates its cores with seals and collections. */
-    private static final double SHARED_BULK_TIME_SHARE = 1.0 / 3;
+    /** A reader that applies an import for a larger share of the time also saturates its cores with seals and garbage collection. */
+    private static final double SHARED_BULK_TIME_SHARE = 1.0 / 4;
 
     private final LongSupplier busyNanos;
     private final Ticker ticker;

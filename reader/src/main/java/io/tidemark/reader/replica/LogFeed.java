@@ -38,7 +38,7 @@ final class LogFeed implements LogClient.LogConsumer {
     private volatile boolean wasCurrent;
     private volatile long appliedTs;
 
-    /** @param replayPool has a low priority, and applies the large batches of replicas that do not serve yet */
+    /** @param replayPool has a low priority, and applies the large batches until the feed has caught up */
     LogFeed(
             List<Replica> replicas,
             ClusterView view,
@@ -86,7 +86,7 @@ final class LogFeed implements LogClient.LogConsumer {
         Runnable applyInParallel = () -> replicas.parallelStream().forEach(applyToReplica);
         if (mutations.size() < MIN_LARGE_BATCH_SIZE) {
             replicas.forEach(applyToReplica);
-        } else if (replicas.stream().anyMatch(Replica::isServing)) {
+        } else if (wasCurrent) {
             applyInParallel.run();
         } else {
             // Unlike ForkJoinTask.join, this wait never runs the task on the calling thread.

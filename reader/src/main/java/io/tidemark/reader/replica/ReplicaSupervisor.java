@@ -77,7 +77,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final ThreadPoolExecutor sealExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
             divideProcessors(2),
             Thread.ofPlatform().daemon().name("reader-seal-", 0).factory());
-    private final ForkJoinPool replayPool = BackgroundThreads.createForkJoinPool(divideProcessors(1));
+    private final ForkJoinPool replayPool = BackgroundThreads.createForkJoinPool(divideProcessors(4));
     private final ExecutorService mergeExecutor = createBackgroundPool("reader-merge-", divideProcessors(4));
     /** A snapshot can outlive the supervisor, and then unmaps its files itself. */
     private final ExecutorService unmapExecutor = new ThreadPoolExecutor(

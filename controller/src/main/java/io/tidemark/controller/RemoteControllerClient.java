@@ -19,7 +19,6 @@ import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.state.StoredFormat;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeContext;
-import io.tidemark.platform.TimeSlices;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
@@ -74,7 +73,6 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     /** Blocks until the first view has arrived or the thread is interrupted: nodes may start in any order. */
     public static RemoteControllerClient connect(NodeContext context) throws IOException {
         RemoteControllerClient client = new RemoteControllerClient(context);
-        client.loop.submitTask(TimeSlices::shortenThreadSlice);
         client.loop.repeatTask(client::maintainCalls, RECONNECT_INTERVAL_MICROS);
         client.reporter.repeatTask(client::sendHeartbeats, ClientProtocol.HEARTBEAT_INTERVAL_MICROS);
         try {

@@ -9,7 +9,6 @@ import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.AppendRequest;
 import io.tidemark.log.proto.ShardServiceGrpc;
-import io.tidemark.platform.TimeSlices;
 import io.tidemark.raft.CallStreams;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -108,7 +107,6 @@ final class WriterLoop implements AutoCloseable {
     }
 
     private void runLoop() {
-        TimeSlices.shortenThreadSlice();
         try {
             while (!Thread.interrupted()) {
                 isBatchWaiting = false;

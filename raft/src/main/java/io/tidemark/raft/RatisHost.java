@@ -1,13 +1,10 @@
 package io.tidemark.raft;
 
-import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.node.NodeContext;
-import io.tidemark.platform.TimeSlices;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Runs each group as a Ratis server in {@code raft/<group name>} of the node's data directory. */
@@ -21,10 +18,6 @@ public final class RatisHost implements RaftHost {
         this.context = context;
         this.failureHandler = failureHandler;
         context.addService(service);
-        // Ratis and gRPC create their own threads. The long tasks of other roles would only be interrupted more often.
-        if (Set.of(Role.CONTROLLER, Role.LOG).containsAll(context.getConfig().roles())) {
-            TimeSlices.shortenProcessSlices();
-        }
     }
 
     /** Hands every group that this node leads to another member, so that a planned stop costs no election timeout. */

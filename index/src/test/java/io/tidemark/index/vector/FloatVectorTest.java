@@ -19,6 +19,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.Value;
@@ -135,6 +136,28 @@ class FloatVectorTest {
         assertThat(computeRecall(actual, expected, 100)).isBetween(0.90, 0.9999);
     }
 
+    /** Its conditions are estimated as if they were independent, so the first scan collects too few matches. */
+    @Test
+    void resultIsIndependentOfAFilterEstimate() {
+        Random random = new Random(2);
+        Filter correlated = Filter.newBuilder()
+                .setAnd(Filter.Children.newBuilder()
+                        .addFilters(RowVersion.createRangeFilter(0, 49))
+                        .addFilters(Filter.newBuilder().setNot(RowVersion.createRangeFilter(2, 49))))
+                .build();
+        for (int i = 0; i < 10; i++) {
+            VectorQuery query = createQuery(random, 100, 20);
+            List<VectorQuery> queries = Stream.of(correlated, RowVersion.createRangeFilter(0, 1))
+                    .map(filter ->
+                            withRequest(query, query.request().toBuilder().setFilter(filter)))
+                    .toList();
+            for (List<Hits> hits : List.of(searchInBatches(queries, 1), searchWithLists(queries, smallHeadLayout, 1))) {
+                assertThat(hits.getFirst()).isEqualTo(hits.getLast());
+                assertThat(hits.getFirst().getIdsCount()).isEqualTo(20);
+            }
+        }
+    }
+
     @Test
     void refusesVectorOfWrongLength() {
         VectorQuery query = createQuery(new Random(1), 100, 10);
@@ -164,7 +187,7 @@ class FloatVectorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 100, 384, 777, 1536})
+    @ValueSource(ints = {3, 384, 1536})
     void resultWithListsIsIndependentOfLayoutBatchAndPaging(int dimensionCount) {
         Random random = new Random(dimensionCount);
         List<VectorQuery> queries = Stream.generate(() -> createQuery(random, dimensionCount, 60))

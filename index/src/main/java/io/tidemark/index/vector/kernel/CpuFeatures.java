@@ -15,7 +15,7 @@ final class CpuFeatures {
 
     /**
      * The widest shape with a fast byte permute. At 512 bits that takes AVX-512 VBMI. Without it, as on Skylake and Cascade Lake, the compiler
-     * emulates the permute with over 20 instructions.
+     * emulates the permute, which is slower than two 256-bit ones.
      */
     static final VectorShape PERMUTE_SHAPE =
             SHAPE == VectorShape.S_512_BIT && !hasVbmi() ? VectorShape.S_256_BIT : SHAPE;

@@ -11,7 +11,7 @@ final class NormalDistribution {
         return root - (2.30753 + 0.27061 * root) / (1 + root * (0.99229 + 0.04481 * root));
     }
 
-    /** Returns the probability of exceeding {@code value}, or 0 if that is higher, within 7%. */
+    /** Returns the probability of exceeding {@code max(0, value)}, within 7%. */
     static double estimateProbability(double value) {
         double positive = Math.max(0, value);
         return StrictMath.exp(-positive * positive / 2)

@@ -28,10 +28,13 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
     private final QuerySearch query;
     private final SearchRule rule;
     private final List<SourceMatches> sources;
-    private final CandidateCollector collector;
+
     private final LeadingScores leadingScores;
     private final ScoredRows scoredRows;
-    private final double predictedCount;
+
+    private double predictedCount;
+    private CandidateCollector collector;
+    private boolean hasCountedMatches;
 
     /** The accepted rows of the first band, once it is finished and there is a second. */
     private @Nullable Region firstBand;
@@ -46,7 +49,7 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
         this.rule = rule;
         this.sources = sources;
         this.scoredRows = scoredRows;
-        predictedCount = rule.predictCandidateCount(CandidateCollector.estimateLiveCount(sources));
+        predictedCount = ScanPredictor.predictCandidateCount(rule, CandidateCollector.estimateLiveCount(sources));
         collector = new CandidateCollector(query, sources, rule.usesLists(), predictedCount);
         leadingScores = new LeadingScores(rule);
         band = createEmptyBand(rule.getFirstListScore(), ListScores.END_SCORE);
@@ -73,7 +76,7 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
             int endLevel = band.minimumLevel();
             if (requiredLevel >= endLevel) {
                 if (!startSecondBand()) {
-                    query.recordStopLevel(endLevel);
+                    query.predictor.recordStopLevel(endLevel);
                     return true;
                 }
             } else if (collector.getRegion().containsRegion(band.withLevels(endLevel - 1, endLevel))) {
@@ -144,16 +147,28 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
             bandScanCount++;
             return collector.extendScan(band.minimumListScore());
         }
+        if (query.filter != null && !hasCountedMatches && (bandScanCount > 0 || firstBand != null)) {
+            countMatches();
+        }
         int minimumLevel = computeRequiredLevel();
         int minimumListScore = band.minimumListScore();
         if (bandScanCount++ == 0 && firstBand == null) {
             double matchCount = CandidateCollector.estimateLiveCount(sources);
-            minimumLevel = Math.max(minimumLevel, query.predictStopLevel(predictedCount / matchCount));
+            minimumLevel = Math.max(
+                    minimumLevel, query.predictor.predictStopLevel(query.getCode(), predictedCount / matchCount));
             // A filter lowers the scores, so this includes the second band.
-            minimumListScore = Math.min(minimumListScore, rule.predictListScore(matchCount));
+            minimumListScore = Math.min(minimumListScore, ScanPredictor.predictListScore(rule, matchCount));
         }
         return collector.startPredictingScan(
                 new Region(minimumListScore, band.endListScore(), minimumLevel, nextLevel + 1), getTargetCount());
+    }
+
+    /** A filter of correlated conditions can match far fewer rows than estimated. Testing candidates would then take many scans. */
+    private void countMatches() {
+        hasCountedMatches = true;
+        sources.forEach(SourceMatches::makeEstimateExact);
+        predictedCount = ScanPredictor.predictCandidateCount(rule, CandidateCollector.estimateLiveCount(sources));
+        collector = new CandidateCollector(query, sources, rule.usesLists(), getTargetCount());
     }
 
     /** The rows of one level need no order, so they are accepted during the scan. */

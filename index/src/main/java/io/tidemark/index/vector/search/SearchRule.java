@@ -30,12 +30,7 @@ final class SearchRule {
     /** An estimate of the collection's scores varies by about this much of a list margin, which must not cause a second scan. */
     private static final double LIST_MARGIN_TOLERANCE = 0.28;
 
-    // These three affect only the cost.
-    private static final double PREDICTION_ALLOWANCE = 0.22;
-    private static final double PREDICTION_ALLOWANCE_SLOPE = 0.04;
-    /** A second scan of a large partition shares its memory reads with few queries, and so costs several first ones. */
-    private static final double LISTED_CANDIDATE_FACTOR = 1.6;
-    /** Learned vectors have no predictable scores, so their first lists are only the nearest 3%, which serve to estimate the scores. */
+    /** Learned vectors have no predictable scores, so their first lists are only the nearest 2%, which serve to estimate the scores. */
     private static final double CLIENT_PRIOR_SCORE = 0.85;
 
     /** A binomial distribution with a small mean has a longer tail than its standard deviation shows. */
@@ -67,12 +62,24 @@ final class SearchRule {
         topShift = computeShift(TOP_RANK);
         windowShift = computeShift(WINDOW_RANK);
         firstListScore =
-                usesLists ? computeListScore(predictScores((double) documentCount, 0), 0) : ListScores.MIN_SCORE;
+                usesLists ? computeListScore(computePriorScores((double) documentCount, 0), 0) : ListScores.MIN_SCORE;
     }
 
     boolean isExact() {
         return collectionSize <= MAX_EXACT_DOCUMENT_COUNT
                 && collectionSize * space.clientDimensionCount() <= MAX_EXACT_COMPONENT_COUNT;
+    }
+
+    int getPartitionCount() {
+        return partitionCount;
+    }
+
+    double getDocumentCount() {
+        return collectionSize / partitionCount;
+    }
+
+    double getWindowLevelMargin() {
+        return levelMargins.window();
     }
 
     boolean usesLists() {
@@ -152,47 +159,22 @@ final class SearchRule {
                 ListScores.computeMinimumScore(space, scores.window(), margins.window() - tolerance));
     }
 
-    /** Returns a list score that a query with {@code matchCount} live matches seldom requires less than. It affects only the cost. */
-    int predictListScore(double matchCount) {
-        if (!usesLists) {
-            return firstListScore;
-        }
-        // The lower the scores, the more of the best rows the first lists miss, which lowers the estimate further.
-        double allowance = PREDICTION_ALLOWANCE
-                + PREDICTION_ALLOWANCE_SLOPE * Math.log(Math.max(1, collectionSize / partitionCount / matchCount));
-        return computeMinimumListScore(predictScores(matchCount, allowance));
-    }
-
     /** Hashed embeddings of unrelated texts are random vectors. {@code allowance} is in standard deviations of their scores. */
-    private Scores predictScores(double matchCount, double allowance) {
+    Scores computePriorScores(double matchCount, double allowance) {
         if (!space.isEmbedding()) {
             return new Scores(CLIENT_PRIOR_SCORE, CLIENT_PRIOR_SCORE);
         }
-        double windowScore = predictScore(WINDOW_RANK, matchCount, allowance);
+        double windowScore = computeRandomScore(WINDOW_RANK, matchCount, allowance);
         return isExtrapolating()
                 ? extrapolateScores(windowScore)
-                : new Scores(predictScore(TOP_RANK, matchCount, allowance), windowScore);
+                : new Scores(computeRandomScore(TOP_RANK, matchCount, allowance), windowScore);
     }
 
-    private double predictScore(int collectionRank, double matchCount, double allowance) {
+    private double computeRandomScore(int collectionRank, double matchCount, double allowance) {
         double quantile = NormalDistribution.computeQuantile(getPartitionRank(collectionRank) / matchCount) - allowance;
         // The density of a cosine in n dimensions falls as (1 - cosine^2)^((n - 3) / 2).
         return Math.copySign(
                 Math.sqrt(1 - StrictMath.exp(-quantile * quantile / (space.getComponentCount() - 1))), quantile);
-    }
-
-    /** Returns a number of the {@code matchCount} live matches that nearly always covers the required levels. It affects only the cost. */
-    double predictCandidateCount(double matchCount) {
-        double windowQuantile = NormalDistribution.computeQuantile(WINDOW_RANK / (matchCount * partitionCount));
-        double levelQuantile = (windowQuantile - levelMargins.window() * Math.sqrt(QueryCode.ORTHOGONAL_VARIANCE))
-                / Math.sqrt(1 + QueryCode.ORTHOGONAL_VARIANCE);
-        // The required count varies with the score at the partition's rank. This allowance leaves about 3% second
-        // scans.
-        double rankAllowance =
-                (usesLists ? LISTED_CANDIDATE_FACTOR : 1) * (0.8 + 4 / Math.sqrt(getPartitionRank(WINDOW_RANK)));
-        return Math.max(
-                1.2 * getMinScoredCount(),
-                rankAllowance * matchCount * NormalDistribution.estimateProbability(levelQuantile));
     }
 
     int computeDeepLevel(QueryCode code, float score) {

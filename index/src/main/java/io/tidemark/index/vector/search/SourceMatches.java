@@ -12,6 +12,13 @@ record SourceMatches(SourceView view, @Nullable RowMatches filter) {
                 : view.visibleRowCount() * Math.min(1, (double) filter.estimateRowCount() / view.getSlotCount());
     }
 
+    /** The time follows the source's size. */
+    void makeEstimateExact() {
+        if (filter != null) {
+            filter.getBits();
+        }
+    }
+
     void retainMatches(RowBuffer buffer) {
         int keptCount = 0;
         if (filter != null) {

@@ -14,6 +14,9 @@ final class SearchLoad {
     /** A reader that applies an import for a larger share of the time also saturates its cores with seals and garbage collection. */
     private static final double SHARED_BULK_TIME_SHARE = 1.0 / 4;
 
+    /** The searches with which a client follows the progress of its import must not slow that import. */
+    private static final double IGNORED_OWN_RUNNING_COUNT = 0.5;
+
     private final LongSupplier busyNanos;
     private final Ticker ticker;
 
@@ -46,11 +49,23 @@ final class SearchLoad {
     /** Returns the time share of a collection's bulk writes, which is lower while any other collection is read. */
     synchronized double getBulkTimeShare(long collectionId) {
         long idleNanos = ticker.read() - (collectionId == latestCollectionId ? otherReadNanos : latestReadNanos);
-        return getSpareTimeShare() * (idleNanos < TIME_CONSTANT_NANOS ? SHARED_BULK_TIME_SHARE : 1);
+        if (idleNanos < TIME_CONSTANT_NANOS) {
+            return Math.min(SHARED_BULK_TIME_SHARE, getSpareTimeShare());
+        }
+        return computeSpareShare(updateRunningCount() - IGNORED_OWN_RUNNING_COUNT);
     }
 
     /** Returns a value from 0 to 1. It ignores the core count, because other processes may be using the cores. */
     synchronized double getSpareTimeShare() {
+        return computeSpareShare(updateRunningCount());
+    }
+
+    private static double computeSpareShare(double runningCount) {
+        return Math.clamp(1 - HEADROOM_FACTOR * runningCount, 0, 1);
+    }
+
+    /** Returns the recent mean number of running searches. */
+    private double updateRunningCount() {
         long elapsedNanos = ticker.read() - sampleNanos;
         if (elapsedNanos > 0) {
             long newBusyNanos = busyNanos.getAsLong() - sampledBusyNanos;
@@ -59,6 +74,6 @@ final class SearchLoad {
             sampleNanos += elapsedNanos;
             sampledBusyNanos += newBusyNanos;
         }
-        return Math.max(0, 1 - HEADROOM_FACTOR * meanRunningCount);
+        return meanRunningCount;
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.index.keyword.condition;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.TextConditions.Match;
+import io.tidemark.index.filter.PositionSet;
 import io.tidemark.index.filter.RowSet;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.keyword.block.Block;
@@ -18,9 +19,12 @@ import org.jspecify.annotations.Nullable;
  * clause only before stemming. Not thread-safe.
  */
 final class BlockMatches {
+    private static final int CONVERSIONS_PER_FILTER_TEST = 2;
+
     final BlockTerms terms;
-    /** Null if the request has no filter. */
-    final @Nullable BlockFilter filter;
+    /** Null if the request has no filter, or if {@link #rows} all pass it. */
+    @Nullable
+    BlockFilter filter;
 
     /** The visible rows that pass the conditions or are unverified, whether they pass the filter or not. */
     final FixedBitSet rows;
@@ -119,14 +123,26 @@ final class BlockMatches {
         return RankSets.findRanks(terms.getBlock(), blockRows, filter);
     }
 
+    /** Applies the filter to {@link #rows} if listing its rows is cheaper than converting those to ranks. */
+    private void applyListedFilter() {
+        PositionSet filterRows =
+                filter == null ? null : filter.findRows(rows.cardinality() / CONVERSIONS_PER_FILTER_TEST);
+        if (filterRows != null) {
+            rows.and(filterRows.toBits());
+            filter = null;
+        }
+    }
+
     /** Requires {@link #verifyAllRows}. */
     int countMatches() {
+        applyListedFilter();
         return (filter == null ? rows : toRowSet().bits()).cardinality();
     }
 
     /** Returns the read-only ranks of the rows that passed the filter and, at the first call, were in {@link #rows}. */
     RowSet toRowSet() {
         if (matchingRanks == null) {
+            applyListedFilter();
             matchingRanks = new RowSet(terms.getBlock().rows, findRanks(rows), terms.getBlock()::getSourceRowAtRank);
         }
         return matchingRanks;

@@ -54,8 +54,7 @@ public final class BlockFilter {
     }
 
     /** Returns the matching rows if they are cached, or cheaper than {@code expectedTestCount} tests of candidates. */
-    @Nullable
-    PositionSet findRows(long expectedTestCount) {
+    public @Nullable PositionSet findRows(long expectedTestCount) {
         return laneFilter == null ? null : laneFilter.findPositions(expectedTestCount);
     }
 

@@ -2,7 +2,9 @@ package io.tidemark.broker.admission;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.admission.ReadQueue.WriteDecision;
 import io.tidemark.query.Deadline;
+import io.tidemark.query.QueueDelay;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -10,6 +12,9 @@ import java.util.concurrent.locks.LockSupport;
  * {@code journal/read-queue.md}.
  */
 public final class AdmissionController {
+    /** Long enough that new writes, which can still be fast, get most of the free permits. */
+    private static final long WRITE_DEFERRAL_NANOS = 10 * QueueDelay.TARGET_NANOS;
+
     // Guarded by this.
     private final ReadQueue queue = new ReadQueue(System.nanoTime());
 
@@ -59,23 +64,29 @@ public final class AdmissionController {
         return new Permit(ticket);
     }
 
-    /** Throws {@code overloaded} if the collection's reads are shed, and it has two writes in flight for each allowed read. */
-    public WritePermit admitWrite(long collectionId) {
-        long nowNanos = System.nanoTime();
-        return queue.hasSheddingCollection(nowNanos) ? admitWriteWhileShedding(collectionId, nowNanos) : () -> {};
+    /** Blocks, or throws {@code overloaded}, only while the collection's own reads wait or are refused. */
+    public WritePermit admitWrite(long collectionId, Deadline deadline) {
+        while (queue.isCongested(System.nanoTime())) {
+            WriteDecision decision = offerWrite(collectionId);
+            if (decision == WriteDecision.UNLIMITED) {
+                break;
+            }
+            if (decision == WriteDecision.STARTED) {
+                return () -> finishWrite(collectionId);
+            }
+            if (decision == WriteDecision.REFUSED || deadline.getRemainingNanos() < deadline.getTimeoutNanos() / 2) {
+                throw new TidemarkException(
+                        ErrorCode.OVERLOADED,
+                        "The cluster is at capacity, so this broker limits the collection's reads and writes; retry"
+                                + " after the Retry-After interval, or send more documents in each request");
+            }
+            LockSupport.parkNanos(Math.min(WRITE_DEFERRAL_NANOS, deadline.getRemainingNanos() / 2));
+        }
+        return () -> {};
     }
 
-    private synchronized WritePermit admitWriteWhileShedding(long collectionId, long nowNanos) {
-        if (!queue.limitsWrites(collectionId, nowNanos)) {
-            return () -> {};
-        }
-        if (!queue.tryStartWrite(collectionId, nowNanos)) {
-            throw new TidemarkException(
-                    ErrorCode.OVERLOADED,
-                    "The cluster is at capacity, so this broker limits the collection's reads and writes; retry after"
-                            + " the Retry-After interval, or send more documents in each request");
-        }
-        return () -> finishWrite(collectionId);
+    private synchronized WriteDecision offerWrite(long collectionId) {
+        return queue.offerWrite(collectionId, System.nanoTime());
     }
 
     private synchronized void finishWrite(long collectionId) {

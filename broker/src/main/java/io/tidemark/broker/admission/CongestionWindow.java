@@ -16,10 +16,11 @@ final class CongestionWindow {
     /** Under overload the queues never drain, so they need only be long enough to keep the readers busy. */
     private static final long SHEDDING_TARGET_NANOS = QueueDelay.TARGET_NANOS / 2;
 
-    /** A refused write costs its client more than a refused read, so a mild overload sheds only reads. */
+    /** A refused write costs its client more than a refused read, so a mild overload sheds mostly reads. */
     private static final int WRITES_PER_READ = 2;
 
     private static final int MIN_WRITE_LIMIT = 32;
+    private static final int PROMPT_SHARE_SAMPLE_COUNT = 512;
 
     /** Reads without delay raise the size by this share in each round trip. */
     private static final double GAIN = 0.125;
@@ -31,12 +32,14 @@ final class CongestionWindow {
     private static final long EXPIRY_NANOS = Duration.ofSeconds(1).toNanos();
 
     int readCount;
+    int deferredCount;
 
-    /** Counts only the writes that were admitted during shedding. */
+    /** Counts only the writes that were admitted during a backlog or shedding. */
     int writeCount;
 
     private final int minSize;
     private double size = MAX_SIZE;
+    private double promptShare = 1;
     private long sheddingEndNanos;
     private long lastCongestionNanos;
 
@@ -61,12 +64,22 @@ final class CongestionWindow {
         return nowNanos - lastCongestionNanos >= EXPIRY_NANOS;
     }
 
+    /** Returns true if the deferred reads would fill the window again, as they soon do in an overload. */
+    boolean hasBacklog() {
+        return deferredCount > size;
+    }
+
+    /** Records whether a read started without being deferred or refused. */
+    void recordAdmission(boolean isPrompt) {
+        promptShare += ((isPrompt ? 1 : 0) - promptShare) / PROMPT_SHARE_SAMPLE_COUNT;
+    }
+
     boolean isFull() {
         return readCount >= getSize();
     }
 
     boolean hasRoomForWrite(long nowNanos) {
-        return isLimitExpired(nowNanos) || writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * size);
+        return isLimitExpired(nowNanos) || writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * promptShare * size);
     }
 
     /** Returns true if a read has waited in vain, and requests have been refused ever since. */
@@ -84,7 +97,7 @@ final class CongestionWindow {
 
     /** Call it while the read still counts in {@link #readCount}. */
     void recordDelay(long delayNanos, long nowNanos) {
-        long targetNanos = isShedding(nowNanos) ? SHEDDING_TARGET_NANOS : BURST_TARGET_NANOS;
+        long targetNanos = isShedding(nowNanos) || hasBacklog() ? SHEDDING_TARGET_NANOS : BURST_TARGET_NANOS;
         double error = Math.max(MIN_ERROR, 1 - (double) delayNanos / targetNanos);
         if (error < 0) {
             lastCongestionNanos = nowNanos;

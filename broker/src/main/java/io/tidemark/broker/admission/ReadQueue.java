@@ -35,7 +35,7 @@ final class ReadQueue {
 
     /** The collections with a waiting read and room in their own window. Slow reads run longer, so the order is fair by cost. */
     private final NavigableSet<CollectionReads> readyCollections =
-            new TreeSet<>(Comparator.<CollectionReads>comparingInt(reads -> reads.window.readCount / 2)
+            new TreeSet<>(Comparator.<CollectionReads>comparingInt(reads -> reads.window.readCount)
                     .thenComparing(reads -> reads.recent.isEmpty())
                     .thenComparingLong(reads -> reads.sequenceNumber));
 
@@ -43,7 +43,7 @@ final class ReadQueue {
     private int waitingCount;
     private long nextSequenceNumber;
     private long lastSweepNanos;
-    private volatile long lastSheddingEndNanos;
+    private volatile long congestionEndNanos;
 
     /** Change it only while it is not in {@link #readyCollections}. */
     private static final class CollectionReads {
@@ -62,9 +62,18 @@ final class ReadQueue {
         }
     }
 
+    enum WriteDecision {
+        UNLIMITED,
+        /** The caller must call {@link ReadQueue#finishWrite}. */
+        STARTED,
+        /** The caller offers the write again later. */
+        DEFERRED,
+        REFUSED
+    }
+
     ReadQueue(long nowNanos) {
         sharedWindow = new CongestionWindow(MIN_SHARED_WINDOW, nowNanos);
-        lastSheddingEndNanos = nowNanos;
+        congestionEndNanos = nowNanos;
         lastSweepNanos = nowNanos;
     }
 
@@ -83,9 +92,9 @@ final class ReadQueue {
                 .reduce(sharedWindow.getSize(), Math::min);
     }
 
-    /** Returns true if the reads of any collection are shed. Thread-safe. */
-    boolean hasSheddingCollection(long nowNanos) {
-        return nowNanos - lastSheddingEndNanos < 0;
+    /** Returns false if no request has lately been deferred or refused. Thread-safe. */
+    boolean isCongested(long nowNanos) {
+        return nowNanos - congestionEndNanos < 0;
     }
 
     /** Starts, queues or refuses the read. */
@@ -101,7 +110,7 @@ final class ReadQueue {
             shedRead(reads, ticket, nowNanos);
         } else if (!reads.window.isFull() && !sharedWindow.isFull()) {
             startRead(reads, ticket);
-        } else if (isShedding(reads, nowNanos) && reads.recent.size() > reads.window.readCount) {
+        } else if (isShedding(reads, nowNanos) && reads.recent.size() > reads.window.readCount / 2) {
             // It would be refused after its wait.
             shedRead(reads, ticket, nowNanos);
         } else {
@@ -123,8 +132,11 @@ final class ReadQueue {
         if (wasRecent && !isShedding) {
             ticket.state = State.DEFERRED;
             reads.deferred.add(ticket);
+            addDeferredCount(reads, 1);
+            recordAdmission(reads, /* isPrompt= */ false);
+            congestionEndNanos = nowNanos + IDLE_TIMEOUT_NANOS;
         } else {
-            reads.deferred.remove(ticket);
+            addDeferredCount(reads, reads.deferred.remove(ticket) ? -1 : 0);
             waitingCount--;
             ticket.state = State.REFUSED;
             if (isShedding || ticket.expiryNanos - ticket.deferralNanos >= MIN_OVERLOAD_WAIT_NANOS) {
@@ -154,28 +166,34 @@ final class ReadQueue {
             CollectionReads next = readyCollections.removeFirst();
             ReadTicket started = (next.recent.isEmpty() ? next.deferred : next.recent).removeFirst();
             waitingCount--;
+            addDeferredCount(next, started.state == State.DEFERRED ? -1 : 0);
             startRead(next, started);
             updateCollection(next);
             started.startListener.run();
         }
     }
 
-    /** Returns true if a write to the collection needs {@link #tryStartWrite}. */
-    boolean limitsWrites(long collectionId, long nowNanos) {
+    /**
+     * Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. Writes
+     * over the limit wait while the collection has a backlog of reads, and are refused once its reads are.
+     */
+    WriteDecision offerWrite(long collectionId, long nowNanos) {
         CollectionReads reads = collections.get(collectionId);
-        return reads != null && reads.window.isShedding(nowNanos);
-    }
-
-    /** Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. */
-    boolean tryStartWrite(long collectionId, long nowNanos) {
-        CongestionWindow window = Objects.requireNonNull(collections.get(collectionId)).window;
-        if (!window.hasRoomForWrite(nowNanos) || !sharedWindow.hasRoomForWrite(nowNanos)) {
-            recordRefusal(window, nowNanos);
-            return false;
+        if (reads == null
+                || !(reads.window.isShedding(nowNanos)
+                        || reads.deferred.size() > Math.min(reads.window.getSize(), sharedWindow.getSize()))) {
+            return WriteDecision.UNLIMITED;
         }
-        window.writeCount++;
-        sharedWindow.writeCount++;
-        return true;
+        if (reads.window.hasRoomForWrite(nowNanos) && sharedWindow.hasRoomForWrite(nowNanos)) {
+            reads.window.writeCount++;
+            sharedWindow.writeCount++;
+            return WriteDecision.STARTED;
+        }
+        if (!reads.window.isShedding(nowNanos)) {
+            return WriteDecision.DEFERRED;
+        }
+        recordRefusal(reads.window, nowNanos);
+        return WriteDecision.REFUSED;
     }
 
     void finishWrite(long collectionId) {
@@ -192,11 +210,23 @@ final class ReadQueue {
     private void startRead(CollectionReads reads, ReadTicket ticket) {
         reads.window.readCount++;
         sharedWindow.readCount++;
+        recordAdmission(reads, /* isPrompt= */ true);
         ticket.state = State.RUNNING;
+    }
+
+    private void addDeferredCount(CollectionReads reads, int change) {
+        reads.window.deferredCount += change;
+        sharedWindow.deferredCount += change;
+    }
+
+    private void recordAdmission(CollectionReads reads, boolean isPrompt) {
+        reads.window.recordAdmission(isPrompt);
+        sharedWindow.recordAdmission(isPrompt);
     }
 
     private void shedRead(CollectionReads reads, ReadTicket ticket, long nowNanos) {
         ticket.state = State.REFUSED;
+        recordAdmission(reads, /* isPrompt= */ false);
         recordRefusal(reads.window, nowNanos);
         if (sharedWindow.isFull() && !reads.window.isFull()) {
             recordRefusal(sharedWindow, nowNanos);
@@ -205,7 +235,7 @@ final class ReadQueue {
 
     private void recordRefusal(CongestionWindow window, long nowNanos) {
         window.recordRefusal(nowNanos);
-        lastSheddingEndNanos = window.getSheddingEndNanos();
+        congestionEndNanos = window.getSheddingEndNanos();
     }
 
     private void removeIdleCollections(long nowNanos) {

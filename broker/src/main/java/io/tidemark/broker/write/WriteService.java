@@ -53,7 +53,7 @@ public final class WriteService {
     long commitWrite(String name, WriteRequest request, long patchedRowBytes, Deadline deadline) {
         while (true) {
             Collection collection = bindCollection(name, request, deadline);
-            try (var _ = admission.admitWrite(collection.getId())) {
+            try (var _ = admission.admitWrite(collection.getId(), deadline)) {
                 return commitRecord(createRecord(collection, request), patchedRowBytes, deadline);
             } catch (TidemarkException e) {
                 // A record that is sequenced after the drop is void. The name may by now belong to a new collection.

@@ -4,6 +4,7 @@ import static io.tidemark.broker.admission.ReadQueueSimulation.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
+import io.tidemark.broker.admission.ReadQueue.WriteDecision;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
 import java.util.List;
@@ -114,21 +115,26 @@ class ReadQueueTest {
     }
 
     @Test
-    void onlyTheWritesOfAShedCollectionAreLimited() {
+    void theWritesOfAnOverloadedCollectionWaitAndThenAreRefused() {
         addLoad(3 * CAPACITY, 0, 3_000);
-        long nowNanos = 2_000 * MS;
-        simulation.scheduleEvent(nowNanos, () -> {
-            assertThat(queue.limitsWrites(1, nowNanos)).isTrue();
-            assertThat(queue.limitsWrites(2, nowNanos)).isFalse();
-            assertThat(IntStream.range(0, 1_000)
-                            .filter(_ -> queue.tryStartWrite(1, nowNanos))
-                            .count())
-                    .isBetween(32L, 100L);
-            queue.finishWrite(1);
-            assertThat(queue.tryStartWrite(1, nowNanos)).isTrue();
-        });
+        checkWriteLimit(400 * MS, WriteDecision.DEFERRED);
+        checkWriteLimit(2_000 * MS, WriteDecision.REFUSED);
         simulation.runEvents();
-        assertThat(queue.limitsWrites(1, 4_000 * MS)).isFalse();
+        assertThat(queue.offerWrite(1, 4_100 * MS)).isEqualTo(WriteDecision.UNLIMITED);
+    }
+
+    private void checkWriteLimit(long nowNanos, WriteDecision expected) {
+        simulation.scheduleEvent(nowNanos, () -> {
+            long startedCount = IntStream.range(0, 1_000)
+                    .filter(_ -> queue.offerWrite(1, nowNanos) == WriteDecision.STARTED)
+                    .count();
+            assertThat(startedCount).isBetween(32L, 200L);
+            assertThat(queue.offerWrite(1, nowNanos)).isEqualTo(expected);
+            assertThat(queue.offerWrite(2, nowNanos)).isEqualTo(WriteDecision.UNLIMITED);
+            for (long i = 0; i < startedCount; i++) {
+                queue.finishWrite(1);
+            }
+        });
     }
 
     private List<Outcome> addLoad(int readsPerSecond, int startMs, int endMs) {

@@ -190,13 +190,22 @@ final class FairCallQueue {
         }
         flow.isNewlyActive = false;
         boolean sharesScan = first.call().getRequest().hasVector() && !flow.key.isExpensive() && !turn.isLong;
-        long scanLimit = Math.max(MIN_SCAN_LIMIT, MAX_SCAN_NANOS / flow.getMeanCallNanos());
-        takeCalls(turn, sharesScan ? (int) Math.min(scanLimit, maxBatchSize) : 1, nowNanos);
+        takeCalls(turn, sharesScan ? planScan(turn) : 1, nowNanos);
         turn.expectedNanos = turn.calls.size() * flow.getMeanCallNanos();
         chargeFlow(flow, turn.expectedNanos);
         flow.runningTurnCount++;
         runningTurns.add(turn);
         return turn;
+    }
+
+    /** Returns the size of a vector batch. It exceeds the time limit only for lack of free cores, and the excess counts as delay. */
+    private int planScan(Turn turn) {
+        long callNanos = turn.flow.getMeanCallNanos();
+        long timelyCount = Math.max(MIN_SCAN_LIMIT, MAX_SCAN_NANOS / callNanos);
+        int countPerCore = Math.ceilDiv(turn.flow.entries.size(), Math.max(1, coreCount - runningTurns.size()));
+        int batchSize = (int) Math.min(maxBatchSize, Math.max(timelyCount, countPerCore));
+        turn.batchDelayNanos = Math.max(0, batchSize - timelyCount) * callNanos;
+        return batchSize;
     }
 
     /** Fills the turn to {@code maxCount} calls. Vector searches of other partitions share no scan, and stay for other threads. */
@@ -230,7 +239,7 @@ final class FairCallQueue {
         if (call.isCancelled()) {
             return;
         }
-        long waitNanos = nowNanos - entry.enqueueNanos();
+        long waitNanos = nowNanos - entry.enqueueNanos() + turn.batchDelayNanos;
         flow.delay.recordWait(waitNanos, nowNanos);
         call.setQueueDelays(flow.delay.computeSustainedNanos(waitNanos), sharedDelay.computeSustainedNanos(waitNanos));
         // Otherwise every call of a standing queue would start just before its deadline, and none would finish.

@@ -17,6 +17,9 @@ final class Turn {
     /** The cost of the initial calls, which the flow is charged until the turn's duration is known. */
     long expectedNanos;
 
+    /** How much later the calls finish because their batch is larger than it would be with free cores. */
+    long batchDelayNanos;
+
     Turn(CallFlow flow, long startNanos) {
         this.flow = flow;
         this.startNanos = startNanos;

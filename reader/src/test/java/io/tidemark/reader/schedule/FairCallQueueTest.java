@@ -67,6 +67,17 @@ class FairCallQueueTest {
     }
 
     @Test
+    void aLargeVectorBatchIsDividedAmongTheFreeCoresOnly() {
+        queue = createQueue(2);
+        offerCalls(1, VECTOR, 100);
+        assertThat(startTurn().calls).hasSize(50);
+        assertThat(runTurn(50 * MS).calls).hasSize(50);
+        offerCalls(1, VECTOR, 60);
+        assertThat(runTurn(60 * MS).calls).hasSize(60);
+        assertThat(responses.getLast().getQueueDelayMs()).isPositive();
+    }
+
+    @Test
     void backloggedCollectionsGetEqualThreadTime() {
         offerCalls(1, KEYWORD, 5_000);
         offerCalls(2, KEYWORD, 5_000);

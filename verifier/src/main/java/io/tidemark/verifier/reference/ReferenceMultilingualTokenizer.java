@@ -137,6 +137,9 @@ final class ReferenceMultilingualTokenizer {
     }
 
     private void addSpellingVariants(Run run) {
+        if (ReferenceFolding.isAscii(run.unfolded())) {
+            return;
+        }
         String word = folded.substring(run.start(), run.end());
         String exact = run.unfolded();
         for (Map.Entry<String, String> digraph : DIGRAPHS.entrySet()) {

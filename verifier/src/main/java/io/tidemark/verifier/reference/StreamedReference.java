@@ -255,7 +255,7 @@ public final class StreamedReference {
 
     /** The rules reduce to lower-case runs of letters and digits on ASCII text. */
     private static List<String> tokenizeText(String text) {
-        if (text.chars().anyMatch(character -> character > Byte.MAX_VALUE)) {
+        if (!ReferenceFolding.isAscii(text)) {
             return ReferenceTokenizer.tokenizeText(text);
         }
         String folded = text.toLowerCase(Locale.ROOT);

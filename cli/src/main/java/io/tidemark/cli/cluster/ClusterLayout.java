@@ -1,14 +1,17 @@
 package io.tidemark.cli.cluster;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** What must stay the same when a local cluster is reopened: the partition count and each node's RPC port. */
@@ -18,12 +21,17 @@ final class ClusterLayout {
     private static final int FIRST_PORT = 10_000;
     private static final int END_PORT = 16_384;
 
+    /**
+     * A chosen TCP port is unbound until its node starts, and while that is down. The UDP port of the same number reserves it
+     * against other clusters until this process exits.
+     */
+    private static final Queue<DatagramSocket> RESERVATIONS = new ConcurrentLinkedQueue<>();
+
     record Content(int formatVersion, int partitionCount, Map<String, Integer> rpcPorts) {}
 
     private final Path path;
     private final Content content;
     private final Set<Integer> usedPorts = new HashSet<>();
-    // Consecutive ports make it unlikely that two clusters that start together pick the same one.
     private int nextPortOffset = ThreadLocalRandom.current().nextInt(END_PORT - FIRST_PORT);
 
     ClusterLayout(Path dataDirectory, int partitionCount) throws IOException {
@@ -40,6 +48,7 @@ final class ClusterLayout {
                     + " partitions, not " + partitionCount + "; pass --partitions " + content.partitionCount());
         }
         usedPorts.addAll(content.rpcPorts().values());
+        usedPorts.forEach(ClusterLayout::tryReservePort);
     }
 
     int getRpcPort(String nodeName) {
@@ -49,7 +58,7 @@ final class ClusterLayout {
     int allocatePort() {
         for (int attempt = FIRST_PORT; attempt < END_PORT; attempt++) {
             int port = FIRST_PORT + nextPortOffset++ % (END_PORT - FIRST_PORT);
-            if (usedPorts.add(port) && isPortFree(port)) {
+            if (usedPorts.add(port) && isPortFree(port) && tryReservePort(port)) {
                 return port;
             }
         }
@@ -58,6 +67,14 @@ final class ClusterLayout {
 
     void saveLayout() throws IOException {
         JsonFiles.writeAtomically(path, content);
+    }
+
+    private static boolean tryReservePort(int port) {
+        try {
+            return RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        } catch (IOException exception) {
+            return false;
+        }
     }
 
     static boolean isPortFree(int port) {

@@ -366,6 +366,21 @@ class VectorSearchTest {
         }
     }
 
+    /** A partition has about 33 matches: more than an approximate search must score, but under one in 600 documents. */
+    @Test
+    void selectiveFilterIsExactWithLists() {
+        Random random = new Random(19);
+        List<VectorQuery> queries = Stream.generate(() -> createQuery(random, LARGE_COLLECTION, 30))
+                .map(query -> withRequest(
+                        query,
+                        query.request().toBuilder()
+                                .setCollectionPartitionCount(1000)
+                                .setFilter(RowVersion.createRangeFilter(0, 0))))
+                .limit(100)
+                .toList();
+        assertThat(searchWithLists(queries, tieredLayout, 20)).isEqualTo(searchExactly(queries));
+    }
+
     @Test
     void zeroQueryMatchesNothing() {
         VectorRequest request = createRequest(new byte[DIMENSION_COUNT], 10).build();
@@ -442,7 +457,7 @@ class VectorSearchTest {
         }
         VectorRequest.Builder request = createRequest(vector, hitCount);
         if (random.nextBoolean()) {
-            request.setFilter(RowVersion.createRangeFilter(0, new int[] {0, 3, 32, 99, 499}[random.nextInt(5)]));
+            request.setFilter(RowVersion.createRangeFilter(0, new int[] {0, 2, 32, 99, 499}[random.nextInt(5)]));
         }
         return new VectorQuery(tieredLayout, collectionId, 1 + 33 * random.nextInt(4), request.build());
     }

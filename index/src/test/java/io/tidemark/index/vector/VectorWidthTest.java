@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** Replicas must agree whatever their CPUs. The vector width is fixed when a JVM starts, so each width takes a process. */
 final class VectorWidthTest {
-    private static final long RECORDED_CHECKSUM = 1398925618L;
+    private static final long RECORDED_CHECKSUM = 2784322842L;
     private static final int ROW_COUNT = 1100;
 
     @Test

@@ -75,6 +75,9 @@ public final class BatchSearch {
             }
             List<SourceMatches> sources = visit.partition().findMatches(visit.query().filter);
             SearchRule rule = visit.partition().rule;
+            if (rule.usesLists() && ExactScan.scoreFewMatches(visit.query(), sources, rule.getMaxExactMatchCount())) {
+                continue;
+            }
             PartitionSearch search = visit.query().isExact || rule.isExact()
                     ? null
                     : new PartitionSearch(visit.query(), rule, sources, scoredRows);

@@ -3,6 +3,9 @@ package io.tidemark.index.vector.search;
 import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
 import io.tidemark.index.vector.store.SlotOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Scores every match of one source. It reads the records in their own order, so its slots are record indexes. */
@@ -18,6 +21,38 @@ final class ExactScan implements TableScan {
         this.source = source;
         mask = SlotMask.createInRowOrder(source);
         nextRecord = source.view().startSlot();
+    }
+
+    /** Scores a filter's live matches and returns true, unless there are more than {@code limit}. The time follows the smaller number. */
+    static boolean scoreFewMatches(QuerySearch query, List<SourceMatches> sources, int limit) {
+        long minMatchCount = 0;
+        for (SourceMatches source : sources) {
+            minMatchCount += source.getMinLiveCount();
+        }
+        if (query.filter == null || minMatchCount > limit) {
+            return false;
+        }
+        List<int[]> matches = new ArrayList<>();
+        int remainingCount = limit;
+        for (SourceMatches source : sources) {
+            int[] rows = Objects.requireNonNull(source.filter())
+                    .listVisibleRows(source.view().rows(), source.view().snapshotTs(), remainingCount);
+            if (rows == null) {
+                return false;
+            }
+            matches.add(rows);
+            remainingCount -= rows.length;
+        }
+        RowBuffer buffer = query.workspace.buffer;
+        for (int i = 0; i < sources.size(); i++) {
+            int[] rows = matches.get(i);
+            for (int start = 0; start < rows.length; start += RowBuffer.CAPACITY) {
+                buffer.count = Math.min(RowBuffer.CAPACITY, rows.length - start);
+                System.arraycopy(rows, start, buffer.rows, 0, buffer.count);
+                offerRows(query, sources.get(i).view(), buffer);
+            }
+        }
+        return true;
     }
 
     @Override
@@ -43,10 +78,14 @@ final class ExactScan implements TableScan {
             } else {
                 listMaskedRows(mask, buffer);
             }
-            query.scoreRows(source.view(), query.hits.getMinimumScore(), buffer);
-            for (int i = 0; i < buffer.count; i++) {
-                query.hits.offerHit(buffer.scores[i], source.view(), buffer.rows[i]);
-            }
+            offerRows(query, source.view(), buffer);
+        }
+    }
+
+    private static void offerRows(QuerySearch query, SourceView source, RowBuffer buffer) {
+        query.scoreRows(source, query.hits.getMinimumScore(), buffer);
+        for (int i = 0; i < buffer.count; i++) {
+            query.hits.offerHit(buffer.scores[i], source, buffer.rows[i]);
         }
     }
 

@@ -24,11 +24,11 @@ final class SearchRule {
     /** Lists save more time for each missed hit than levels do, so levels must then miss fewer. */
     private static final Margins LISTED_LEVEL_MARGINS = new Margins(2.4, 1.7);
 
-    private static final Margins EMBEDDING_LIST_MARGINS = new Margins(1.7, 1.25);
+    private static final Margins EMBEDDING_LIST_MARGINS = new Margins(1.6, 1.35);
     /** The hits of a learned vector are in few lists, so their misses do not average out within a query. */
     private static final Margins CLIENT_LIST_MARGINS = new Margins(1.9, 1.45);
     /** An estimate of the collection's scores varies by about this much of a list margin, which must not cause a second scan. */
-    private static final double LIST_MARGIN_TOLERANCE = 0.28;
+    private static final double LIST_MARGIN_TOLERANCE = 0.26;
 
     /** Learned vectors have no predictable scores, so their first lists are only the nearest 2%, which serve to estimate the scores. */
     private static final double CLIENT_PRIOR_SCORE = 0.85;
@@ -38,6 +38,9 @@ final class SearchRule {
 
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
     private static final int MAX_EXACT_COMPONENT_COUNT = 4_000_000;
+
+    /** With at most one match in this many documents, scoring every match costs less than scanning lists. */
+    private static final int MIN_DOCUMENTS_PER_EXACT_MATCH = 600;
 
     private final VectorSpace space;
     private final double collectionSize;
@@ -80,6 +83,11 @@ final class SearchRule {
 
     double getWindowLevelMargin() {
         return levelMargins.window();
+    }
+
+    /** A partition that uses lists searches a filter with up to this many live matches exactly. */
+    int getMaxExactMatchCount() {
+        return (int) (getDocumentCount() / MIN_DOCUMENTS_PER_EXACT_MATCH);
     }
 
     boolean usesLists() {

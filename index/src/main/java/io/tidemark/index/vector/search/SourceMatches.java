@@ -12,6 +12,13 @@ record SourceMatches(SourceView view, @Nullable RowMatches filter) {
                 : view.visibleRowCount() * Math.min(1, (double) filter.estimateRowCount() / view.getSlotCount());
     }
 
+    /** Returns a lower bound of the number of visible matches. */
+    int getMinLiveCount() {
+        return filter == null
+                ? view.visibleRowCount()
+                : Math.max(0, filter.getMinRowCount() - (filter.getRange().getRowCount() - view.visibleRowCount()));
+    }
+
     /** The time follows the source's size. */
     void makeEstimateExact() {
         if (filter != null) {

@@ -12,9 +12,6 @@ import java.util.concurrent.locks.LockSupport;
  * {@code journal/read-queue.md}.
  */
 public final class AdmissionController {
-    /** Long enough that new writes, which can still be fast, get most of the free permits. */
-    private static final long WRITE_DEFERRAL_NANOS = 10 * QueueDelay.TARGET_NANOS;
-
     // Guarded by this.
     private final ReadQueue queue = new ReadQueue(System.nanoTime());
 
@@ -66,8 +63,8 @@ public final class AdmissionController {
 
     /** Blocks, or throws {@code overloaded}, only while the collection's own reads wait or are refused. */
     public WritePermit admitWrite(long collectionId, Deadline deadline) {
-        while (queue.isCongested(System.nanoTime())) {
-            WriteDecision decision = offerWrite(collectionId);
+        for (boolean wasDeferred = false; queue.isCongested(System.nanoTime()); wasDeferred = true) {
+            WriteDecision decision = offerWrite(collectionId, wasDeferred);
             if (decision == WriteDecision.UNLIMITED) {
                 break;
             }
@@ -80,13 +77,13 @@ public final class AdmissionController {
                         "The cluster is at capacity, so this broker limits the collection's reads and writes; retry"
                                 + " after the Retry-After interval, or send more documents in each request");
             }
-            LockSupport.parkNanos(Math.min(WRITE_DEFERRAL_NANOS, deadline.getRemainingNanos() / 2));
+            LockSupport.parkNanos(Math.min(2 * QueueDelay.TARGET_NANOS, deadline.getRemainingNanos() / 2));
         }
         return () -> {};
     }
 
-    private synchronized WriteDecision offerWrite(long collectionId) {
-        return queue.offerWrite(collectionId, System.nanoTime());
+    private synchronized WriteDecision offerWrite(long collectionId, boolean wasDeferred) {
+        return queue.offerWrite(collectionId, wasDeferred, System.nanoTime());
     }
 
     private synchronized void finishWrite(long collectionId) {

@@ -38,23 +38,38 @@ final class CongestionWindow {
     int writeCount;
 
     private final int minSize;
+    private final int burstSize;
     private double size = MAX_SIZE;
     private double promptShare = 1;
     private long sheddingEndNanos;
     private long lastCongestionNanos;
 
-    CongestionWindow(int minSize, long nowNanos) {
+    /** The reads that ended in about the last second. So many may run beyond a burst, which covers any longer round trip. */
+    private double recentReadCount;
+
+    private long decayNanos;
+
+    /** @param burstSize bounds the reads that a surge starts before the first of them reports a delay */
+    CongestionWindow(int minSize, int burstSize, long nowNanos) {
+        this.burstSize = burstSize;
+        decayNanos = nowNanos;
         this.minSize = minSize;
         sheddingEndNanos = nowNanos;
         lastCongestionNanos = nowNanos;
     }
 
     int getSize() {
-        return (int) size;
+        return (int) (hasRecentReads() ? Math.min(size, burstSize + recentReadCount) : size);
+    }
+
+    private boolean hasRecentReads() {
+        return recentReadCount >= 1;
     }
 
     /** Removes a limit that no read has confirmed lately, so that reads that wait for a failed partition cannot fill it. */
     void expireLimit(long nowNanos) {
+        recentReadCount *= Math.exp((double) Math.min(0, decayNanos - nowNanos) / EXPIRY_NANOS);
+        decayNanos += Math.max(0, nowNanos - decayNanos);
         if (isLimitExpired(nowNanos)) {
             size = MAX_SIZE;
         }
@@ -66,7 +81,7 @@ final class CongestionWindow {
 
     /** Returns true if the deferred reads would fill the window again, as they soon do in an overload. */
     boolean hasBacklog() {
-        return deferredCount > size;
+        return deferredCount > getSize();
     }
 
     /** Records whether a read started without being deferred or refused. */
@@ -79,7 +94,8 @@ final class CongestionWindow {
     }
 
     boolean hasRoomForWrite(long nowNanos) {
-        return isLimitExpired(nowNanos) || writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * promptShare * size);
+        return isLimitExpired(nowNanos)
+                || writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * promptShare * getSize());
     }
 
     /** Returns true if a read has waited in vain, and requests have been refused ever since. */
@@ -97,6 +113,8 @@ final class CongestionWindow {
 
     /** Call it while the read still counts in {@link #readCount}. */
     void recordDelay(long delayNanos, long nowNanos) {
+        // The reads in flight at the first result are those that one round trip needs.
+        recentReadCount += hasRecentReads() ? 1 : readCount;
         long targetNanos = isShedding(nowNanos) || hasBacklog() ? SHEDDING_TARGET_NANOS : BURST_TARGET_NANOS;
         double error = Math.max(MIN_ERROR, 1 - (double) delayNanos / targetNanos);
         if (error < 0) {

@@ -23,6 +23,9 @@ final class ReadQueue {
     static final int MIN_COLLECTION_WINDOW = 8;
     static final int MIN_SHARED_WINDOW = 32;
 
+    /** One full {@code /v1/batch} request. */
+    private static final int COLLECTION_BURST_SIZE = 256;
+
     /** A read that is refused after a shorter wait had a short timeout, and proves no overload. */
     private static final long MIN_OVERLOAD_WAIT_NANOS = 10 * QueueDelay.TARGET_NANOS;
 
@@ -54,7 +57,7 @@ final class ReadQueue {
         long lastReadNanos;
 
         CollectionReads(long nowNanos) {
-            window = new CongestionWindow(MIN_COLLECTION_WINDOW, nowNanos);
+            window = new CongestionWindow(MIN_COLLECTION_WINDOW, COLLECTION_BURST_SIZE, nowNanos);
         }
 
         int countWaitingReads() {
@@ -72,7 +75,7 @@ final class ReadQueue {
     }
 
     ReadQueue(long nowNanos) {
-        sharedWindow = new CongestionWindow(MIN_SHARED_WINDOW, nowNanos);
+        sharedWindow = new CongestionWindow(MIN_SHARED_WINDOW, CongestionWindow.MAX_SIZE, nowNanos);
         congestionEndNanos = nowNanos;
         lastSweepNanos = nowNanos;
     }
@@ -177,14 +180,14 @@ final class ReadQueue {
      * Readers apply writes before they search, so unlimited writes would take the capacity that the refused reads leave. Writes
      * over the limit wait while the collection has a backlog of reads, and are refused once its reads are.
      */
-    WriteDecision offerWrite(long collectionId, long nowNanos) {
+    WriteDecision offerWrite(long collectionId, boolean wasDeferred, long nowNanos) {
         CollectionReads reads = collections.get(collectionId);
         if (reads == null
                 || !(reads.window.isShedding(nowNanos)
                         || reads.deferred.size() > Math.min(reads.window.getSize(), sharedWindow.getSize()))) {
             return WriteDecision.UNLIMITED;
         }
-        if (reads.window.hasRoomForWrite(nowNanos) && sharedWindow.hasRoomForWrite(nowNanos)) {
+        if (!wasDeferred && reads.window.hasRoomForWrite(nowNanos) && sharedWindow.hasRoomForWrite(nowNanos)) {
             reads.window.writeCount++;
             sharedWindow.writeCount++;
             return WriteDecision.STARTED;

@@ -120,17 +120,17 @@ class ReadQueueTest {
         checkWriteLimit(400 * MS, WriteDecision.DEFERRED);
         checkWriteLimit(2_000 * MS, WriteDecision.REFUSED);
         simulation.runEvents();
-        assertThat(queue.offerWrite(1, 4_100 * MS)).isEqualTo(WriteDecision.UNLIMITED);
+        assertThat(queue.offerWrite(1, false, 4_100 * MS)).isEqualTo(WriteDecision.UNLIMITED);
     }
 
     private void checkWriteLimit(long nowNanos, WriteDecision expected) {
         simulation.scheduleEvent(nowNanos, () -> {
             long startedCount = IntStream.range(0, 1_000)
-                    .filter(_ -> queue.offerWrite(1, nowNanos) == WriteDecision.STARTED)
+                    .filter(_ -> queue.offerWrite(1, false, nowNanos) == WriteDecision.STARTED)
                     .count();
             assertThat(startedCount).isBetween(32L, 200L);
-            assertThat(queue.offerWrite(1, nowNanos)).isEqualTo(expected);
-            assertThat(queue.offerWrite(2, nowNanos)).isEqualTo(WriteDecision.UNLIMITED);
+            assertThat(queue.offerWrite(1, false, nowNanos)).isEqualTo(expected);
+            assertThat(queue.offerWrite(2, false, nowNanos)).isEqualTo(WriteDecision.UNLIMITED);
             for (long i = 0; i < startedCount; i++) {
                 queue.finishWrite(1);
             }

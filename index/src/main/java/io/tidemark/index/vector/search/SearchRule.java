@@ -24,10 +24,12 @@ final class SearchRule {
     /** Lists save more time for each missed hit than levels do, so levels must then miss fewer. */
     private static final Margins LISTED_LEVEL_MARGINS = new Margins(2.4, 1.7);
 
-    private static final Margins EMBEDDING_LIST_MARGINS = new Margins(1.6, 1.35);
+    private static final Margins EMBEDDING_LIST_MARGINS = new Margins(1.8, 1.5);
+    /** Extrapolated scores are too low, which is a margin by itself. */
+    private static final Margins EXTRAPOLATED_LIST_MARGINS = new Margins(1.65, 1.35);
     /** The hits of a learned vector are in few lists, so their misses do not average out within a query. */
     private static final Margins CLIENT_LIST_MARGINS = new Margins(1.9, 1.45);
-    /** An estimate of the collection's scores varies by about this much of a list margin, which must not cause a second scan. */
+    /** An estimate from {@link #SAMPLE_RANK} varies by about this much of a list margin, which must not cause a second scan. */
     private static final double LIST_MARGIN_TOLERANCE = 0.26;
 
     /** Learned vectors have no predictable scores, so their first lists are only the nearest 2%, which serve to estimate the scores. */
@@ -155,13 +157,16 @@ final class SearchRule {
 
     /** Returns the lowest list score that {@code scores} require. It is {@link #getFirstListScore} unless that is clearly too high. */
     int computeMinimumListScore(Scores scores) {
-        return usesLists && computeListScore(scores, LIST_MARGIN_TOLERANCE) < firstListScore
+        double tolerance = LIST_MARGIN_TOLERANCE * Math.sqrt((double) SAMPLE_RANK / getPartitionRank(WINDOW_RANK));
+        return usesLists && computeListScore(scores, tolerance) < firstListScore
                 ? computeListScore(scores, 0)
                 : firstListScore;
     }
 
     private int computeListScore(Scores scores, double tolerance) {
-        Margins margins = space.isEmbedding() ? EMBEDDING_LIST_MARGINS : CLIENT_LIST_MARGINS;
+        Margins margins = !space.isEmbedding()
+                ? CLIENT_LIST_MARGINS
+                : isExtrapolating() ? EXTRAPOLATED_LIST_MARGINS : EMBEDDING_LIST_MARGINS;
         return Math.min(
                 ListScores.computeMinimumScore(space, scores.top(), margins.top() - tolerance),
                 ListScores.computeMinimumScore(space, scores.window(), margins.window() - tolerance));

@@ -3,8 +3,6 @@ package io.tidemark.index.keyword;
 import com.google.protobuf.ByteString;
 import io.tidemark.index.keyword.block.BlockSnapshot;
 import io.tidemark.index.keyword.block.BlockTerms;
-import io.tidemark.index.keyword.postings.MappedPostings;
-import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.PartitionSources;
@@ -13,7 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up a query's terms in all blocks. Each step runs for many blocks before the next one, so that their cache misses overlap. */
+/**
+ * Looks up a query's terms in all blocks. Each step runs for many blocks before the next one, so that their cache misses
+ * overlap.
+ */
 final class TermLookup {
     /** The lines that this many lookups load stay in the L2 cache from one step to the next. */
     private static final int LOOKUPS_PER_BATCH = 256;
@@ -67,15 +68,9 @@ final class TermLookup {
             for (int i = start; i < end; i++) {
                 blocks.add(BlockTerms.findTerms(
                         snapshots.get(i), keys, sources.get(i).textReader()));
-                for (Postings postings : blocks.getLast().postings()) {
-                    if (postings instanceof MappedPostings mapped) {
-                        mapped.prefetchSmallTiers(prefetcher);
-                    }
+                if (counter != null) {
+                    counter.addBlock(blocks.getLast());
                 }
-            }
-            prefetcher.loadLines();
-            for (int i = start; counter != null && i < end; i++) {
-                counter.addBlock(blocks.get(i));
             }
         }
         return blocks;

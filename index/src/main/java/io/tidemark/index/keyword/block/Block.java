@@ -81,7 +81,10 @@ public abstract class Block {
     /** Returns the postings of each key in the searched {@code ranges}, or null if it has none. */
     public abstract @Nullable Postings[] findTerms(TermBatch keys, LengthRange[] ranges);
 
-    /** Sets the bits of the rows below {@code bits.length()} that have a term with {@code prefix}. Returns the number of such terms. */
+    /**
+     * Sets the bits of the rows below {@code bits.length()} that have a term with {@code prefix}. Returns the number of
+     * such terms.
+     */
     public abstract int addPrefixRows(ByteString prefix, FixedBitSet bits);
 
     /** No thread may append to the block while the result is in use. */

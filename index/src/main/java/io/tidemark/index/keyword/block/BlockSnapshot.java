@@ -38,8 +38,9 @@ public final class BlockSnapshot {
     }
 
     /**
-     * Loads the objects that a search reads into the CPU cache, one link of each chain of references for each step, and returns an
-     * arbitrary value. A reader with hundreds of small blocks spends most of a query on those misses unless they overlap.
+     * Loads the objects that a search reads into the CPU cache, one link of each chain of references for each step, and
+     * returns an arbitrary value. A reader with hundreds of small blocks spends most of a query on those misses unless they
+     * overlap.
      */
     public int prefetchFields(int step) {
         Visibility current = visibility;

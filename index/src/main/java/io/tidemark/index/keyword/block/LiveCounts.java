@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Counts the ended rows of a block that have a term. An ended row costs one bit, and its terms are never read: a rare term's
- * postings are intersected with those bits for each query. A frequent term keeps its last count, and moves it along the end log by
- * looking up the rows in between, unless counting again is cheaper. The heap is at most  16 bytes a frequent
+ * Counts the ended rows of a block that have a term. An ended row costs one bit, and its terms are never read: a rare
+ * term's postings are intersected with those bits for each query. A frequent term keeps its last count, and moves it along
+ * the end log by looking up the rows in between, unless counting again is cheaper. The heap is at most 16 bytes a frequent
  * term. Thread-safe.
  */
 final class LiveCounts {

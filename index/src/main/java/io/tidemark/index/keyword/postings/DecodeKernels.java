@@ -41,8 +41,8 @@ final class DecodeKernels {
     }
 
     /**
-     * Adds the summands of {@code weights} to decoded postings whose summands are 0. It bounds the lengths by the range's line. No
-     * frequency is saturated.
+     * Adds the summands of {@code weights} to decoded postings whose summands are 0. It bounds the lengths by the range's
+     * line. No frequency is saturated.
      */
     static void weighPostings(
             long frequenciesAddress, int size, LengthRange range, GainWeights weights, int[] postings, int start) {

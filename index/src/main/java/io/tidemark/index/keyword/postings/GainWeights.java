@@ -3,9 +3,9 @@ package io.tidemark.index.keyword.postings;
 import io.tidemark.text.Bm25Formula;
 
 /**
- * Converts a counted posting to a 15-bit summand: {@code weight * gain}, rounded up by at most 1, minus {@code includedSum}. The
- * <i>gain</i> is the posting's BM25 score relative to that of one occurrence. It grows with the row's <i>norm</i>, which is linear
- * in its length, but only slowly.
+ * Converts a counted posting to a 15-bit summand: {@code weight * gain}, rounded up by at most 1, minus {@code
+ * includedSum}. The <i>gain</i> is the posting's BM25 score relative to that of one occurrence. It grows with the row's
+ * <i>norm</i>, which is linear in its length, but only slowly.
  */
 public record GainWeights(float weight, int includedSum, float normPerToken) {
     public static final float BASE_NORM = (float) (Bm25Formula.K1 * (1 - Bm25Formula.B));

@@ -25,8 +25,6 @@ public final class MappedPostings extends Postings {
     /** The hardware prefetches the rest of a longer list. */
     private static final int MAX_PREFETCHED_ROW_COUNT = 256;
 
-    private static final int MAX_PREFETCHED_TERM_BYTES = 4096;
-
     private final MemorySegment data;
     private final int rowCount;
     private final int columnBytes;
@@ -112,14 +110,6 @@ public final class MappedPostings extends Postings {
     @Override
     public int getSingleBytes() {
         return singleBytes;
-    }
-
-    /** Loads the tiers if they are small. Counting the ended rows then reads all of them. */
-    public void prefetchSmallTiers(Prefetcher prefetcher) {
-        long byteCount = (long) getCountedBytes() + singleBytes;
-        if (byteCount <= MAX_PREFETCHED_TERM_BYTES) {
-            prefetcher.addRange(UncheckedMemory.ALL, frequenciesAddress, (int) byteCount);
-        }
     }
 
     public void prefetchCountedList(LengthRange range, Prefetcher prefetcher) {

@@ -86,7 +86,10 @@ public abstract sealed class Postings permits ArrayPostings, MappedPostings {
     /** Writes the range's counted list from {@code start} as {@code summand << 16 | offset}, and returns its end. */
     public abstract int decodeCountedList(LengthRange range, GainWeights weights, int[] output, int start);
 
-    /** Writes the saturated frequencies of a positive {@code count} of block rows of the range to {@code frequencies}, from {@code start}. */
+    /**
+     * Writes the saturated frequencies of a positive {@code count} of block rows of the range to {@code frequencies}, from
+     * {@code start}.
+     */
     public abstract void findFrequencies(LengthRange range, int[] rows, int count, int[] frequencies, int start);
 
     /** Sets bit {@code i} of the result if {@code rows[i]} has the term. Overwrites {@code count} elements of {@code scratch}. */

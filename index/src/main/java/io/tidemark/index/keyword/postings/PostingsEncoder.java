@@ -13,7 +13,10 @@ import org.apache.lucene.util.FixedBitSet;
  * can arrive in any order, and it takes about 2 bytes of heap for each row of the block. Not thread-safe.
  */
 public final class PostingsEncoder {
-    /** A bitmap takes 2.5 times the bytes of a single list of this density. It is as fast to add, and faster to probe and to count. */
+    /**
+     * A bitmap takes 2.5 times the bytes of a single list of this density. It is as fast to add, and faster to probe and to
+     * count.
+     */
     private static final int ROWS_PER_BITMAP_POSTING = 40;
 
     /** A column takes under twice the bytes of a bitmap and a counted list of this density, and is faster to add and to probe. */

@@ -149,7 +149,10 @@ final class CandidateCollector {
         ranges.clear();
     }
 
-    /** Reads each block's rows in one short loop, and loads their timestamps and ids in others, so that the cache misses overlap. */
+    /**
+     * Reads each block's rows in one short loop, and loads their timestamps and ids in others, so that the cache misses
+     * overlap.
+     */
     @SuppressWarnings("ReferenceEquality")
     private void readRows() {
         long checksum = 0;

@@ -4,10 +4,10 @@ import io.tidemark.index.keyword.postings.GainWeights;
 import io.tidemark.index.keyword.postings.Postings;
 
 /**
- * An upper bound of a term's weighted {@linkplain GainWeights#computeGain gain} that SIMD computes without a table: {@code min(maximum,
- * factor1 * min(f, 1) + factor2 * min(f, 2) + factor4 * min(f, 4) + lastFactor * min(f, lastFrequency))} for frequency f. The gain
- * is concave, so each piece continues the slope of its first unit. The sum before {@code min(maximum, ...)} is below {@code 2 *
- * maximum + 8}.
+ * An upper bound of a term's weighted {@linkplain GainWeights#computeGain gain} that SIMD computes without a table: {@code
+ * min(maximum, factor1 * min(f, 1) + factor2 * min(f, 2) + factor4 * min(f, 4) + lastFactor * min(f, lastFrequency))} for
+ * frequency f. The gain is concave, so each piece continues the slope of its first unit. The sum before {@code min(maximum,
+ * ...)} is below {@code 2 * maximum + 8}.
  */
 record GainCurve(int factor1, int factor2, int factor4, int lastFactor, int lastFrequency, int maximum) {
     static GainCurve createCurve(float weight, float norm, int maxFrequency) {

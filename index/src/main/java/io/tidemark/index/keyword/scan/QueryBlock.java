@@ -9,8 +9,9 @@ import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One block that a query searches. Its <i>mask</i> has the rows that can be hits as far as bitmaps tell: those of the selection,
- * those of the filter if it has listed them, and the visible ones if the snapshot has. Candidates are tested for the rest. Not thread-safe.
+ * One block that a query searches. Its <i>mask</i> has the rows that can be hits as far as bitmaps tell: those of the
+ * selection, those of the filter if it has listed them, and the visible ones if the snapshot has. Candidates are tested for
+ * the rest. Not thread-safe.
  */
 public final class QueryBlock {
     private static final long[] NO_WORDS = {};
@@ -98,7 +99,10 @@ public final class QueryBlock {
         tiedRangeWords = words;
     }
 
-    /** Retains the {@linkplain ScanBuffers#candidates candidates} in [start, end) that the mask has, and returns their new end. */
+    /**
+     * Retains the {@linkplain ScanBuffers#candidates candidates} in [start, end) that the mask has, and returns their new
+     * end.
+     */
     int retainMaskRows(LengthRange range, int[] candidates, int start, int end) {
         int newEnd = filterRows == null ? end : retainMembers(filterRows, range.startRow(), candidates, start, end);
         if (selectedWords != null) {

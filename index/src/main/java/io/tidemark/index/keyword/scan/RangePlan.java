@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the tiers that a scan adds up in one range, and bounds the others. Not thread-safe.
  *
- * <p>A row's <i>sum</i> is {@code scale} times the sum of {@code idf * gain} over the added tiers, rounded up. That hardly depends on the
- * row's length, which enters when the sum is divided by {@code 1 + norm}. A term is <i>open</i> if none of its tiers is added, and
- * <i>half open</i> if only its counted tier is. Every row is then assumed to have it once, so that tier adds only the excess.
+ * <p>A row's <i>sum</i> is {@code scale} times the sum of {@code idf * gain} over the added tiers, rounded up. That hardly
+ * depends on the row's length, which enters when the sum is divided by {@code 1 + norm}. A term is <i>open</i> if none of
+ * its tiers is added, and <i>half open</i> if only its counted tier is. Every row is then assumed to have it once, so that
+ * tier adds only the excess.
  *
  * <p>A cost is in postings of a single list.
  */
@@ -33,7 +34,10 @@ final class RangePlan {
     /** The cost of refining one candidate and looking it up in one term. */
     static final int LOOKUP_COST = 40;
 
-    /** A tier that is not essential is added for the margin only if it costs at most this many times as much as those before it. */
+    /**
+     * A tier that is not essential is added for the margin only if it costs at most this many times as much as those before
+     * it.
+     */
     private static final int MAX_COST_RATIO = 4;
 
     /** The margin grows while the lookups of a range cost more than this share of its tiers. */
@@ -142,8 +146,8 @@ final class RangePlan {
     }
 
     /**
-     * Chooses the tiers. Without {@code candidateCount}, they include the <i>essential</i> ones: a row that has none of those misses
-     * {@code minBound}.
+     * Chooses the tiers. Without {@code candidateCount}, they include the <i>essential</i> ones: a row that has none of
+     * those misses {@code minBound}.
      *
      * @param candidateCount the number of candidates if the caller supplies them, or else -1
      */
@@ -229,7 +233,10 @@ final class RangePlan {
                 : COUNTED_POSTING_COST * postings.getCountedListSize(range);
     }
 
-    /** Estimates the postings of the added tiers that make a row a candidate by themselves, because they reach {@code missingSum}. */
+    /**
+     * Estimates the postings of the added tiers that make a row a candidate by themselves, because they reach {@code
+     * missingSum}.
+     */
     private long countSufficientPostings(
             @Nullable Postings[] postings, LengthRange range, double missingSum, int candidateCount) {
         float typicalGain = GainWeights.computeGain(2, bm25.approximateNorm((float) range.minLength()));

@@ -4,7 +4,10 @@ import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import org.jspecify.annotations.Nullable;
 
-/** Plans a range, has its tiers added up, and passes the rows with high enough sums to a {@link CandidatePruner}. Not thread-safe. */
+/**
+ * Plans a range, has its tiers added up, and passes the rows with high enough sums to a {@link CandidatePruner}. Not
+ * thread-safe.
+ */
 final class RangeScanner {
     /** Comparing and clearing this many packed sums costs about as much as visiting one posting again. */
     private static final int ROWS_PER_SPARSE_POSTING = LengthRange.MAX_ROW_COUNT / RangePlan.MAX_CARRY;

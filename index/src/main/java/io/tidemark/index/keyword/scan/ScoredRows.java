@@ -32,7 +32,10 @@ final class ScoredRows {
         return Math.min(Postings.MAX_LOOKUP_COUNT, FREQUENCY_CAPACITY / Math.max(1, queryTermCount));
     }
 
-    /** Sets the scores from {@link #rows} and {@link #lengths}. The scores equal {@link Bm25#scoreRow}, because an absent term adds exactly 0. */
+    /**
+     * Sets the scores from {@link #rows} and {@link #lengths}. The scores equal {@link Bm25#scoreRow}, because an absent
+     * term adds exactly 0.
+     */
     void computeScores(QueryBlock block, LengthRange range, Bm25 bm25) {
 
         findFrequencies(block.terms.postings(), range);

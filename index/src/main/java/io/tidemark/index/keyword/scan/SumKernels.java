@@ -66,7 +66,10 @@ final class SumKernels {
         }
     }
 
-    /** Retains the postings in [start, end) that reach a positive {@code cutoff}, and returns their new end. It writes padding. */
+    /**
+     * Retains the postings in [start, end) that reach a positive {@code cutoff}, and returns their new end. It writes
+     * padding.
+     */
     static int retainSums(int[] postings, int start, int end, int cutoff) {
         IntVector.zero(INTS).intoArray(postings, end);
         int newEnd = start;

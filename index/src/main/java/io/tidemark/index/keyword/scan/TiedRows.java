@@ -9,8 +9,8 @@ import io.tidemark.index.keyword.postings.Postings;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
- * Finds the rows that tie with a given one, by intersecting bitmaps. Thousands of copies of one text pass every bound, and looking
- * up each copy in each term would cost far more.
+ * Finds the rows that tie with a given one, by intersecting bitmaps. Thousands of copies of one text pass every bound, and
+ * looking up each copy in each term would cost far more.
  */
 final class TiedRows {
     private TiedRows() {}
@@ -22,8 +22,8 @@ final class TiedRows {
     }
 
     /**
-     * Returns a bitmap, from the range's first row, of rows in (row, endRow) that have the same frequencies of the query's terms as
-     * {@code row}.
+     * Returns a bitmap, from the range's first row, of rows in (row, endRow) that have the same frequencies of the query's
+     * terms as {@code row}.
      */
     static long[] findLaterRows(BlockTerms terms, LengthRange range, int row, int endRow) {
         FixedBitSet tiedRows = new FixedBitSet(range.rowCount());

@@ -4,7 +4,10 @@ import io.tidemark.index.keyword.postings.Postings;
 import java.util.Arrays;
 import java.util.List;
 
-/** Orders a query's tiers by their size for each unit of idf. Term t has the counted tier {@code 2 * t} and the single tier {@code 2 * t + 1}. */
+/**
+ * Orders a query's tiers by their size for each unit of idf. Term t has the counted tier {@code 2 * t} and the single tier
+ * {@code 2 * t + 1}.
+ */
 final class TierOrder {
     /** The sizes come from this many leading blocks, which are the largest. */
     private static final int SAMPLED_BLOCK_COUNT = 8;

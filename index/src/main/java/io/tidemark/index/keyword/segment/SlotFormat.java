@@ -4,8 +4,8 @@ import io.tidemark.index.io.Columns;
 import java.lang.foreign.MemorySegment;
 
 /**
- * The slots of a block's linear-probing hash table. A slot is 0 if it is empty. Otherwise its low bits are 1 plus a record's offset
- * among the records, and its other bits are the low bits of the term's hash.
+ * The slots of a block's linear-probing hash table. A slot is 0 if it is empty. Otherwise its low bits are 1 plus a
+ * record's offset among the records, and its other bits are the low bits of the term's hash.
  */
 final class SlotFormat {
     /** A lookup reads the record of another term once in about this power of two slots. */

@@ -4,8 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /**
- * Sorts a table's terms by their unsigned bytes. It sorts longs that hold 5 bytes of a term and its ordinal, which the JDK does
- * with SIMD, and then each group of ties by its next 5 bytes. A token has no zero byte, so padding sorts as the end of a term does.
+ * Sorts a table's terms by their unsigned bytes. It sorts longs that hold 5 bytes of a term and its ordinal, which the JDK
+ * does with SIMD, and then each group of ties by its next 5 bytes. A token has no zero byte, so padding sorts as the end of
+ * a term does.
  */
 public final class TermSorter {
     private static final int KEY_BYTES = 5;

@@ -3,7 +3,10 @@ package io.tidemark.index.keyword.term;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
-/** One reusable term as zero-padded little-endian words, which a merge copies, compares and hashes without a loop over bytes. Not thread-safe. */
+/**
+ * One reusable term as zero-padded little-endian words, which a merge copies, compares and hashes without a loop over
+ * bytes. Not thread-safe.
+ */
 public final class TermWords {
     private long[] words = new long[2];
     private int byteCount;

@@ -13,11 +13,8 @@ final class CongestionWindow {
     /** A burst drains faster from the readers' queues, where it makes larger batches, than from the broker's. */
     private static final long BURST_TARGET_NANOS = 2 * QueueDelay.TARGET_NANOS;
 
-    /** Under overload the queues never drain, so they need only be long enough to keep the readers busy. */
-    private static final long SHEDDING_TARGET_NANOS = QueueDelay.TARGET_NANOS / 2;
-
     /** A refused write costs its client more than a refused read, so a mild overload sheds mostly reads. */
-    private static final int WRITES_PER_READ = 2;
+    private static final int WRITES_PER_READ = 4;
 
     private static final int MIN_WRITE_LIMIT = 32;
     private static final int PROMPT_SHARE_SAMPLE_COUNT = 512;
@@ -39,6 +36,10 @@ final class CongestionWindow {
 
     private final int minSize;
     private final int burstSize;
+
+    /** Under overload the queues never drain, so they need only be long enough to keep the threads busy. */
+    private final long sheddingTargetNanos;
+
     private double size = MAX_SIZE;
     private double promptShare = 1;
     private long sheddingEndNanos;
@@ -50,7 +51,8 @@ final class CongestionWindow {
     private long decayNanos;
 
     /** @param burstSize bounds the reads that a surge starts before the first of them reports a delay */
-    CongestionWindow(int minSize, int burstSize, long nowNanos) {
+    CongestionWindow(int minSize, int burstSize, long sheddingTargetNanos, long nowNanos) {
+        this.sheddingTargetNanos = sheddingTargetNanos;
         this.burstSize = burstSize;
         decayNanos = nowNanos;
         this.minSize = minSize;
@@ -95,7 +97,7 @@ final class CongestionWindow {
 
     boolean hasRoomForWrite(long nowNanos) {
         return isLimitExpired(nowNanos)
-                || writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * promptShare * getSize());
+                || writeCount < Math.max(MIN_WRITE_LIMIT, WRITES_PER_READ * promptShare * promptShare * getSize());
     }
 
     /** Returns true if a read has waited in vain, and requests have been refused ever since. */
@@ -115,7 +117,7 @@ final class CongestionWindow {
     void recordDelay(long delayNanos, long nowNanos) {
         // The reads in flight at the first result are those that one round trip needs.
         recentReadCount += hasRecentReads() ? 1 : readCount;
-        long targetNanos = isShedding(nowNanos) || hasBacklog() ? SHEDDING_TARGET_NANOS : BURST_TARGET_NANOS;
+        long targetNanos = isShedding(nowNanos) || hasBacklog() ? sheddingTargetNanos : BURST_TARGET_NANOS;
         double error = Math.max(MIN_ERROR, 1 - (double) delayNanos / targetNanos);
         if (error < 0) {
             lastCongestionNanos = nowNanos;

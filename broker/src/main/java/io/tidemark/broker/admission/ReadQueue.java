@@ -57,7 +57,8 @@ final class ReadQueue {
         long lastReadNanos;
 
         CollectionReads(long nowNanos) {
-            window = new CongestionWindow(MIN_COLLECTION_WINDOW, COLLECTION_BURST_SIZE, nowNanos);
+            window = new CongestionWindow(
+                    MIN_COLLECTION_WINDOW, COLLECTION_BURST_SIZE, QueueDelay.TARGET_NANOS / 2, nowNanos);
         }
 
         int countWaitingReads() {
@@ -75,7 +76,9 @@ final class ReadQueue {
     }
 
     ReadQueue(long nowNanos) {
-        sharedWindow = new CongestionWindow(MIN_SHARED_WINDOW, CongestionWindow.MAX_SIZE, nowNanos);
+        // Its delay is a sum over a read's rounds.
+        sharedWindow =
+                new CongestionWindow(MIN_SHARED_WINDOW, CongestionWindow.MAX_SIZE, QueueDelay.TARGET_NANOS, nowNanos);
         congestionEndNanos = nowNanos;
         lastSweepNanos = nowNanos;
     }

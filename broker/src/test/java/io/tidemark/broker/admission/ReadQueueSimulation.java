@@ -3,6 +3,7 @@ package io.tidemark.broker.admission;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.QueueDelay;
+import io.tidemark.query.merge.ResultMerger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,9 @@ final class ReadQueueSimulation {
         long roundTripNanos = 2 * MS;
         long busyUntilNanos;
         boolean reportsSharedDelay;
+
+        /** The results of the other readers that each read needs. */
+        List<ReaderResponse> otherResults = List.of();
 
         SimulatedServer(int readsPerSecond) {
             this.readsPerSecond = readsPerSecond;
@@ -103,10 +107,12 @@ final class ReadQueueSimulation {
                 server.delay.recordWait(waitNanos, nowNanos);
                 int delayMs = (int) (server.delay.computeSustainedNanos(waitNanos) / MS);
                 ReadDelays delays = new ReadDelays();
-                delays.recordResponse(ReaderResponse.newBuilder()
+                List<ReaderResponse> parts = new ArrayList<>(server.otherResults);
+                parts.add(ReaderResponse.newBuilder()
                         .setQueueDelayMs(delayMs)
                         .setSharedQueueDelayMs(server.reportsSharedDelay ? delayMs : 0)
                         .build());
+                delays.recordResponse(ResultMerger.mergeResults(parts));
                 queue.finishRead(ticket, delays, nowNanos);
                 handleState();
             });

@@ -4,9 +4,11 @@ import static io.tidemark.broker.admission.ReadQueueSimulation.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
+import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.broker.admission.ReadQueue.WriteDecision;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
+import io.tidemark.query.QueueDelay;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -72,6 +74,29 @@ class ReadQueueTest {
         List<Outcome> outcomes = addLoad(CAPACITY * 9 / 10, 3_000, 6_000);
         simulation.runEvents();
         assertThat(outcomes).filteredOn(outcome -> outcome.arrivalMs() > 3_200).allMatch(Outcome::isAnswered);
+    }
+
+    /** Each of 400 readers stalls once in 2 s, so every read meets several stalls. Only one reader is ever overloaded. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 60})
+    void stallsOfManyReadersDoNotSustainAnOverload(int stallMs) {
+        QueueDelay stalled = new QueueDelay(0);
+        stalled.recordWait(stallMs * MS, 2_000 * MS);
+        int delayMs = (int) (stalled.computeSustainedNanos(stallMs * MS) / MS);
+        server.roundTripNanos = stallMs * MS;
+        server.otherResults = IntStream.range(0, 399)
+                .map(index -> index < 400 * stallMs / 2_000 ? delayMs : 0)
+                .mapToObj(ms -> ReaderResponse.newBuilder()
+                        .setQueueDelayMs(ms)
+                        .setSharedQueueDelayMs(ms)
+                        .build())
+                .toList();
+        List<Outcome> surge = addLoad(3 * CAPACITY, 0, 1_500);
+        List<Outcome> outcomes = addLoad(CAPACITY * 9 / 10, 1_500, 4_000);
+        simulation.runEvents();
+        assertThat(surge).anyMatch(outcome -> !outcome.isAnswered());
+        outcomes.removeIf(outcome -> outcome.arrivalMs() < 2_000);
+        assertThat(listAnswers(outcomes, 0).size()).isEqualTo(outcomes.size());
     }
 
     @Test

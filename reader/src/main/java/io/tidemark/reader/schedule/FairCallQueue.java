@@ -186,7 +186,8 @@ final class FairCallQueue {
         Turn turn = new Turn(flow, nowNanos);
         CallFlow.Entry first = flow.entries.element();
         if (flow.isNewlyActive && !turn.isLong) {
-            sharedDelay.recordWait(nowNanos - first.enqueueNanos(), nowNanos);
+            // Any call may wait for one quantum.
+            sharedDelay.recordWait(Math.max(0, nowNanos - first.enqueueNanos() - QUANTUM_NANOS), nowNanos);
         }
         flow.isNewlyActive = false;
         boolean sharesScan = first.call().getRequest().hasVector() && !flow.key.isExpensive() && !turn.isLong;

@@ -175,7 +175,7 @@ final class ReadQueue {
             addDeferredCount(next, started.state == State.DEFERRED ? -1 : 0);
             startRead(next, started);
             updateCollection(next);
-            started.startListener.run();
+            started.stateListener.run();
         }
     }
 
@@ -236,6 +236,14 @@ final class ReadQueue {
         recordRefusal(reads.window, nowNanos);
         if (sharedWindow.isFull() && !reads.window.isFull()) {
             recordRefusal(sharedWindow, nowNanos);
+        }
+        // Each of these would be answered late, in place of a read that can be on time.
+        while (!reads.deferred.isEmpty()) {
+            ReadTicket deferred = reads.deferred.removeFirst();
+            waitingCount--;
+            addDeferredCount(reads, -1);
+            deferred.state = State.REFUSED;
+            deferred.stateListener.run();
         }
     }
 

@@ -22,14 +22,14 @@ final class ReadTicket {
     /** Leaves the read half of its remaining time to run. */
     final long expiryNanos;
 
-    /** Called under the queue's lock when a waiting read starts. */
-    final Runnable startListener;
+    /** Called under the queue's lock when another request starts or refuses this waiting read. */
+    final Runnable stateListener;
 
     volatile State state = State.RECENT;
 
-    ReadTicket(long collectionId, Deadline deadline, long nowNanos, Runnable startListener) {
+    ReadTicket(long collectionId, Deadline deadline, long nowNanos, Runnable stateListener) {
         this.collectionId = collectionId;
-        this.startListener = startListener;
+        this.stateListener = stateListener;
         long maxWaitNanos = (deadline.getExpiryNanos() - nowNanos) / 2;
         deferralNanos = nowNanos + Math.min(maxWaitNanos, deadline.getTimeoutNanos() / OVERLOAD_TIMEOUT_DIVISOR);
         expiryNanos = nowNanos + maxWaitNanos;

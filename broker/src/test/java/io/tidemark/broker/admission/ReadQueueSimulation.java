@@ -73,7 +73,7 @@ final class ReadQueueSimulation {
             this.queue = queue;
             this.server = server;
             this.outcomes = outcomes;
-            ticket = new ReadTicket(collectionId, new Deadline(nowNanos, 1_000), nowNanos, this::sendRead);
+            ticket = new ReadTicket(collectionId, new Deadline(nowNanos, 1_000), nowNanos, this::handleState);
         }
 
         void offerRead() {

@@ -69,6 +69,16 @@ class ReadQueueTest {
     }
 
     @Test
+    void aSurgeMakesLessThanHalfASecondOfAnswersLate() {
+        List<Outcome> outcomes = addLoad(3 * CAPACITY, 0, 3_000);
+        simulation.runEvents();
+        assertThat(listAnswers(outcomes, 0).stream()
+                        .filter(outcome -> outcome.latencyMs() > 100)
+                        .count())
+                .isLessThan(CAPACITY / 2);
+    }
+
+    @Test
     void refusalsEndWithTheOverload() {
         addLoad(3 * CAPACITY, 0, 3_000);
         List<Outcome> outcomes = addLoad(CAPACITY * 9 / 10, 3_000, 6_000);

@@ -61,6 +61,7 @@ against 211 at 2,500 generated rows. The Hadoop bug reports take 610 bytes again
 
 LZ4 is the product's codec because it meets the limit with a maintained library, and a stored format must be read for many releases.
 It costs a query of 10 hits about 30 µs more than no compression, and a phrase check about 2 µs more for each candidate.
+Under query load on 1M documents, decompression was 5 to 6% of a reader's profile.
 
 ## The rows file
 

@@ -63,7 +63,14 @@ the five copies of tokenizing and encoding 45, the readers' runs 45, the log 37,
 |---|---|
 | Fold and hash ASCII text in 8-byte words, and reuse the embedding's token set | Kept. Medians of four pairs: tokenizing 1.09 to 0.87 µs; `real-text` 7.1 to 6.4, and its embedding 9.7 to 9.0. The generated embedding was faster in three pairs of four. |
 | Readers keep a bulk load's heads until the flush, and write no runs | Not built. It saves at most the runs' share, and needs an estimated 250 MB of heap a partition. |
-| Readers do not index a bulk load, and wait for the indexer | Not built. It is the only option found that is large enough, but a search during an import would not be fresh within 2 s. |
+| Readers do not index a bulk load, and wait for the indexer | Not built. A search during an import would not be fresh within 2 s. |
+| Index on demand: a reader without searches appends only rows and keys, and the first search indexes them | Not built, and the one to try next. |
+
+Indexing on demand keeps freshness if the indexer flushes before a partition has more rows than a search can index in 300 ms, about 60,000 on one
+core. By the profile it would save about 100 s of the 307, which is just near the target, and smaller flushes add merges. Two risks are open. The
+first search would run indexing code that is not compiled yet. And a saturated indexer falls behind that bound, so the readers would index anyway.
+
+The other roles' profiles are flat. A broker's largest part is parsing writes, 4.3 of 23 s, of which attributes are 2.4. No method of a log node exceeds 6%.
 
 ## Patches: partly done
 

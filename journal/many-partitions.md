@@ -1,5 +1,7 @@
 # Many small partitions on one reader
 
+The vector rule and codes below have been replaced: see [vector-rule.md](vector-rule.md) and [vector-codes.md](vector-codes.md).
+
 ## Problem
 
 On one machine, release 0.3.0 held 10 to 20 times fewer queries with 1M documents on 200 partitions than on 2. Each reader

@@ -1,5 +1,7 @@
 # Vector lane
 
+The vector rule and codes below have been replaced: see [vector-rule.md](vector-rule.md) and [vector-codes.md](vector-codes.md).
+
 ## Problem
 
 Hashed embeddings are nearly isotropic, so graph indexes fail on them: in early experiments HNSW needed 31 ms for recall

@@ -13,9 +13,9 @@ import java.util.stream.Stream;
  * after a concurrent cycle, and its own periodic cycle never starts while there are young collections. See
  * {@code journal/warm-start.md}.
  */
-public final class HeapTrimmer {
+final class HeapTrimmer {
     static final Duration INTERVAL = Duration.ofSeconds(10);
-    public static final long MAX_UNTRIMMED_BYTES = 384L << 20;
+    static final long MAX_UNTRIMMED_BYTES = 384L << 20;
     static final int MAX_SKIPPED_INTERVAL_COUNT = 31;
     /** G1 would grow a heap again that pauses for more than this in an interval. */
     private static final long MAX_PAUSE_MS = INTERVAL.toMillis() / 100;

@@ -23,6 +23,8 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
 
     private static final long BASE_INITIAL_HEAP_MEBIBYTES = 384;
     private static final long INITIAL_HEAP_MEBIBYTES_PER_CORE = 128;
+    private static final long MAX_INITIAL_HEAP_MEBIBYTES = 2048;
+    private static final int SHARED_READER_CORE_COUNT = 2;
     /** With 8 MiB regions, a smaller heap runs out of memory on the largest writes. */
     private static final long MIN_LARGE_REGION_HEAP_MEBIBYTES = 896;
 
@@ -55,13 +57,21 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
 
     private void addHeapOptions(List<String> options) {
         long maxMebibytes = computeMaxHeapMebibytes();
-        long initialMebibytes =
-                BASE_INITIAL_HEAP_MEBIBYTES + (isMachineShared ? 0 : INITIAL_HEAP_MEBIBYTES_PER_CORE * coreCount);
+        boolean isLargeReader = isReader() && maxMebibytes >= MIN_LARGE_REGION_HEAP_MEBIBYTES;
+        int ownCoreCount = !isMachineShared ? coreCount : isLargeReader ? SHARED_READER_CORE_COUNT : 0;
+        long initialMebibytes = Math.min(
+                MAX_INITIAL_HEAP_MEBIBYTES,
+                BASE_INITIAL_HEAP_MEBIBYTES + INITIAL_HEAP_MEBIBYTES_PER_CORE * ownCoreCount);
         options.add("-Xmx" + maxMebibytes + "m");
         options.add("-Xms" + Math.min(initialMebibytes, maxMebibytes) + "m");
+        // A virtual machine's first touch of a page is slow, and would happen during a pause. What survives two
+        // collections is a head or a cached log entry, which more copying would not free.
+        if (ownCoreCount > 0) {
+            options.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=2"));
+        }
         // In small regions, a reader's 2 MiB buffers are humongous and start a marking cycle every few seconds.
-        if (isReader() && maxMebibytes >= MIN_LARGE_REGION_HEAP_MEBIBYTES) {
-            options.addAll(List.of("-XX:G1HeapRegionSize=8m", "-XX:MaxTenuringThreshold=2"));
+        if (isLargeReader) {
+            options.add("-XX:G1HeapRegionSize=8m");
         }
     }
 

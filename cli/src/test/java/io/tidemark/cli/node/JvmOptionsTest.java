@@ -15,7 +15,12 @@ final class JvmOptionsTest {
     @Test
     void sizesAOneCoreReaderForItsMachine() {
         assertThat(new JvmOptions(READER, 1, 3900, false).listOptions(List.of()))
-                .contains("-Xmx975m", "-Xms512m", "-XX:ParallelGCThreads=1", "-XX:G1HeapRegionSize=8m")
+                .contains(
+                        "-Xmx975m",
+                        "-Xms512m",
+                        "-XX:+AlwaysPreTouch",
+                        "-XX:ParallelGCThreads=1",
+                        "-XX:G1HeapRegionSize=8m")
                 .noneMatch(option -> option.startsWith("-XX:ActiveProcessorCount"));
     }
 

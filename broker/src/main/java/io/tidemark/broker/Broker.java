@@ -53,6 +53,7 @@ public final class Broker implements AutoCloseable {
     private static final long REFRESH_INTERVAL_MS = 200;
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(2);
     private static final Duration MAX_READINESS_WAIT = Duration.ofSeconds(3);
+    private static final Duration MAX_WARM_UP_WAIT = Duration.ofSeconds(15);
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ClusterView view;
@@ -142,8 +143,10 @@ public final class Broker implements AutoCloseable {
      * status of a cluster that is not ready.
      */
     private static void awaitReadiness(Readiness readiness) {
-        long deadlineNanos = System.nanoTime() + MAX_READINESS_WAIT.toNanos();
-        while (!readiness.isReady() && (System.nanoTime() - deadlineNanos < 0 || readiness.isAwaitingWarmUp())) {
+        long startNanos = System.nanoTime();
+        while (!readiness.isReady()
+                && System.nanoTime() - startNanos
+                        < (readiness.isAwaitingWarmUp() ? MAX_WARM_UP_WAIT : MAX_READINESS_WAIT).toNanos()) {
             Uninterruptibles.sleepUninterruptibly(READINESS_POLL_INTERVAL);
         }
     }

@@ -53,8 +53,8 @@ public record WarmUp(
     public static final int MIN_ROW_COUNT = 100_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-    /** Three times the calls after which C2 compiles a method. The clients' searches count too. */
-    private static final int SEARCH_COUNT = 6_000;
+    /** With 6,000, the compilers were still busy at the end. The clients' searches count too. */
+    private static final int SEARCH_COUNT = 16_000;
 
     private static final int SEARCH_THREAD_COUNT = 4;
     private static final int MAX_SEARCH_BATCH_SIZE = 8;

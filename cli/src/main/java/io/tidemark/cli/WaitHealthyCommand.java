@@ -21,6 +21,8 @@ public final class WaitHealthyCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     /** The controller reports a stopped node as alive for up to 2 s. */
     private static final Duration MIN_HEALTHY_DURATION = Duration.ofSeconds(3);
+    /** The Java client raises a restarted broker's share over this time, in which its JIT finishes. */
+    private static final Duration BROKER_RAMP_DURATION = Duration.ofSeconds(30);
 
     @Spec
     private CommandSpec spec = CommandSpec.create();
@@ -35,11 +37,16 @@ public final class WaitHealthyCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         Stopwatch totalTime = Stopwatch.createStarted();
         Stopwatch healthyTime = Stopwatch.createUnstarted();
+        Duration minHealthyDuration = MIN_HEALTHY_DURATION;
         List<String> printedProblems = List.of();
         try (ClusterHealth health =
                 new ClusterHealth(brokers.getBrokers(), brokers.addCredentials(ClientOptions.DEFAULT))) {
             while (true) {
-                List<String> problems = health.listProblems();
+                ClusterHealth.Report report = health.checkCluster();
+                List<String> problems = report.problems();
+                if (report.hasUnreadyBroker()) {
+                    minHealthyDuration = BROKER_RAMP_DURATION;
+                }
                 if (!problems.isEmpty()) {
                     healthyTime.reset();
                     if (totalTime.elapsed().toSeconds() >= timeoutSeconds) {
@@ -52,7 +59,7 @@ public final class WaitHealthyCommand implements Callable<Integer> {
                     }
                 } else if (!healthyTime.isRunning()) {
                     healthyTime.start();
-                } else if (healthyTime.elapsed().compareTo(MIN_HEALTHY_DURATION) >= 0) {
+                } else if (healthyTime.elapsed().compareTo(minHealthyDuration) >= 0) {
                     spec.commandLine().getOut().println("The cluster is healthy");
                     return 0;
                 }

@@ -22,6 +22,9 @@ import io.tidemark.verifier.reference.WriteResolver;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -254,6 +257,18 @@ class ClientCommandsTest {
                         .get("partition_count")
                         .asInt())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void waitHealthyNamesABrokerThatIsDown() throws Exception {
+        try (Socket unusedPort = new Socket()) {
+            unusedPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            String url = "http://127.0.0.1:" + unusedPort.getLocalPort();
+            assertThat(runCommand("wait-healthy", "--url=" + url, "--timeout-seconds=0")
+                            .errors())
+                    .contains("not healthy after 0 s", "broker " + url + " is not ready")
+                    .doesNotContain("broker " + cluster.getBrokers().getFirst());
+        }
     }
 
     @Test

@@ -125,7 +125,7 @@ final class RollingRestartCommand implements Callable<Integer> {
         while (healthyTime.elapsed().compareTo(quietDuration) < 0
                 && totalTime.elapsed().compareTo(timeout) < 0) {
             boolean hasRecovered = phases.isEmpty() || healthyTime.elapsed().compareTo(MIN_PHASE_GAP) > 0;
-            List<String> problems = health.listProblems();
+            List<String> problems = health.checkCluster().problems();
             if (!problems.isEmpty()) {
                 if (hasRecovered) {
                     endPhase(phaseProblems);

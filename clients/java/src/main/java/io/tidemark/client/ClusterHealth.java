@@ -11,6 +11,11 @@ import tools.jackson.databind.JsonNode;
 
 /** Tells whether a cluster has all its redundancy, so that any one node may be restarted. Thread-safe. */
 public final class ClusterHealth implements AutoCloseable {
+    private static final Set<String> CREDENTIAL_ERROR_CODES = Set.of("unauthorized", "forbidden");
+
+    /** The cluster is healthy if {@code problems} is empty. */
+    public record Report(List<String> problems, boolean hasUnreadyBroker) {}
+
     /** Each broker has its own connections to the readers, so each is asked. */
     private final Map<URI, TidemarkClient> clients = new LinkedHashMap<>();
 
@@ -20,18 +25,23 @@ public final class ClusterHealth implements AutoCloseable {
         }
     }
 
-    /** Returns a description of each problem. A node that stopped under 2 s ago may not be among them. */
-    public List<String> listProblems() {
+    /** Asks every broker. A node that stopped under 2 s ago may not be among the problems. */
+    public Report checkCluster() {
         Set<String> problems = new LinkedHashSet<>();
-        clients.forEach((broker, client) -> {
+        boolean hasUnreadyBroker = false;
+        for (Map.Entry<URI, TidemarkClient> entry : clients.entrySet()) {
             try {
-                problems.addAll(listProblems(client.getStatusJson()));
-                client.checkReady();
+                problems.addAll(listProblems(entry.getValue().getStatusJson()));
+                entry.getValue().checkReady();
             } catch (TidemarkClientException failure) {
-                problems.add("broker " + broker + " is not ready (" + failure.getCode() + ")");
+                if (CREDENTIAL_ERROR_CODES.contains(failure.getCode())) {
+                    throw failure;
+                }
+                problems.add("broker " + entry.getKey() + " is not ready (" + failure.getCode() + ")");
+                hasUnreadyBroker = true;
             }
-        });
-        return List.copyOf(problems);
+        }
+        return new Report(List.copyOf(problems), hasUnreadyBroker);
     }
 
     static List<String> listProblems(JsonNode status) {

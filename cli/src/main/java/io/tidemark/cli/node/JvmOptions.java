@@ -18,6 +18,8 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
     private static final Pattern HEAP_OPTION =
             Pattern.compile("-Xm[xsn].*|-XX:(Max|Min|Initial)(HeapSize|RAM|RAMPercentage)=.*");
     private static final int SHARED_CORES_PER_EVENT_LOOP = 16;
+    /** Such a node has idle cores for its compilers. */
+    private static final int MIN_FULL_INLINING_CORE_COUNT = 8;
     /** A larger heap has no compressed object pointers. */
     private static final long MAX_HEAP_MEBIBYTES = 31 * 1024;
 
@@ -64,10 +66,9 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
                 BASE_INITIAL_HEAP_MEBIBYTES + INITIAL_HEAP_MEBIBYTES_PER_CORE * ownCoreCount);
         options.add("-Xmx" + maxMebibytes + "m");
         options.add("-Xms" + Math.min(initialMebibytes, maxMebibytes) + "m");
-        // A virtual machine's first touch of a page is slow, and would happen during a pause. What survives two
-        // collections is a head or a cached log entry, which more copying would not free.
+        // What survives two collections is a head or a cached log entry, which more copying would not free.
         if (ownCoreCount > 0) {
-            options.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=2"));
+            options.addAll(List.of("-D" + HeapPreToucher.PROPERTY + "=true", "-XX:MaxTenuringThreshold=2"));
         }
         // In small regions, a reader's 2 MiB buffers are humongous and start a marking cycle every few seconds.
         if (isLargeReader) {
@@ -89,7 +90,13 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
     private void addCompilerOptions(List<String> options) {
         if (!needsOptimizingCompiler()) {
             options.add("-XX:TieredStopAtLevel=1");
-        } else if (isMachineShared) {
+            return;
+        }
+        // These halve C2's work, and cost the compiled code up to a tenth of its speed.
+        if (isMachineShared || coreCount < MIN_FULL_INLINING_CORE_COUNT) {
+            options.addAll(List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=100"));
+        }
+        if (isMachineShared) {
             // The default lets one restarted reader's JIT take three of eight cores from the nodes that carry its load.
             options.add("-XX:CICompilerCount=" + Math.max(2, computeProcessorCount() / 2));
         }

@@ -117,6 +117,7 @@ public final class NodeCommand implements Callable<Integer> {
                     "Starting {} with pid {}",
                     config.name(),
                     ProcessHandle.current().pid());
+            HeapPreToucher.start();
             HeapTrimmer.start();
             startRoles(new NodeContext(config, credentials));
             LOG.info("{} {} {} at {}", config.name(), RUNNING_MESSAGE, roleNames, config.getAddress());

@@ -18,7 +18,7 @@ final class JvmOptionsTest {
                 .contains(
                         "-Xmx975m",
                         "-Xms512m",
-                        "-XX:+AlwaysPreTouch",
+                        "-Dtidemark.preTouchHeap=true",
                         "-XX:ParallelGCThreads=1",
                         "-XX:G1HeapRegionSize=8m")
                 .noneMatch(option -> option.startsWith("-XX:ActiveProcessorCount"));
@@ -41,6 +41,15 @@ final class JvmOptionsTest {
     void compilesTheVectorApiOfAnIndexerOnASmallMachine() {
         assertThat(new JvmOptions(Set.of(Role.INDEXER), 2, 8000, true).listOptions(List.of()))
                 .doesNotContain("-XX:TieredStopAtLevel=1");
+    }
+
+    @Test
+    void limitsInliningOnlyWhereCoresAreScarce() {
+        String limit = "-XX:InlineSmallCode=500";
+        assertThat(new JvmOptions(READER, 2, 8000, false).listOptions(List.of()))
+                .contains(limit);
+        assertThat(new JvmOptions(READER, 32, 128_000, false).listOptions(List.of()))
+                .doesNotContain(limit);
     }
 
     @ParameterizedTest

@@ -18,11 +18,15 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
     private static final Pattern HEAP_OPTION =
             Pattern.compile("-Xm[xsn].*|-XX:(Max|Min|Initial)(HeapSize|RAM|RAMPercentage)=.*");
     private static final int SHARED_CORES_PER_EVENT_LOOP = 16;
+    /** Such a node has idle cores for its compilers. */
+    private static final int MIN_FULL_INLINING_CORE_COUNT = 8;
     /** A larger heap has no compressed object pointers. */
     private static final long MAX_HEAP_MEBIBYTES = 31 * 1024;
 
     private static final long BASE_INITIAL_HEAP_MEBIBYTES = 384;
     private static final long INITIAL_HEAP_MEBIBYTES_PER_CORE = 128;
+    private static final long MAX_INITIAL_HEAP_MEBIBYTES = 2048;
+    private static final int SHARED_READER_CORE_COUNT = 2;
     /** With 8 MiB regions, a smaller heap runs out of memory on the largest writes. */
     private static final long MIN_LARGE_REGION_HEAP_MEBIBYTES = 896;
 
@@ -55,13 +59,20 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
 
     private void addHeapOptions(List<String> options) {
         long maxMebibytes = computeMaxHeapMebibytes();
-        long initialMebibytes =
-                BASE_INITIAL_HEAP_MEBIBYTES + (isMachineShared ? 0 : INITIAL_HEAP_MEBIBYTES_PER_CORE * coreCount);
+        boolean isLargeReader = isReader() && maxMebibytes >= MIN_LARGE_REGION_HEAP_MEBIBYTES;
+        int ownCoreCount = !isMachineShared ? coreCount : isLargeReader ? SHARED_READER_CORE_COUNT : 0;
+        long initialMebibytes = Math.min(
+                MAX_INITIAL_HEAP_MEBIBYTES,
+                BASE_INITIAL_HEAP_MEBIBYTES + INITIAL_HEAP_MEBIBYTES_PER_CORE * ownCoreCount);
         options.add("-Xmx" + maxMebibytes + "m");
         options.add("-Xms" + Math.min(initialMebibytes, maxMebibytes) + "m");
+        // What survives two collections is a head or a cached log entry, which more copying would not free.
+        if (ownCoreCount > 0) {
+            options.addAll(List.of("-D" + HeapPreToucher.PROPERTY + "=true", "-XX:MaxTenuringThreshold=2"));
+        }
         // In small regions, a reader's 2 MiB buffers are humongous and start a marking cycle every few seconds.
-        if (isReader() && maxMebibytes >= MIN_LARGE_REGION_HEAP_MEBIBYTES) {
-            options.addAll(List.of("-XX:G1HeapRegionSize=8m", "-XX:MaxTenuringThreshold=2"));
+        if (isLargeReader) {
+            options.add("-XX:G1HeapRegionSize=8m");
         }
     }
 
@@ -79,7 +90,13 @@ public record JvmOptions(Set<Role> roles, int coreCount, long memoryMebibytes, b
     private void addCompilerOptions(List<String> options) {
         if (!needsOptimizingCompiler()) {
             options.add("-XX:TieredStopAtLevel=1");
-        } else if (isMachineShared) {
+            return;
+        }
+        // These halve C2's work, and cost the compiled code up to a tenth of its speed.
+        if (isMachineShared || coreCount < MIN_FULL_INLINING_CORE_COUNT) {
+            options.addAll(List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=100"));
+        }
+        if (isMachineShared) {
             // The default lets one restarted reader's JIT take three of eight cores from the nodes that carry its load.
             options.add("-XX:CICompilerCount=" + Math.max(2, computeProcessorCount() / 2));
         }

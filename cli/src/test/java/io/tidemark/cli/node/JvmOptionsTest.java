@@ -15,7 +15,12 @@ final class JvmOptionsTest {
     @Test
     void sizesAOneCoreReaderForItsMachine() {
         assertThat(new JvmOptions(READER, 1, 3900, false).listOptions(List.of()))
-                .contains("-Xmx975m", "-Xms512m", "-XX:ParallelGCThreads=1", "-XX:G1HeapRegionSize=8m")
+                .contains(
+                        "-Xmx975m",
+                        "-Xms512m",
+                        "-Dtidemark.preTouchHeap=true",
+                        "-XX:ParallelGCThreads=1",
+                        "-XX:G1HeapRegionSize=8m")
                 .noneMatch(option -> option.startsWith("-XX:ActiveProcessorCount"));
     }
 
@@ -36,6 +41,15 @@ final class JvmOptionsTest {
     void compilesTheVectorApiOfAnIndexerOnASmallMachine() {
         assertThat(new JvmOptions(Set.of(Role.INDEXER), 2, 8000, true).listOptions(List.of()))
                 .doesNotContain("-XX:TieredStopAtLevel=1");
+    }
+
+    @Test
+    void limitsInliningOnlyWhereCoresAreScarce() {
+        String limit = "-XX:InlineSmallCode=500";
+        assertThat(new JvmOptions(READER, 2, 8000, false).listOptions(List.of()))
+                .contains(limit);
+        assertThat(new JvmOptions(READER, 32, 128_000, false).listOptions(List.of()))
+                .doesNotContain(limit);
     }
 
     @ParameterizedTest

@@ -151,3 +151,34 @@ measure this by itself.
 - **Syncing only the uploads in steps** left the log's fsync stalls of 100 to 200 ms in place. All large files are now synced in steps.
 - **The goodput search trusted one 15 s trial.** A single fsync stall fails a trial, and once ended the search at 384 on a VM that
   then answered 1,165 queries/s. Another ended at 862 on a VM that then answered 2,501. It now repeats a failed trial.
+
+## The restored scenarios
+
+The runs above used scenarios that had been made smaller: 400 tenants, 120,000 documents with a flush every 1.5 s and every fourth cursor compared, 250,000
+documents in `overload`, a shorter retention and 90 s of warm-up. The original values are back. The 2 s staleness gate now also covers queries that need a frozen
+partition, and only `overload` retries its recall probes.
+
+The drain phase used to end when the indexer took under 0.1 cores, which it never does at thousands of changes a second. It now ends when the indexer's disk has
+no large file. My first replacement used the total size of that disk, and never ended either.
+
+These are all the runs of the three scenarios during the work on [write credits](write-credits.md) and the [background budget](background-budget.md), in order,
+except one that was stopped while it loaded. Both lanes, read admission and the warm-up changed between them. The 6-core runs are from two VMs.
+
+| Scenario | Cores | Build | Queries/s | Result |
+|---|---|---|---|---|
+| `slow-partition` | 6 | The old pacers | 578 | Passed; flood p99 136 ms at 3,500 documents/s |
+| `slow-partition` | 6 | First credits; the goodput of the row above, so colder JVMs | 578 | Failed: 559 refusals at the flood's start, 8,800 documents/s; frozen p99 161 ms |
+| `pinned-cursors` | 6 | With the new read queue | 1,509 | Failed: 12,996 refusals, 5,073 failed pages |
+| `delta-backlog` | 16 | First budget, 30M rows | 2,348 | Stopped in the drain phase, flushed after 168 s. About 3,500 queries and 6,600 writes refused, all in the drain |
+| `delta-backlog` | 6 | Indexer throttled by mistake, 8M rows | 1,575 | Stopped in the drain; refusals from the restart on |
+| `delta-backlog` | 6 | Final budget, 8M rows | 1,653 | Failed: 1,745 queries refused in the restart and 14,460 in the drain |
+| `slow-partition` | 6 | Even pacing | 385 | Failed: flood p99 159 ms at 4,400 documents/s, no refusal |
+| `pinned-cursors` | 6 | The same | 1,208 | Failed: 17,605 refusals |
+| `pinned-cursors` | 16 | Final | 3,609 | **Passed** |
+| `slow-partition` | 16 | Final | 3,100 | **Passed** |
+
+The causes on 6 cores, from each thread's scheduler statistics:
+
+- **The flood's first seconds** are compilation. The readers' C2 threads took 1.4 cores, and applying and sealing 0.25.
+- **In `pinned-cursors`** the keyword searches' CPU doubles when the comparisons at old snapshots begin, and the restarted nodes' compilers take about one core.
+- **In `delta-backlog`** the cluster uses 4.2 cores before the restart. The restarted reader adds 1.4 and the indexer 1.3.

@@ -173,7 +173,7 @@ except one that was stopped while it loaded. Both lanes, read admission and the 
 | `delta-backlog` | 6 | Indexer throttled by mistake, 8M rows | 1,575 | Stopped in the drain; refusals from the restart on |
 | `delta-backlog` | 6 | Final budget, 8M rows | 1,653 | Failed: 1,745 queries refused in the restart and 14,460 in the drain |
 | `slow-partition` | 6 | Even pacing | 385 | Failed: flood p99 159 ms at 4,400 documents/s, no refusal |
-| `pinned-cursors` | 6 | The same | 1,208 | Failed: 17,605 refusals |
+| `pinned-cursors` | 6 | The same | 1,208 | Failed: 17,605 refusals; I did not read its answer checks |
 | `pinned-cursors` | 16 | Final | 3,609 | **Passed** |
 | `slow-partition` | 16 | Final | 3,100 | **Passed** |
 

@@ -5,6 +5,7 @@ import io.tidemark.api.proto.Candidates;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.ScoreFloor;
 import io.tidemark.index.keyword.block.Block;
+import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.TopHits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +39,13 @@ final class SignatureSink implements ScoredRowSink {
     private final class Group {
         final int[] values;
         final float score;
-        final TopHits lowestIds = new TopHits(groupRowLimit, null);
+        final Rows firstRows;
+        final int firstSourceRow;
+
+        /** Null while the group has one row, as most do. */
+        @Nullable
+        TopHits lowestIds;
+
         int offeredRowCount;
 
         /** The later source rows of this block have higher ids. */
@@ -47,14 +54,22 @@ final class SignatureSink implements ScoredRowSink {
 
         int rejectedSourceRow;
 
-        Group(int[] values, float score) {
+        Group(int[] values, float score, Rows firstRows, int firstSourceRow) {
+            this.firstRows = firstRows;
+            this.firstSourceRow = firstSourceRow;
             this.values = values;
             this.score = score;
         }
 
         @SuppressWarnings("ReferenceEquality")
         boolean offerRow(Block block, int sourceRow) {
-            offeredRowCount++;
+            if (++offeredRowCount == 1) {
+                return true;
+            }
+            if (lowestIds == null) {
+                lowestIds = new TopHits(groupRowLimit, null);
+                lowestIds.addHit(score, firstRows, firstSourceRow);
+            }
             if ((block != rejectedBlock || sourceRow < rejectedSourceRow)
                     && !lowestIds.offerHit(score, block.rows, sourceRow)
                     && block.hasSourceRowsInIdOrder()) {
@@ -62,6 +77,25 @@ final class SignatureSink implements ScoredRowSink {
                 rejectedSourceRow = sourceRow;
             }
             return block != rejectedBlock || sourceRow < rejectedSourceRow;
+        }
+
+        void appendTo(Candidates.Builder candidates) {
+            for (int value : values) {
+                candidates.addSignatures(value);
+            }
+            candidates.addTruncations(offeredRowCount > groupRowLimit);
+            if (lowestIds == null) {
+                candidates
+                        .addIdCounts(1)
+                        .addIds(firstRows.getId(firstSourceRow))
+                        .addCommitTimestamps(firstRows.getCommitTs(firstSourceRow));
+                return;
+            }
+            Hits hits = lowestIds.toHits();
+            candidates.addIdCounts(hits.getIdsCount());
+            for (int i = 0; i < hits.getIdsCount(); i++) {
+                candidates.addIds(hits.getIds(i)).addCommitTimestamps(hits.getCommitTimestamps(i));
+            }
         }
     }
 
@@ -87,7 +121,8 @@ final class SignatureSink implements ScoredRowSink {
 
     @Override
     public boolean offerRow(QueryBlock block, ScoredRows rows, int index) {
-        Group group = findGroup(rows.readSignature(index, signature), rows.scores[index]);
+        Group group = findGroup(
+                rows.readSignature(index, signature), rows.scores[index], block.block.rows, rows.sourceRows[index]);
         boolean needsLaterRows = group.offerRow(block.block, rows.sourceRows[index]);
         if (group.offeredRowCount <= depth && ++unprunedRowCount >= depth) {
             pruneGroups();
@@ -99,11 +134,12 @@ final class SignatureSink implements ScoredRowSink {
         floor = Math.max(floor, score);
     }
 
-    private Group findGroup(int size, float score) {
+    private Group findGroup(int size, float score, Rows rows, int sourceRow) {
         Group group = lastGroup;
         if (group == null || !Arrays.equals(signature, 0, size, group.values, 0, group.values.length)) {
             int[] values = Arrays.copyOf(signature, size);
-            group = groups.computeIfAbsent(ImmutableIntArray.copyOf(values), _ -> new Group(values, score));
+            group = groups.computeIfAbsent(
+                    ImmutableIntArray.copyOf(values), _ -> new Group(values, score, rows, sourceRow));
             lastGroup = group;
         }
         return group;
@@ -115,14 +151,7 @@ final class SignatureSink implements ScoredRowSink {
         pruneGroups();
         Candidates.Builder candidates = Candidates.newBuilder().addFloors(floor);
         for (Group group : groups.values()) {
-            Hits hits = group.lowestIds.toHits();
-            for (int value : group.values) {
-                candidates.addSignatures(value);
-            }
-            candidates.addIdCounts(hits.getIdsCount()).addTruncations(group.offeredRowCount > groupRowLimit);
-            for (int i = 0; i < hits.getIdsCount(); i++) {
-                candidates.addIds(hits.getIds(i)).addCommitTimestamps(hits.getCommitTimestamps(i));
-            }
+            group.appendTo(candidates);
         }
         return candidates.build();
     }

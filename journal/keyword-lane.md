@@ -1,5 +1,7 @@
 # Keyword lane: exact BM25 from blocks with term vectors
 
+The layout of this entry was replaced by that of [length-order.md](length-order.md).
+
 ## Problem
 
 Scores must match a brute-force reference bit for bit, with `N`, `df` and the average length exact at the query's

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalView implements ClusterView {
     private final Genesis genesis;
-    private final NavigableMap<String, Collection> collectionsByName = new ConcurrentSkipListMap<>();
+    private final NavigableMap<String, Collection> sortedCollections = new ConcurrentSkipListMap<>();
+    private final Map<String, Collection> collectionsByName = new ConcurrentHashMap<>();
     private final Map<Long, Collection> collectionsById = new ConcurrentHashMap<>();
     private final Map<Long, Long> droppedTsById = new ConcurrentHashMap<>();
     private final Map<Integer, PartitionManifest> manifests = new ConcurrentHashMap<>();
@@ -105,6 +106,7 @@ final class LocalView implements ClusterView {
         update.getDropsList().forEach(drop -> droppedTsById.put(drop.getCollectionId(), drop.getTs()));
         for (Collection collection : update.getCollectionsList()) {
             collectionsById.put(collection.getId(), collection);
+            sortedCollections.put(collection.getName(), collection);
             collectionsByName.put(collection.getName(), collection);
         }
         update.getDropsList().forEach(drop -> removeCollection(drop.getCollectionId()));
@@ -126,6 +128,7 @@ final class LocalView implements ClusterView {
         Collection collection = collectionsById.remove(collectionId);
         if (collection != null) {
             collectionsByName.remove(collection.getName(), collection);
+            sortedCollections.remove(collection.getName(), collection);
         }
     }
 
@@ -157,7 +160,7 @@ final class LocalView implements ClusterView {
     @Override
     public Iterable<Collection> listCollections(String afterName) {
         return Collections.unmodifiableCollection(
-                collectionsByName.tailMap(afterName, false).values());
+                sortedCollections.tailMap(afterName, false).values());
     }
 
     @Override

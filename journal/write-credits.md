@@ -91,3 +91,9 @@ The detector's gain is small, and the indexer was throttled by mistake in those 
 - When 40 collections each upserted 900 KB of random Han text at once on a cold 4-core cluster, a neighbour lost 1 or 2 of about 85 `min_ts` reads. I did
   not find the cause.
 - On a reader that always has a search running, bulk writes get the smallest share even if many cores are idle.
+
+## A failover is no flood
+
+The first version refused a collection's 1,025th waiting write whatever it waited for. An independent review ported the deleted failover test of `WriteLimiter`:
+with no commit for 1.5 s, it refused writes from 5,000 a second on 8 partitions. A higher bound would let one flood take most of a broker's connections. So the bound
+now grows only by the writes that queue while the log has committed nothing for 250 ms, and returns to 1,024 when the queue is empty. This is tested on a simulated clock only.

@@ -27,6 +27,9 @@ final class WriteCredits {
     /** Readers report their progress no more often than this under load. */
     private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** Several batch intervals, and less than a change of leader. */
+    private static final long LOG_STALL_NANOS = PartitionCredits.TARGET_DELAY_NANOS / 2;
+
     private final IntFunction<ApplyProgress> progressFactory;
     private final Ticker ticker;
     private final Executor pollExecutor;
@@ -36,6 +39,11 @@ final class WriteCredits {
     private final Set<Request> waitingRequests = new LinkedHashSet<>();
     private final Multiset<WriteFlow> waitingFlows = HashMultiset.create();
     private boolean isPolling;
+    private int uncommittedCount;
+    private long logProgressNanos;
+
+    /** Since the queue was last empty: the requests that it took while the log committed nothing. */
+    private int stalledRequestCount;
 
     /** @param pollExecutor runs a task that calls {@link #admitWaitingRequests} until none waits */
     WriteCredits(IntFunction<ApplyProgress> progressFactory, Ticker ticker, Executor pollExecutor) {
@@ -47,8 +55,13 @@ final class WriteCredits {
     /** Admits or queues a write, or throws {@code overloaded}. Once it is admitted, the caller must record its outcome. */
     synchronized Request requestCredits(WriteCost cost) {
         Request request = new Request(cost);
-        if (!request.tryAdmit(ticker.read())) {
-            if (waitingFlows.count(cost.flow()) >= MAX_WAITING_COUNT_PER_FLOW) {
+        long nowNanos = ticker.read();
+        if (!request.tryAdmit(nowNanos)) {
+            if (uncommittedCount > 0 && nowNanos - logProgressNanos >= LOG_STALL_NANOS) {
+                stalledRequestCount++;
+            }
+            // A failover is no flood. Its backlog may wait, and so may as many requests again while that drains.
+            if (waitingFlows.count(cost.flow()) >= MAX_WAITING_COUNT_PER_FLOW + 2L * stalledRequestCount) {
                 throw request.createRefusal();
             }
             waitingRequests.add(request);
@@ -73,6 +86,9 @@ final class WriteCredits {
         partitions.values().forEach(credits -> credits.updateCredits(nowNanos));
         waitingRequests.removeIf(request -> request.tryAdmit(nowNanos) && waitingFlows.remove(request.cost.flow()));
         isPolling = !waitingRequests.isEmpty();
+        if (!isPolling) {
+            stalledRequestCount = 0;
+        }
         return isPolling;
     }
 
@@ -114,6 +130,8 @@ final class WriteCredits {
         void recordCommit(long commitTs) {
             synchronized (WriteCredits.this) {
                 long nowNanos = ticker.read();
+                uncommittedCount--;
+                logProgressNanos = nowNanos;
                 cost.bytesByPartition()
                         .forEach((partition, bytes) -> getCredits(partition, nowNanos)
                                 .recordCommit(cost.flow(), bytes, commitTs, admissionNanos));
@@ -123,6 +141,7 @@ final class WriteCredits {
         void recordFailure() {
             synchronized (WriteCredits.this) {
                 long nowNanos = ticker.read();
+                uncommittedCount--;
                 cost.bytesByPartition()
                         .forEach((partition, bytes) ->
                                 getCredits(partition, nowNanos).recordFailure(cost.flow(), bytes));
@@ -145,6 +164,9 @@ final class WriteCredits {
                     .forEach((partition, bytes) ->
                             getCredits(partition, nowNanos).takeCredits(cost.flow(), bytes));
             admissionNanos = nowNanos;
+            if (uncommittedCount++ == 0) {
+                logProgressNanos = nowNanos;
+            }
             admission.countDown();
             return true;
         }

@@ -159,6 +159,33 @@ class WriteCreditsTest {
         assertThat(maxLagMs).isLessThan(1000);
     }
 
+    /** The log commits nothing from 2,000 to 3,500 ms. A refusal would throw from {@code requestCredits}. */
+    @ParameterizedTest
+    @CsvSource({"10, 8", "10, 1", "5, 8", "2, 8", "1, 8", "1, 1", "10, 200"})
+    void failoverCausesNoRefusal(int writesPerMs, int partitionCount) {
+        record Write(WriteCredits.Request request, long commitMs) {}
+        List<WriteCredits.Request> waitingRequests = new ArrayList<>();
+        Deque<Write> committingWrites = new ArrayDeque<>();
+        int requestCount = 0;
+
+        while (nowMs < 5_500) {
+            for (int index = 0; index < writesPerMs; index++) {
+                waitingRequests.add(requestCredits(new WriteFlow(1, false), requestCount++ % partitionCount, 640));
+            }
+            waitingRequests.removeIf(
+                    request -> request.isAdmitted() && committingWrites.add(new Write(request, nowMs + COMMIT_MS)));
+            boolean hasLeader = nowMs < 2_000 || nowMs >= 3_500;
+            while (hasLeader
+                    && !committingWrites.isEmpty()
+                    && committingWrites.getFirst().commitMs() <= nowMs) {
+                committingWrites.removeFirst().request().recordCommit(++appliedTs);
+            }
+            advanceTime(1);
+        }
+
+        assertThat(waitingRequests).isEmpty();
+    }
+
     private void commitTwoLargeWrites() {
         for (int commitTs = 1; commitTs <= 2; commitTs++) {
             WriteCredits.Request request = requestCredits(IMPORT, 0, LARGE_BYTES);

@@ -28,3 +28,5 @@ A misspelled `sort` or `facets` field also gave a plausible answer, so those are
 
 The refusal names its snapshot, which lets `verify` check refusals as well as answers. Three often replaced documents have an
 attribute of random type. In one run of 60 s, 95 searches were refused and 123 reported it as unknown, all as the reference expected.
+
+The [attribute index](attribute-index.md) now has a term for empty arrays, so only heads are scanned.

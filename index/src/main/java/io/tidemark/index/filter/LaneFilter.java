@@ -44,10 +44,6 @@ public final class LaneFilter {
         return (long) ((matcher.estimateListCost() + conversionCost) / (RANDOM_READ_COST + matcher.estimateTestCost()));
     }
 
-    public RowMatches getRowMatches() {
-        return matches;
-    }
-
     /**
      * Returns the matching positions if they are cached or worth building, and otherwise null.
      *

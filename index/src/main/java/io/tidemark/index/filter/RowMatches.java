@@ -3,7 +3,6 @@ package io.tidemark.index.filter;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.Rows.RowFilter;
 import io.tidemark.index.spi.Rows.RowRange;
-import java.util.Objects;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -84,13 +83,6 @@ public final class RowMatches implements RowFilter {
             candidates ^= (long) (((rows[start + i] - startRow) | (lastRow - rows[start + i])) >>> 31) << i;
         }
         return matcher.testRows(rows, start, candidates);
-    }
-
-    /** Returns the matches in ascending order. With a selective filter, the time follows their number. */
-    public int[] listRows() {
-        DistinctRows distinctRows = new DistinctRows(getRange(), estimateRowCount(), Integer.MAX_VALUE);
-        matcher.listMatches(distinctRows::addRows);
-        return Objects.requireNonNull(distinctRows.toArray());
     }
 
     /**

@@ -25,12 +25,12 @@ class AttributeIndexTest {
     private static final AttributeIndex INDEX = GeneratedAttributes.openIndex(
             DATA.writeIndex(IntStream.range(0, ROW_COUNT).toArray(), List.of()), ROW_COUNT);
 
-    /** Supports only visibility: every third row is invisible. */
+    /** Supports only visibility: every third row is invisible at snapshot 0. */
     private static final Rows ROWS = (Rows) Proxy.newProxyInstance(
             Rows.class.getClassLoader(),
             new Class<?>[] {Rows.class},
             (proxy, method, arguments) -> method.getName().equals("isVisible")
-                    ? (Object) ((int) arguments[0] % 3 != 0)
+                    ? (Object) ((int) arguments[0] % 3 != 0 || (long) arguments[1] > 0)
                     : InvocationHandler.invokeDefault(proxy, method, arguments));
 
     private final Random random = new Random(2);
@@ -49,7 +49,9 @@ class AttributeIndexTest {
             assertThat(matches.estimateRowCount())
                     .as(description)
                     .isBetween(Math.min(1, expected.length), range.getRowCount());
-            assertThat(matches.listRows()).as(description).isEqualTo(expected);
+            assertThat(matches.listVisibleRows(ROWS, 1, Integer.MAX_VALUE))
+                    .as(description)
+                    .isEqualTo(expected);
             verifyCandidates(matches, expected, description);
             int[] visible = IntStream.of(expected).filter(row -> row % 3 != 0).toArray();
             int limit = Math.clamp((long) visible.length - random.nextInt(2), 0, 2000);

@@ -103,7 +103,8 @@ class AttributeIndexWriterTest {
     private static int[] listMatches(AttributeIndex index, int rowCount, String element) {
         Filter.Builder filter = Filter.newBuilder();
         filter.getInBuilder().setField("tags").addValuesBuilder().setStringValue(element);
-        return index.evaluateFilter(new RowRange(0, rowCount), CompiledFilter.compileFilter(filter.build()))
-                .listRows();
+        RowMatches matches =
+                index.evaluateFilter(new RowRange(0, rowCount), CompiledFilter.compileFilter(filter.build()));
+        return IntStream.range(0, rowCount).filter(matches).toArray();
     }
 }

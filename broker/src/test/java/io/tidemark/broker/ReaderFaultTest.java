@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class ReaderFaultTest extends BrokerFixture {
+    private static final int DOCUMENT_COUNT = 80;
     private static final List<Integer> LOW_PARTITIONS = List.of(0, 1, 2, 3);
     private static final List<Integer> HIGH_PARTITIONS = List.of(4, 5, 6, 7);
 
@@ -26,7 +27,7 @@ class ReaderFaultTest extends BrokerFixture {
 
     @BeforeEach
     void loadCollection() {
-        commitTs = loadDocuments(80, 1);
+        commitTs = loadDocuments(DOCUMENT_COUNT, 1);
         expectedHits = searchHits();
     }
 
@@ -79,8 +80,11 @@ class ReaderFaultTest extends BrokerFixture {
             return victim.isFrozen;
         });
 
+        // With a floor, the statistics are only a probe's estimate.
         assertThat(keywordReaders.getLast().requests)
-                .anyMatch(query -> query.request().getKeyword().hasStatistics());
+                .map(query -> query.request().getKeyword())
+                .anyMatch(keyword ->
+                        !keyword.hasFloor() && keyword.getStatistics().getDocumentCount() == DOCUMENT_COUNT);
     }
 
     @Test

@@ -41,15 +41,12 @@ class ClusterTest {
     void answersEqualTheReferenceAcrossFlushesAndMerges() throws Exception {
         try (LocalCluster cluster = startCluster(5);
                 TidemarkClient client = connect(cluster)) {
-            // A slow machine needs several rounds before the first merge.
-            for (long seed = 1; seed <= 15 && client.getStatus().mergeCount() == 0; seed++) {
-                VerificationReport report = new Verification(
-                                cluster.getBrokers(), Duration.ofSeconds(20), 6, 4, seed, List.of())
-                        .verifyCluster(Writer.nullWriter());
-                assertThat(report.violations()).isEmpty();
-                assertThat(report.writeOutcomes().get("ok")).isGreaterThan(50);
-                assertThat(report.readOutcomes().get("ok")).isGreaterThan(50);
-            }
+            VerificationReport report = new Verification(
+                            cluster.getBrokers(), Duration.ofSeconds(20), 6, 4, 1, List.of())
+                    .verifyCluster(Writer.nullWriter());
+            assertThat(report.violations()).isEmpty();
+            assertThat(report.writeOutcomes().get("ok")).isGreaterThan(50);
+            assertThat(report.readOutcomes().get("ok")).isGreaterThan(50);
             assertThat(client.getStatus().mergeCount()).isPositive();
             try (InputStream metrics =
                     cluster.getBrokers().getFirst().resolve("/metrics").toURL().openStream()) {

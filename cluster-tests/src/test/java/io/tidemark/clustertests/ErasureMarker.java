@@ -44,18 +44,26 @@ record ErasureMarker(String id) {
     List<String> findFiles(Path root) throws IOException {
         ByteBuffer vector = ByteBuffer.allocate(DIMENSION_COUNT * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         vector.asFloatBuffer().put(createVector());
-        String vectorBytes = new String(vector.array(), StandardCharsets.ISO_8859_1);
+        return findFilesWithAny(root, List.of(getLiteral(), new String(vector.array(), StandardCharsets.ISO_8859_1)));
+    }
+
+    /** Ignores the vector, which is never compressed and shares a file with the text. */
+    List<String> findFilesWithToken(Path root) throws IOException {
+        return findFilesWithAny(root, List.of(getLiteral()));
+    }
+
+    private static List<String> findFilesWithAny(Path root, List<String> patterns) throws IOException {
         List<String> paths = new ArrayList<>();
         // Unlike Files.walk, this traversal tolerates directories and files that are deleted meanwhile.
         for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(root.toFile())) {
             try {
                 String content = file.isFile() ? Files.readString(file.toPath(), StandardCharsets.ISO_8859_1) : "";
-                if (content.contains(getLiteral()) || content.contains(vectorBytes)) {
+                if (patterns.stream().anyMatch(content::contains)) {
                     paths.add(root.relativize(file.toPath()).toString());
                 }
             } catch (NoSuchFileException _) {
                 // It may have been renamed.
-                return findFiles(root);
+                return findFilesWithAny(root, patterns);
             }
         }
         return paths;

@@ -118,8 +118,17 @@ class ErasureTest {
                 .untilAsserted(() ->
                         assertThat(deleted.findFiles(directory).toString()).contains(locations));
 
-        Map<Path, byte[]> storeCopy = new HashMap<>();
         Path store = directory.resolve("objects");
+        // If compression hid a token, its absence after the purge would prove nothing.
+        for (ErasureMarker marker : List.of(dropped, deleted, replaced, live)) {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(marker.findFilesWithToken(store).toString())
+                                    .as(marker.id())
+                                    .contains(".rows", ".keyword", ".text"));
+        }
+
+        Map<Path, byte[]> storeCopy = new HashMap<>();
         await().atMost(TIMEOUT).ignoreException(NoSuchFileException.class).until(() -> {
             for (String key : deleted.findFiles(store)) {
                 storeCopy.put(store.resolve(key), Files.readAllBytes(store.resolve(key)));

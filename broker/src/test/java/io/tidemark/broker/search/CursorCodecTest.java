@@ -8,6 +8,8 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.broker.json.ReadParser;
+import java.nio.charset.StandardCharsets;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,36 @@ class CursorCodecTest {
             assertRefused(token.substring(0, random.nextInt(token.length())));
             assertRefused(otherCodec.encodeCursor(cursor));
         }
+    }
+
+    /** The parser and codec of release 0.3.0 produced these tokens. Its default weights differ from the current ones. */
+    @Test
+    void acceptsKeywordCursorsOfRelease030() {
+        assertContinuesSearch(
+                "{\"query\": \"late refund\", \"mode\": \"keyword\"}",
+                "AQAAAAAAAAABAAAAAAAAAAIAAAAAAAAAAwAAAAAAAAAE05-fr-x7k-UAAAAAAAAACgAAAA"
+                        + "AAAAAAAAAABghGGgIeFD_AAAB0LTHYbFGqpoXzmgGHojK68wFw");
+        assertContinuesSearch(
+                "{\"query\": \"late refund\", \"mode\": \"keyword\", \"match\": \"all\", \"limit\": 3}",
+                "AQAAAAAAAAABAAAAAAAAAAIAAAAAAAAAAwAAAAAAAAAESOy8i0OveY4AAAAAAAAACgAAAA"
+                        + "AAAAAAAAAABghGGgIeFD_AAAB0LTHSdWZx8OUP4zgOc1nNosOh");
+    }
+
+    private void assertContinuesSearch(String requestBody, String token) {
+        SearchRequest request = ReadParser.parseSearch(requestBody.getBytes(StandardCharsets.UTF_8));
+        long queryDigest = CursorCodec.computeQueryDigest("tickets", request);
+        Statistics statistics = Statistics.newBuilder()
+                .setDocumentCount(70)
+                .addDocumentFrequencies(30)
+                .addDocumentFrequencies(20)
+                .build();
+        SearchAfter lastHit = SearchAfter.newBuilder()
+                .setScore(1.5f)
+                .setId(ByteString.copyFromUtf8("t-1"))
+                .build();
+
+        assertThat(codec.decodeCursor(token))
+                .isEqualTo(new Cursor(1, 2, 3, 4, queryDigest, 10, 0, statistics, lastHit));
     }
 
     private void assertRefused(String token) {

@@ -13,10 +13,12 @@ import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.reader.rpc.Call;
+import io.tidemark.reader.rpc.ResponseSink;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** All times are virtual. */
@@ -179,6 +181,36 @@ class FairCallQueueTest {
         assertThat(turn.calls)
                 .singleElement()
                 .matches(call -> call.getDeadline().arrivalNanos() == nowNanos);
+    }
+
+    @Test
+    void cancelledCallsDoNotRun() {
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        Call active = createCall(1, 0, VECTOR);
+        Call cancelled = new Call(active.getScope(), VECTOR, active.getDeadline(), new ResponseSink() {
+            @Override
+            public void addResponse(ReaderResponse response) {}
+
+            @Override
+            public boolean isCancelled() {
+                return isCancelled.get();
+            }
+        });
+        queue.offerCall(cancelled, nowNanos);
+        queue.offerCall(active, nowNanos);
+        isCancelled.set(true);
+        assertThat(startTurn().calls).containsExactly(active);
+    }
+
+    @Test
+    void aFetchWaitsAtMostOneQuantumWhileAllSearchThreadsAreBusy() {
+        offerCalls(1, KEYWORD, 1_000);
+        while (queue.startTurn(nowNanos) != null) {
+            nowNanos += QUANTUM_NANOS;
+        }
+        offerCalls(1, FETCH, 1);
+        nowNanos += QUANTUM_NANOS;
+        assertThat(startTurn().flow.key.isLookup()).isTrue();
     }
 
     @Test

@@ -56,6 +56,9 @@ final class ReadQueue {
         long sequenceNumber;
         long lastReadNanos;
 
+        /** The most waiting reads since {@link #deferred} was last empty. */
+        int peakWaitingCount;
+
         CollectionReads(long nowNanos) {
             window = new CongestionWindow(
                     MIN_COLLECTION_WINDOW, COLLECTION_BURST_SIZE, QueueDelay.TARGET_NANOS / 2, nowNanos);
@@ -63,6 +66,13 @@ final class ReadQueue {
 
         int countWaitingReads() {
             return recent.size() + deferred.size();
+        }
+
+        /** A backlog that shrinks is no overload, so its oldest read starts before it can expire and begin the shedding. */
+        ReadTicket removeNextRead() {
+            peakWaitingCount = deferred.isEmpty() ? 0 : Math.max(peakWaitingCount, countWaitingReads());
+            boolean isDraining = countWaitingReads() < peakWaitingCount * 15 / 16;
+            return (isDraining || recent.isEmpty() ? deferred : recent).removeFirst();
         }
     }
 
@@ -170,7 +180,7 @@ final class ReadQueue {
     private void startWaitingReads() {
         while (!sharedWindow.isFull() && !readyCollections.isEmpty()) {
             CollectionReads next = readyCollections.removeFirst();
-            ReadTicket started = (next.recent.isEmpty() ? next.deferred : next.recent).removeFirst();
+            ReadTicket started = next.removeNextRead();
             waitingCount--;
             addDeferredCount(next, started.state == State.DEFERRED ? -1 : 0);
             startRead(next, started);

@@ -9,7 +9,7 @@ final class ReadTicket {
 
     enum State {
         RECENT,
-        /** Has waited longer than it would under overload, and gets only the capacity that recent reads leave. */
+        /** Has waited longer than it would under overload. Recent reads go first unless the backlog shrinks. */
         DEFERRED,
         RUNNING,
         REFUSED,

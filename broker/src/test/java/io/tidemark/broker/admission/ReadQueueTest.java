@@ -50,6 +50,29 @@ class ReadQueueTest {
         assertThat(listAnswers(outcomes, 0).size()).isEqualTo(outcomes.size());
     }
 
+    @Test
+    void aLongPauseAndABurstRefuseNothingAtThreeQuartersOfTheCapacity() {
+        server.readsPerSecond = 4_000;
+        simulation.scheduleEvent(5_000 * MS, () -> server.busyUntilNanos = 5_400 * MS);
+        List<Outcome> outcomes = addLoad(3_000, 0, 11_000);
+        List<Outcome> burst = addLoad(1_000_000, 9_000, 9_001);
+        simulation.runEvents();
+        assertThat(countRefusals(outcomes) + countRefusals(burst)).isZero();
+    }
+
+    /** The other broker's clients repeat 300 reads here, and the capacity follows the load after 300 ms. */
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 6_000})
+    void theLossOfTheOtherBrokerRefusesNothing(int readsPerSecond) {
+        server.readsPerSecond = 4_000;
+        simulation.scheduleEvent(5_300 * MS, () -> server.readsPerSecond = readsPerSecond + 1_000);
+        addLoad(3_000, 0, 5_000);
+        List<Outcome> repeated = addLoad(300_000, 5_000, 5_001);
+        List<Outcome> outcomes = addLoad(readsPerSecond, 5_000, 9_000);
+        simulation.runEvents();
+        assertThat(countRefusals(outcomes) + countRefusals(repeated)).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"1,1.2", "1,3", "1,10", "5000,3"})
     void overloadIsRefusedQuicklyAndTheReaderStaysBusy(int collectionCount, double loadFactor) {
@@ -180,6 +203,10 @@ class ReadQueueTest {
         return outcomes.stream()
                 .filter(outcome -> outcome.isAnswered() && outcome.arrivalMs() >= startMs)
                 .toList();
+    }
+
+    private static long countRefusals(List<Outcome> outcomes) {
+        return outcomes.stream().filter(outcome -> !outcome.isAnswered()).count();
     }
 
     private static double computeP99Ms(List<Outcome> outcomes) {

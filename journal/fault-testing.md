@@ -207,6 +207,43 @@ disk, a power loss, an old disk and a kill, in the table's order. In the three t
 4 s and served nothing for the first 8 to 10 s. Two were also assigned a sixth partition meanwhile, which cost about 2 s. The slowest served
 everything after 12.8 s, and then lost the log node from which it was catching up.
 
+## Review of the changed fault tests for 0.4.0
+
+A model that had written none of the changes compared each changed or deleted fault test since `a263f61` with its predecessor, and
+reviewed five earlier commits that had loosened a check.
+
+| Change | Result |
+|---|---|
+| `08cc4d4`: write latency bound | The original bounds hold at the original 20 ms batch interval. The current interval has a literal bound. |
+| `a1341f0`: four repairs at a time | Every planning round is now asserted exactly. |
+| `fb421a0`: shorter retention | Restored, as are the scenarios' corpora, tenants, flush interval, cursor comparison and warm-up. |
+| `57e4172`: retried recall probes | Only `overload` retries them, because it refuses most requests by design. |
+| `2295f5e`: up to 15 rounds until a merge | One round again. It passed on 8 cores, and **fails on 2** (below). |
+| `RecoveryTest` counts votes | It caught three planted bugs: a guard that waits for no member, one that allows every vote, and no guard. The second failed only at the final comparison of entries. |
+| `ErasureTest` with LZ4 | Weaker: the uncompressed vector alone satisfied the search of `.text`. The token must now be found in each compressed file. A planted merge that copies the blocks of deleted rows fails it. |
+| `UpgradeTest` expects a replay of the delta | It still compares every answer. `ReaderRecoveryTest` covers the reuse of current runs. |
+| `CallQueueTest`, deleted | Two cases had no successor, and are ported: cancelled calls, and a fetch behind busy threads, which may now wait one quantum. |
+| `ReaderFaultTest`: statistics after a failover | A probe's estimate satisfied it. It now requires the whole collection's count, without a floor. |
+
+Two deleted tests had required behavior that the new mechanisms lacked. Their loads were ported to the new simulations:
+
+| Case that required no refusal | Refusals when ported | Now |
+|---|---|---|
+| No commit for 1.5 s at 10,000 writes/s | Some, at 1,024 waiting writes | 0 |
+| A 400 ms pause at 3,000 reads/s, with a capacity of 4,000 | 569 | 0 |
+| The loss of the other broker | 615 | 0 |
+| Half the capacity for 1 s | 992 | **992** |
+| A burst of 2,000 reads | 1,112 | **1,112**; 0 for 1,000 reads |
+
+Recent reads started before deferred ones, so a deferred read expired while the backlog was draining, which began the shedding. The
+oldest now starts first once the backlog is a sixteenth below its peak. Strict FIFO order refused nothing in all four read cases, but
+served only 92% of the capacity at 120% load, and made 1,245 answers of a surge late, where the test allows 1,000. This change was only
+simulated. Write overload is also checked less strictly: a reader lag under 1 s replaces a commit latency under 100 ms.
+
+On 2 cores of a busy machine, `ClusterTest` had no merge in three of three runs. Indexer tasks run at nice 10 among eleven JVMs: in one run
+their two threads got 1.3 s of CPU and waited 60 s in the run queue. The background budget's minimum share only limits its own pauses. With
+`Coordinator`'s task threads at nice 0, three of three runs passed. That variant's effect on query latency was not measured.
+
 ## Not covered
 
 - A file that is damaged while its process runs. A Raft leader that cannot read an old log segment cannot catch a follower up

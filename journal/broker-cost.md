@@ -38,3 +38,13 @@ each variant on in running brokers, for six slices of 3 s each in random order. 
 No variant touches the log, so its column shows the machine's noise, and the default's slices happened to be slow. Relative to it, each variant
 is within 7% of the default, and three together save a tenth of a broker, or 2% of the cluster. Near saturation, threads wait for a core and
 their messages merge anyway: on `tenants`, a query cost the brokers 0.53 core-ms at 1,400 queries/s and 0.34 at 2,000. We kept none.
+
+## Finding a collection
+
+On `tenants`, looking a collection up by name in the view's skip list was 4% of a broker's profile. A hash map beside it takes 35 to 45 ns a lookup instead of
+341 to 418 (5,000 names, three alternating rounds on an idle VM, warm caches). The cluster was not measured again.
+
+## Shared snapshots: removed
+
+A cache let the reads of a wide collection share one selected snapshot for 10 ms. It [gained nothing](merge-tree.md#each-part-by-itself): reads that arrive together
+select the same snapshot anyway, and then share a batch.

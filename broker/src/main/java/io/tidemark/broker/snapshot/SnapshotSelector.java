@@ -28,7 +28,6 @@ public final class SnapshotSelector {
     private final ClusterView view;
     private final ReaderPool readers;
     private final FreshnessProof freshness;
-    private final SharedSnapshots sharedSnapshots = new SharedSnapshots();
     private final TimestampWaiters cutWaiters = new TimestampWaiters();
 
     public SnapshotSelector(ControllerClient controller, ReaderPool readers, FreshnessProof freshness) {
@@ -56,15 +55,13 @@ public final class SnapshotSelector {
         long freshTs = Math.max(awaitFreshTs(deadline), Math.max(collection.getCreatedTs(), view.getGcHorizonTs()));
         long floorTs = Math.max(freshTs, request.minTs());
         ErrorCode lagCode = request.minTs() >= freshTs ? ErrorCode.MIN_TS_NOT_REACHED : ErrorCode.TOO_STALE;
-        return sharedSnapshots.selectSnapshot(collection, lanes, partitions, floorTs, () -> {
-            List<PartitionReplicas> needed = listReplicas(lanes, partitions);
-            long watermarkTs = awaitWatermark(needed, collection.getId(), floorTs, lagCode, deadline);
-            return preferRedundantTs(
-                    needed,
-                    collection.getId(),
-                    floorTs,
-                    Math.min(watermarkTs, view.getLatestCut().getTs()));
-        });
+        List<PartitionReplicas> needed = listReplicas(lanes, partitions);
+        long watermarkTs = awaitWatermark(needed, collection.getId(), floorTs, lagCode, deadline);
+        return preferRedundantTs(
+                needed,
+                collection.getId(),
+                floorTs,
+                Math.min(watermarkTs, view.getLatestCut().getTs()));
     }
 
     private List<PartitionReplicas> listReplicas(List<Lane> lanes, BitSet partitions) {

@@ -49,6 +49,9 @@ On 16 nearly saturated cores, a nice-10 indexer thread waited 0.4 to 1.1 times a
 only divides one core: the long task keeps its core, and waking threads queue on the others. The nice values remain only because every scenario run had
 them. Removing them is the next experiment, beginning with that of searches.
 
+The indexer's nice value is gone, because it stopped progress. With a whole cluster under `verify` on 2 cores, its tasks ran for 1.3 s and waited 60 s for a core, and
+`ClusterTest` saw no merge in three runs of three. At nice 0 it passed three of three. The effect on query latency was not measured.
+
 ## The flush that took 40 s on 3 cores
 
 I expected starvation at nice 10. A thread dump showed `ProductQuantizer` in the Vector API's Java fallback: below 4 cores, `cluster up` gave the indexer

@@ -18,7 +18,6 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.platform.BackgroundBudget;
-import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.platform.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
@@ -65,8 +64,8 @@ final class Coordinator {
     private final long maxBufferBytes;
     private final long backlogMicros;
     private final StepLoop loop = new StepLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
-    private final ExecutorService taskExecutor =
-            Executors.newCachedThreadPool(BackgroundThreads.createFactory("indexer-task-"));
+    private final ExecutorService taskExecutor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("indexer-task-", 0).factory());
     private final BackgroundBudget budget;
     private final EditCommitter committer;
     private final FlushSchedule schedule;

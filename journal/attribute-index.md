@@ -82,3 +82,27 @@ What failed:
 A test of a scalar needs two cache misses, for the position's row and the ordinal; an array needs three, and a listed match one. An overlapped miss took about 20 ns
 on this machine, and the ordinal tests (20 and 60 ns) and listed matches (16 ns) are within 1.5 times that count. What remains is the number of misses:
 the two plans cross near 1% of the rows, at about 1 ms for 200 matches. Only postings in the lane's order would lower that.
+
+## Through both lanes
+
+`benchmarks/filters`, seed 1, core-ms a query on an 8-core AMD EPYC virtual machine with AVX-512 VBMI, as "release 0.3.0; commit 9b0e2eac".
+That commit also has the first versions of both new lanes, so the ratios are not the filters' alone. Recall was not measured.
+At 500,000 rows, the figures are medians of three alternating runs with both lanes at once, and single runs differed by up to 6x.
+**At 15M rows there was only one run of each version.**
+
+| Filter | Keyword, 500,000 | Vector, 500,000 | Keyword, 15M | Vector, 15M |
+|---|---|---|---|---|
+| None | 0.22; 0.14 | 0.35; 0.20 | 1.3; 0.9 | 2.1; 2.0 |
+| 5 groups, 0.01% | 0.55; 0.20 | 0.45; 0.20 | 3.6; 1.2 | 2.3; 2.1 |
+| 50 groups, 0.1% | 1.11; 0.31 | 1.04; 0.31 | 12.7; 2.3 | 11.2; 3.1 |
+| 200 groups, 0.4% | 3.07; 0.76 | 2.79; 0.66 | 42.5; 3.5 | 42.5; 6.1 |
+| 5 groups, 1.25% | 0.53; 0.23 | 0.53; 0.22 | 3.3; 2.3 | 8.4; 5.1 |
+| 40 groups, 10% | 1.04; 0.27 | 1.06; 0.37 | 13.3; 1.7 | 15.2; 3.4 |
+| 200 groups, 50% | 3.11; 0.41 | 3.15; 0.53 | 47.1; 1.5 | 42.1; 3.2 |
+| Time range, 0.01% | 0.70; 0.10 | 0.59; 0.14 | 3.0; 1.2 | 2.2; 2.1 |
+| Time range, 1% | 0.78; 0.22 | 0.76; 0.18 | 3.1; 2.3 | 6.8; 4.8 |
+| Time range, 50% | 0.27; 0.16 | 0.31; 0.25 | 6.3; 1.1 | 6.7; 2.5 |
+| Groups, status and time, 1.2% | 0.74; 0.39 | 1.13; 0.49 | 25.2; 2.7 | 25.1; 4.8 |
+
+Filters from 0.4% to 1.25% still cost 2.4 to 3.9 times an unfiltered query at 15M rows. In a profile at 500,000 rows on a busy machine, looking up
+the filter's values in every source took 11 to 14% of a reader's time, and compiling the filter 5%. There is no profile at 15M rows.

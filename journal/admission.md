@@ -1,5 +1,7 @@
 # Admission control: a limit that does not sink
 
+This policy has been replaced; see [read-queue.md](read-queue.md).
+
 ## Problem
 
 The first limit held the median read latency at 60 ms. A healthy hybrid read under load already takes 35 to 50 ms, most of it

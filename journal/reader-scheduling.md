@@ -1,5 +1,7 @@
 # Reader scheduling
 
+The batching and admission policy has been replaced; see [read-queue.md](read-queue.md).
+
 ## Problem
 
 A reader shares its cores between log application, delta compaction, searches and fetches, and on one machine also with nine

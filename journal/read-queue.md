@@ -95,9 +95,27 @@ The hedge delay is at most an eighth of the timeout, so such a cluster always sp
 
 So the guess in [merge-tree.md](merge-tree.md) was right: late heartbeats make roots replace healthy mergers, which adds load. `HeartbeatJitter` extends the timeouts only while heartbeats are late, so a healthy
 cluster still replaces a merger after 60 ms. Fixed windows of 32, 64, 128 and 256 a broker answered about 1,900, 2,300, 2,600 and 1,500 to 2,700 pages/s, in 63, 105, 185 and 340 to 690 ms.
-The full size, with 10 brokers, was not run again.
+With both changes, three trials answered about 2,300 pages/s with one timeout in all, at 12.4 to 13.2 messages a query.
+The old admission did not collapse at this size either: it answered 3,800 pages/s when the VM was faster, and was not alternated with the new one. The full size, with 10 brokers, was not run again.
+
+## The scenarios
+
+Every run that was started; p99 in ms. The 16-core goodput of 4,700 was searched in the first run, and the 6-core figure of 2,000 is an estimate.
+
+| `overload` | Answered a second | Answers | Refusals | Acknowledgments |
+|---|--:|--:|--:|--:|
+| 16 cores, before the limits on surges and writes | 4,051 | 340 | 105 | 743 |
+| 6 cores, with them | 1,862 | 295 | 139 | 125 |
+| 6 cores, deferred reads refused when shedding begins | 2,228 | 121 | 160 | 125 |
+| 16 cores, the same; its virtual CPUs waited 104 s for the host | 4,275 | 229 | 46 | 165 |
+
+None passed. On 6 cores the misses probably come from the half second before shedding begins, which is 0.8% of the run. On 16 cores, without AVX-512 VBMI, nearly every second misses too, and I did not
+find out why. My guess is the vector batches: about 1 ms a search there, and the first 16 searches of a batch count as no delay.
+
+`reader-kill` on 16 cores passed all four runs without a refusal, with a p99.9 of 111 ms on the first build, and 118, 109 and 114 ms on the last.
 
 ## Open
 
 - A merge's mean dilutes one saturated merger by the number of mergers.
+- Giving a flow its next thread after 16 ms, not 4, saved a tenth of the readers' CPU on a busy machine. That wait would have to be left out of the reported delay, or it could sustain shedding.
 - A neighbour's own long query waits for a thread while other collections' long queries have them all.

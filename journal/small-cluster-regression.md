@@ -44,6 +44,7 @@ The new build refuses at 2,400 but answers more than that when it is offered mor
 | The lanes' own cost at a depth of 100 | In process | Keyword 8 to 16% more, vector 18 to 27% more |
 
 The switch ran for five slices of 3 s for each variant, in random order, at 1,800 queries/s on the same busy machine. Figures are medians for both readers of a lane.
+The 16 ms is not in the product yet: a reader would report that voluntary wait as queueing delay, which could sustain shedding on idle cores.
 
 ## What 1.5 times would take
 

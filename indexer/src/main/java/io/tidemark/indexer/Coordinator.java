@@ -54,7 +54,7 @@ final class Coordinator {
     private final String nodeName;
     private final ClusterView view;
     private final LogClient log;
-    private final SegmentBuilder builder;
+    private final SegmentPublisher builder;
     private final PartitionRepairer repairer;
     private final StoreInventory inventory;
     private final TaskDiskBudget diskBudget;
@@ -70,7 +70,7 @@ final class Coordinator {
     private final EditCommitter committer;
     private final FlushSchedule schedule;
     private final IndexerErasureTracker erasureTracker;
-    private final List<PartitionState> states;
+    private final List<PartitionTasks> states;
     private final List<RepairSchedule> repairSchedules;
     private final Multiset<Task.Kind> runningTaskKinds = EnumMultiset.create(Task.Kind.class);
     private final BitSet staleCachePartitions = new BitSet();
@@ -93,7 +93,7 @@ final class Coordinator {
             NodeConfig config,
             ControllerClient controller,
             LogClient log,
-            SegmentBuilder builder,
+            SegmentPublisher builder,
             PartitionRepairer repairer,
             StoreInventory inventory,
             BackgroundBudget budget,
@@ -118,7 +118,7 @@ final class Coordinator {
         controller.addReportContributor(erasureTracker::fillReport);
         this.schedule =
                 new FlushSchedule(config.settings().flushInterval(), view.getPartitionCount(), System.nanoTime());
-        this.states = Stream.generate(PartitionState::new)
+        this.states = Stream.generate(PartitionTasks::new)
                 .limit(view.getPartitionCount())
                 .toList();
         this.repairSchedules = Stream.generate(() -> new RepairSchedule(config.settings(), view))
@@ -162,7 +162,7 @@ final class Coordinator {
                 startFlushes(buffer, nowNanos);
             } else if (inventory.hasAttemptedCheck()
                     && !flushable.isEmpty()
-                    && states.stream().noneMatch(PartitionState::isFlushing)) {
+                    && states.stream().noneMatch(PartitionTasks::isFlushing)) {
                 // No edit can move flushed_ts now, so the view's value is where the subscription must start.
                 LogBuffer newBuffer = new LogBuffer(flushable, view, this::getMaxBufferBytes, loop::requestStep);
                 newBuffer.subscribe(log);
@@ -474,7 +474,7 @@ final class Coordinator {
                     ObjectKeys.listKeys(DamagedSegment.listSegments(view.getManifest(partition)).stream()
                             .map(DamagedSegment::info)
                             .toList());
-            PartitionState state = states.get(partition);
+            PartitionTasks state = states.get(partition);
             try {
                 builder.getCache()
                         .retainFiles(

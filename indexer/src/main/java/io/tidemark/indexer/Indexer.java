@@ -35,7 +35,7 @@ public final class Indexer implements AutoCloseable {
         uploader = new CacheUploader(
                 verifiedStore, controller, cacheDirectory, () -> IntStream.range(0, view.getPartitionCount()));
         garbageCollector = new GarbageCollector(config, controller, store, inventory);
-        SegmentBuilder builder = new SegmentBuilder(cache, view, verifiedStore, garbageCollector::discardObjects);
+        SegmentPublisher builder = new SegmentPublisher(cache, view, verifiedStore, garbageCollector::discardObjects);
         long maxPartBytes = maxBufferBytes / 2 / Task.Kind.REPAIR.getThreadCount();
         PartitionRepairer repairer = new PartitionRepairer(controller, log, verifiedStore, builder, maxPartBytes);
         coordinator = new Coordinator(

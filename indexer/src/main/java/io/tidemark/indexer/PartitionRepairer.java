@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * @param maxPartBytes bounds the mutations that a repair holds in the heap
  */
 record PartitionRepairer(
-        ControllerClient controller, LogClient log, VerifiedStore store, SegmentBuilder builder, long maxPartBytes) {
+        ControllerClient controller, LogClient log, VerifiedStore store, SegmentPublisher builder, long maxPartBytes) {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionRepairer.class);
 
     /** Returns the edit that replaces the segment, or an empty edit if it is valid, lost or left to a cache. */

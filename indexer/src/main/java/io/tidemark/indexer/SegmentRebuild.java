@@ -21,7 +21,7 @@ final class SegmentRebuild implements AutoCloseable {
     private final String name;
     private final int partition;
     private final List<SegmentInfo> olderSegments;
-    private final SegmentBuilder builder;
+    private final SegmentPublisher builder;
     private final long maxPartBytes;
     private final List<SegmentInfo> parts = new ArrayList<>();
     /** A prefix of the older segments and the parts, opened when a conditional mutation needs them. */
@@ -31,7 +31,7 @@ final class SegmentRebuild implements AutoCloseable {
 
     /** @param olderSegments the ordinary segments before the range, oldest first */
     SegmentRebuild(
-            String name, int partition, List<SegmentInfo> olderSegments, SegmentBuilder builder, long maxPartBytes) {
+            String name, int partition, List<SegmentInfo> olderSegments, SegmentPublisher builder, long maxPartBytes) {
         this.name = name;
         this.partition = partition;
         this.olderSegments = olderSegments;

@@ -42,7 +42,7 @@ class IndexerPolicyTest {
                         .setThroughTs(index + 1)
                         .build())
                 .toList();
-        PartitionState state = new PartitionState();
+        PartitionTasks state = new PartitionTasks();
         assertThat(state.selectMerge(segments, Retention.KEEP_ALL, /* isLazy= */ false))
                 .contains(new MergePolicy.Merge(segments, true));
 

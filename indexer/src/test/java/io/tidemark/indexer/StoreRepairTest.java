@@ -90,7 +90,7 @@ class StoreRepairTest {
         stopIndexer();
         VerifiedStore store = new VerifiedStore(cluster.store, controller);
         SegmentCache cache = new SegmentCache(directory.resolve("cache"), store);
-        SegmentBuilder builder = new SegmentBuilder(cache, controller, store, _ -> {});
+        SegmentPublisher builder = new SegmentPublisher(cache, controller, store, _ -> {});
         MergePolicy.Merge merge = new MergePolicy.Merge(listSegments(), true);
         Path input = cache.getDirectory(0).resolve(listSegments().getFirst().getName() + ".text");
         Retention corruptingRetention = new Retention(0, _ -> {

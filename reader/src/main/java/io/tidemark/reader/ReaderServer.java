@@ -103,7 +103,7 @@ public final class ReaderServer implements AutoCloseable {
 
     private void runWarmUp(Path directory, Duration duration) {
         try {
-            new WarmUp(lane).run(directory, duration);
+            new LaneWarmUp(lane).run(directory, duration);
         } catch (IOException | RuntimeException e) {
             LOG.warn("The warm-up failed; the first queries will be slow", e);
         } finally {

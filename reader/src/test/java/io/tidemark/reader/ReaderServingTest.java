@@ -167,7 +167,8 @@ class ReaderServingTest extends ReaderFixture {
     @Test
     void warmUpCallsSucceedAndLeaveNoFiles() throws Exception {
         for (Role role : List.of(Role.KEYWORD_READER, Role.VECTOR_READER)) {
-            new WarmUp(ReaderLane.fromRoles(Set.of(role))).run(directory.resolve("warm-up"), Duration.ofMillis(500));
+            new LaneWarmUp(ReaderLane.fromRoles(Set.of(role)))
+                    .run(directory.resolve("warm-up"), Duration.ofMillis(500));
         }
         assertThat(FakeCluster.listFiles(directory)).isEmpty();
     }

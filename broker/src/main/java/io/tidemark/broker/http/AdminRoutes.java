@@ -14,12 +14,12 @@ import java.util.List;
 
 /** The handlers for operators: status, probes, indexing control and topology. */
 public record AdminRoutes(ControllerClient controller, ReaderPool readers, Runnable readinessCheck) {
-    public List<Route> listRoutes() {
-        List<Route> routes = new ArrayList<>(List.of(
-                new Route(Method.GET, "/healthz", "healthz", exchange -> describeProbe("alive")),
-                new Route(Method.GET, "/readyz", "readyz", exchange -> checkReady()),
-                new Route(Method.GET, "/v1/status", "status", this::getStatus),
-                new Route(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing)));
+    public List<JsonRoute> listRoutes() {
+        List<JsonRoute> routes = new ArrayList<>(List.of(
+                new JsonRoute(Method.GET, "/healthz", "healthz", exchange -> describeProbe("alive")),
+                new JsonRoute(Method.GET, "/readyz", "readyz", exchange -> checkReady()),
+                new JsonRoute(Method.GET, "/v1/status", "status", this::getStatus),
+                new JsonRoute(Method.POST, "/v1/admin/indexing", "set_indexing", this::setIndexing)));
         routes.addAll(new TopologyRoutes(controller).listRoutes());
         routes.addAll(new PurgeRoutes(controller).listRoutes());
         routes.addAll(new LossRoutes(controller).listRoutes());

@@ -110,7 +110,7 @@ final class BatchRunner {
             RouteTable.Match match = routes.matchPath(item.path());
             TimedRoute timedRoute = match.routes().get(Method.POST);
             if (timedRoute == null
-                    || !(timedRoute.endpoint() instanceof Route route)
+                    || !(timedRoute.endpoint() instanceof JsonRoute route)
                     || !OPERATIONS.contains(route.operation())) {
                 throw new TidemarkException(
                         ErrorCode.INVALID_REQUEST,

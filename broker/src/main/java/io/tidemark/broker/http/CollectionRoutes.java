@@ -39,23 +39,24 @@ public record CollectionRoutes(
 
     private static final int DROP_COUNT_TIMEOUT_MS = 1_000;
 
-    public List<Route> listRoutes() {
+    public List<JsonRoute> listRoutes() {
         String path = "/v1/collections/*";
         return List.of(
-                new Route(
+                new JsonRoute(
                         Method.GET,
                         "/v1/collections",
                         "list_collections",
                         List.of("after", "limit"),
                         this::listCollections),
-                new Route(Method.PUT, path, "create_collection", this::createCollection),
-                new Route(Method.GET, path, "get_collection", this::getCollection),
-                new Route(Method.DELETE, path, "drop_collection", this::dropCollection),
-                new Route(Method.POST, path + "/write", "write", this::commitWrite),
-                new Route(Method.POST, path + "/search", "search", this::searchCollection),
-                new Route(Method.POST, path + "/get", "get", this::getDocuments),
-                new Route(Method.POST, path + "/scan", "scan", this::scanCollection),
-                new Route(Method.GET, path + "/changes", "changes", List.of("after_ts", "limit"), this::readChanges));
+                new JsonRoute(Method.PUT, path, "create_collection", this::createCollection),
+                new JsonRoute(Method.GET, path, "get_collection", this::getCollection),
+                new JsonRoute(Method.DELETE, path, "drop_collection", this::dropCollection),
+                new JsonRoute(Method.POST, path + "/write", "write", this::commitWrite),
+                new JsonRoute(Method.POST, path + "/search", "search", this::searchCollection),
+                new JsonRoute(Method.POST, path + "/get", "get", this::getDocuments),
+                new JsonRoute(Method.POST, path + "/scan", "scan", this::scanCollection),
+                new JsonRoute(
+                        Method.GET, path + "/changes", "changes", List.of("after_ts", "limit"), this::readChanges));
     }
 
     private JsonBody listCollections(Exchange exchange) {

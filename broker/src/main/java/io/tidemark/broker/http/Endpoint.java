@@ -3,7 +3,7 @@ package io.tidemark.broker.http;
 import io.helidon.http.Method;
 
 /** A method and path that the broker serves. */
-public sealed interface Endpoint permits Route, BatchRoute, ContentRoute {
+public sealed interface Endpoint permits JsonRoute, BatchRoute, ContentRoute {
     Method method();
 
     /** Has {@code *} for its third segment if that is a parameter. */

@@ -18,10 +18,10 @@ import java.util.Set;
 
 /** The handlers that list lost segments and accept their loss. */
 record LossRoutes(ControllerClient controller) {
-    List<Route> listRoutes() {
+    List<JsonRoute> listRoutes() {
         return List.of(
-                new Route(Method.GET, "/v1/admin/losses", "list_losses", this::listLosses),
-                new Route(Method.POST, "/v1/admin/accept-loss", "accept_loss", this::acceptLoss));
+                new JsonRoute(Method.GET, "/v1/admin/losses", "list_losses", this::listLosses),
+                new JsonRoute(Method.POST, "/v1/admin/accept-loss", "accept_loss", this::acceptLoss));
     }
 
     private JsonBody listLosses(Exchange exchange) {

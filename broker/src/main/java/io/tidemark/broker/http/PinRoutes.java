@@ -14,12 +14,12 @@ import java.util.List;
 
 /** The handlers under {@code /v1/pins}. A pin's id ends with the id of the API key that created it. */
 public record PinRoutes(PinService pins) {
-    public List<Route> listRoutes() {
+    public List<JsonRoute> listRoutes() {
         return List.of(
-                new Route(Method.GET, "/v1/pins", "list_pins", this::listPins),
-                new Route(Method.POST, "/v1/pins", "create_pin", this::createPin),
-                new Route(Method.PUT, "/v1/pins/*", "renew_pin", this::renewPin),
-                new Route(Method.DELETE, "/v1/pins/*", "release_pin", this::releasePin));
+                new JsonRoute(Method.GET, "/v1/pins", "list_pins", this::listPins),
+                new JsonRoute(Method.POST, "/v1/pins", "create_pin", this::createPin),
+                new JsonRoute(Method.PUT, "/v1/pins/*", "renew_pin", this::renewPin),
+                new JsonRoute(Method.DELETE, "/v1/pins/*", "release_pin", this::releasePin));
     }
 
     private JsonBody listPins(Exchange exchange) {

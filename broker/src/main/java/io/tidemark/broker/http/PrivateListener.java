@@ -33,7 +33,7 @@ public final class PrivateListener implements AutoCloseable {
     private final HttpServer server;
 
     /** @param metrics not the public ones; this listener closes them */
-    public PrivateListener(@Nullable NodeCredentials credentials, List<Route> routes, BrokerMetrics metrics)
+    public PrivateListener(@Nullable NodeCredentials credentials, List<JsonRoute> routes, BrokerMetrics metrics)
             throws IOException, GeneralSecurityException {
         this.metrics = metrics;
         socketFactory = credentials == null ? null : createSocketFactory(credentials);

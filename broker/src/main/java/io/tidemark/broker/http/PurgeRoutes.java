@@ -16,10 +16,10 @@ import java.util.List;
 
 /** The handlers under {@code /v1/admin/purges}. The controller holds each purge, so any broker can report on it. */
 record PurgeRoutes(ControllerClient controller) {
-    List<Route> listRoutes() {
+    List<JsonRoute> listRoutes() {
         return List.of(
-                new Route(Method.POST, "/v1/admin/purges", "start_purge", this::startPurge),
-                new Route(Method.GET, "/v1/admin/purges/*", "get_purge", this::getPurge));
+                new JsonRoute(Method.POST, "/v1/admin/purges", "start_purge", this::startPurge),
+                new JsonRoute(Method.GET, "/v1/admin/purges/*", "get_purge", this::getPurge));
     }
 
     private JsonBody startPurge(Exchange exchange) {

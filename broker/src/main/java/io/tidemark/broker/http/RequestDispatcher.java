@@ -112,7 +112,7 @@ final class RequestDispatcher implements Handler {
             switch (timedRoute.endpoint()) {
                 case BatchRoute _ ->
                     batchRunner.runBatch(BatchParser.parseBatch(body.readBody()), key, arrivalNanos, response);
-                case Route route -> {
+                case JsonRoute route -> {
                     checkParameters(request, route);
                     Exchange exchange =
                             new Exchange(request.query(), body::readBody, match.parameter(), key, arrivalNanos, memory);
@@ -205,7 +205,7 @@ final class RequestDispatcher implements Handler {
         }
     }
 
-    private static void checkParameters(ServerRequest request, Route route) {
+    private static void checkParameters(ServerRequest request, JsonRoute route) {
         if (request.query().isEmpty()) {
             return;
         }

@@ -20,12 +20,12 @@ record TopologyRoutes(ControllerClient controller) {
     private static final List<String> DRAINABLE_ROLES =
             List.of(Role.KEYWORD_READER.getWireName(), Role.VECTOR_READER.getWireName(), Role.INDEXER.getWireName());
 
-    List<Route> listRoutes() {
+    List<JsonRoute> listRoutes() {
         return List.of(
-                new Route(Method.POST, "/v1/admin/drain", "drain_node", this::drainNode),
-                new Route(Method.POST, "/v1/admin/replicas", "set_replicas", this::setReplicaCounts),
-                new Route(Method.POST, "/v1/admin/replace-member", "replace_member", this::replaceMember),
-                new Route(Method.POST, "/v1/admin/log-shards", "set_log_shards", this::setLogShardCount));
+                new JsonRoute(Method.POST, "/v1/admin/drain", "drain_node", this::drainNode),
+                new JsonRoute(Method.POST, "/v1/admin/replicas", "set_replicas", this::setReplicaCounts),
+                new JsonRoute(Method.POST, "/v1/admin/replace-member", "replace_member", this::replaceMember),
+                new JsonRoute(Method.POST, "/v1/admin/log-shards", "set_log_shards", this::setLogShardCount));
     }
 
     private JsonBody drainNode(Exchange exchange) {

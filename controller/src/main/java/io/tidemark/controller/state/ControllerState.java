@@ -42,7 +42,7 @@ public final class ControllerState {
     private final ObjectLedger ledger;
     private final MergeLineage lineage;
     private final Manifests manifests;
-    private final Retention retention;
+    private final HistoryRetention retention;
     private final Erasures erasures;
     private final CommandOutcomes outcomes;
     private long term;
@@ -62,7 +62,7 @@ public final class ControllerState {
         ledger = new ObjectLedger(snapshot);
         lineage = new MergeLineage(snapshot);
         manifests = new Manifests(snapshot, ledger, lineage);
-        retention = new Retention(snapshot);
+        retention = new HistoryRetention(snapshot);
         erasures = new Erasures(snapshot);
         outcomes = new CommandOutcomes(snapshot);
         term = view.getTerm();

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /** Lists what an erasure waits for, from the committed state at {@code latestTs} and the heartbeats of {@code nodes}. */
 record ErasureBlockers(
         Erasures erasures,
-        Retention retention,
+        HistoryRetention retention,
         Manifests manifests,
         ObjectLedger ledger,
         List<LogShard> shards,

@@ -1,6 +1,6 @@
 package io.tidemark.index.vector.code;
 
-import io.tidemark.index.vector.kernel.ListKernels;
+import io.tidemark.index.vector.kernel.ProjectionKernels;
 import io.tidemark.index.vector.kernel.SelectionKernels;
 import java.util.Arrays;
 import java.util.Random;
@@ -11,7 +11,7 @@ import java.util.Random;
  * lists an unbiased sample for any query.
  */
 public final class ListScores {
-    public static final int LIST_COUNT = 2 * ListKernels.AXIS_COUNT;
+    public static final int LIST_COUNT = 2 * ProjectionKernels.AXIS_COUNT;
     public static final int MIN_SCORE = Short.MIN_VALUE;
     public static final int END_SCORE = Short.MAX_VALUE;
 
@@ -28,7 +28,7 @@ public final class ListScores {
     /** Indexed [component][basis]. */
     private static final short[] SIGNS = generateSigns();
 
-    private final short[] axisScores = new short[ListKernels.AXIS_COUNT];
+    private final short[] axisScores = new short[ProjectionKernels.AXIS_COUNT];
 
     /** Replaces the scores with those of {@code direction}. */
     public void computeScores(float[] direction) {
@@ -38,11 +38,11 @@ public final class ListScores {
             components[i] = (short) Math.round(direction[i] * scale);
         }
         Arrays.fill(axisScores, (short) 0);
-        for (int i = 0; i < components.length; i += ListKernels.BASIS_AXIS_COUNT) {
-            ListKernels.addComponents(components, i, SIGNS, axisScores);
+        for (int i = 0; i < components.length; i += ProjectionKernels.BASIS_AXIS_COUNT) {
+            ProjectionKernels.addComponents(components, i, SIGNS, axisScores);
         }
-        for (int stride = ListKernels.BASIS_COUNT; stride < ListKernels.AXIS_COUNT; stride *= 4) {
-            ListKernels.applyButterflies(axisScores, stride);
+        for (int stride = ProjectionKernels.BASIS_COUNT; stride < ProjectionKernels.AXIS_COUNT; stride *= 4) {
+            ProjectionKernels.applyButterflies(axisScores, stride);
         }
     }
 
@@ -51,7 +51,7 @@ public final class ListScores {
     }
 
     public int findNearestList() {
-        int axis = ListKernels.findLargestAxis(axisScores);
+        int axis = ProjectionKernels.findLargestAxis(axisScores);
         return 2 * axis + (axisScores[axis] < 0 ? 1 : 0);
     }
 
@@ -89,7 +89,7 @@ public final class ListScores {
     /** The Java specification fixes the sequence of {@link Random}. */
     private static short[] generateSigns() {
         Random random = new Random(1);
-        short[] signs = new short[VectorSpace.MAX_COMPONENT_COUNT * ListKernels.BASIS_COUNT];
+        short[] signs = new short[VectorSpace.MAX_COMPONENT_COUNT * ProjectionKernels.BASIS_COUNT];
         for (int start = 0; start < signs.length; start += Integer.SIZE) {
             int bits = random.nextInt();
             for (int bit = 0; bit < Integer.SIZE; bit++) {

@@ -16,7 +16,7 @@ import java.util.Map;
 public final class BatchSearch {
     private final int minListDocumentCount;
     private final Workspace workspace = Workspace.getForThread();
-    private final ScoredRows scoredRows = new ScoredRows(0);
+    private final ScoredLevels scoredRows = new ScoredLevels(0);
     private final List<QuerySearch> queries = new ArrayList<>();
     /** By the rows of a partition's largest source, which identify the partition at most snapshots. */
     private final Map<Rows, List<Visit>> visitsByPartition = new LinkedHashMap<>();

@@ -29,7 +29,7 @@ final class CodeScan implements TableScan {
     final CandidateList candidates;
 
     private final QuerySearch query;
-    private final CandidateCollector collector;
+    private final LevelCollector collector;
     private final LevelScanner scanner;
     private final CodeMatrix codes;
     private final QueryCode queryCode;
@@ -54,7 +54,7 @@ final class CodeScan implements TableScan {
     private int scannedEndBlock;
 
     /** @param candidateShare the share of all slots that is expected to reach the scan's level */
-    CodeScan(QuerySearch query, SourceMatches source, CandidateCollector collector, double candidateShare) {
+    CodeScan(QuerySearch query, SourceMatches source, LevelCollector collector, double candidateShare) {
         this.query = query;
         this.source = source;
         this.collector = collector;
@@ -83,7 +83,7 @@ final class CodeScan implements TableScan {
         liveMatchesPerCandidate =
                 mask == null ? liveMatchesPerSlot : (double) view.visibleRowCount() / view.getSlotCount();
         double expectedCount = 2 * candidateShare * source.estimateLiveCount() / liveMatchesPerCandidate;
-        candidates = new CandidateList((int) Math.min(CandidateCollector.MAX_CANDIDATE_COUNT, expectedCount));
+        candidates = new CandidateList((int) Math.min(LevelCollector.MAX_CANDIDATE_COUNT, expectedCount));
     }
 
     /** Returns an upper bound. It counts a mask only if the estimate is below {@code limit}. */
@@ -168,7 +168,7 @@ final class CodeScan implements TableScan {
     }
 
     /** Scores the matching candidates in {@code region}, and passes the visible ones that reach its minimum score to {@code consumer}. */
-    void scoreCandidates(Region region, boolean usesLists, CandidateCollector.RowConsumer consumer) {
+    void scoreCandidates(Region region, boolean usesLists, LevelCollector.RowConsumer consumer) {
         RowBuffer buffer = query.workspace.buffer;
         candidates.selectLevels(region.minimumLevel(), region.endLevel());
         for (int index = 0; index < candidates.getCount(); ) {

@@ -8,7 +8,7 @@ import java.util.List;
  * Finds the hits of later or larger pages in one partition. A row that is not a leading row is eligible if it scores below the last
  * leading hit, and its level and list are within the rule's margin of its own score.
  */
-final class DeepSearch implements CandidateCollector.RowConsumer {
+final class DeepSearch implements LevelCollector.RowConsumer {
     /** Affects only how a filter is applied. */
     private static final int EXPECTED_CANDIDATE_COUNT = 10_000;
 
@@ -39,8 +39,7 @@ final class DeepSearch implements CandidateCollector.RowConsumer {
         if (query.hits.isFullAt(endScore)) {
             return;
         }
-        CandidateCollector collector =
-                new CandidateCollector(query, sources, rule.usesLists(), EXPECTED_CANDIDATE_COUNT);
+        LevelCollector collector = new LevelCollector(query, sources, rule.usesLists(), EXPECTED_CANDIDATE_COUNT);
         QueryCode code = query.getCode();
         Region region = new Region(
                 rule.computeDeepListScore(getMinimumScore()),

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Both steps depend only on the query and the partition's live matches. A scan collects the levels and lists that are predicted to be
  * required. If more are, another scan collects them, so predictions never change the result.
  */
-final class PartitionSearch implements CandidateCollector.RowConsumer {
+final class PartitionSearch implements LevelCollector.RowConsumer {
     /** Each further scan of a band aims for this many times the candidates of the previous one. */
     private static final int TARGET_COUNT_FACTOR = 4;
 
@@ -30,10 +30,10 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
     private final List<SourceMatches> sources;
 
     private final LeadingScores leadingScores;
-    private final ScoredRows scoredRows;
+    private final ScoredLevels scoredRows;
 
     private double predictedCount;
-    private CandidateCollector collector;
+    private LevelCollector collector;
     private boolean hasCountedMatches;
 
     /** The accepted rows of the first band, once it is finished and there is a second. */
@@ -44,13 +44,13 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
     private int bandScanCount;
     private boolean isStreaming;
 
-    PartitionSearch(QuerySearch query, SearchRule rule, List<SourceMatches> sources, ScoredRows scoredRows) {
+    PartitionSearch(QuerySearch query, SearchRule rule, List<SourceMatches> sources, ScoredLevels scoredRows) {
         this.query = query;
         this.rule = rule;
         this.sources = sources;
         this.scoredRows = scoredRows;
-        predictedCount = ScanPredictor.predictCandidateCount(rule, CandidateCollector.estimateLiveCount(sources));
-        collector = new CandidateCollector(query, sources, rule.usesLists(), predictedCount);
+        predictedCount = ScanPredictor.predictCandidateCount(rule, LevelCollector.estimateLiveCount(sources));
+        collector = new LevelCollector(query, sources, rule.usesLists(), predictedCount);
         leadingScores = new LeadingScores(rule);
         band = createEmptyBand(rule.getFirstListScore(), ListScores.END_SCORE);
     }
@@ -119,7 +119,7 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
         int[] firstIndexes = scoredRows.linkLevels(minimumLevel);
         int stopLevel = minimumLevel;
         for (int level = minimumLevel + firstIndexes.length - 1; level >= stopLevel; level--) {
-            if (firstIndexes[level - minimumLevel] != ScoredRows.NONE) {
+            if (firstIndexes[level - minimumLevel] != ScoredLevels.NONE) {
                 scoredRows.acceptLevel(firstIndexes[level - minimumLevel], leadingScores, query.hits);
                 stopLevel = Math.clamp(computeRequiredLevel(), minimumLevel, level);
             }
@@ -153,7 +153,7 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
         int minimumLevel = computeRequiredLevel();
         int minimumListScore = band.minimumListScore();
         if (bandScanCount++ == 0 && firstBand == null) {
-            double matchCount = CandidateCollector.estimateLiveCount(sources);
+            double matchCount = LevelCollector.estimateLiveCount(sources);
             minimumLevel = Math.max(
                     minimumLevel, query.predictor.predictStopLevel(query.getCode(), predictedCount / matchCount));
             // A filter lowers the scores, so this includes the second band.
@@ -167,8 +167,8 @@ final class PartitionSearch implements CandidateCollector.RowConsumer {
     private void countMatches() {
         hasCountedMatches = true;
         sources.forEach(SourceMatches::makeEstimateExact);
-        predictedCount = ScanPredictor.predictCandidateCount(rule, CandidateCollector.estimateLiveCount(sources));
-        collector = new CandidateCollector(query, sources, rule.usesLists(), getTargetCount());
+        predictedCount = ScanPredictor.predictCandidateCount(rule, LevelCollector.estimateLiveCount(sources));
+        collector = new LevelCollector(query, sources, rule.usesLists(), getTargetCount());
     }
 
     /** The rows of one level need no order, so they are accepted during the scan. */

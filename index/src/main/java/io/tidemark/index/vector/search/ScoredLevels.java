@@ -3,7 +3,7 @@ package io.tidemark.index.vector.search;
 import java.util.Arrays;
 
 /** The rows of several levels, which are scored together so that their cache misses overlap, and then accepted level by level. */
-final class ScoredRows {
+final class ScoredLevels {
     static final int NONE = -1;
 
     private float[] scores;
@@ -12,7 +12,7 @@ final class ScoredRows {
     private SourceView[] sources;
     private int count;
 
-    ScoredRows(int expectedCount) {
+    ScoredLevels(int expectedCount) {
         scores = new float[expectedCount];
         rows = new int[expectedCount];
         levels = new int[expectedCount];

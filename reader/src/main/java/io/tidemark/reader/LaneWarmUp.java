@@ -39,7 +39,7 @@ import java.util.Random;
  * Writes to and queries a synthetic partition, so that the first real call does not wait for the lane's classes. Only
  * real data makes the JIT compile the right code; see {@code journal/warm-start.md}.
  */
-final class WarmUp implements ResponseSink {
+final class LaneWarmUp implements ResponseSink {
     private static final Duration MAX_DURATION = Duration.ofSeconds(20);
     private static final long COLLECTION_ID = 1;
     private static final long CLIENT_VECTOR_COLLECTION_ID = 2;
@@ -61,7 +61,7 @@ final class WarmUp implements ResponseSink {
     private final Random random = new Random(1);
     private long commitTs;
 
-    WarmUp(ReaderLane lane) {
+    LaneWarmUp(ReaderLane lane) {
         this.lane = lane;
     }
 

@@ -31,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Writes and uploads segments, and keeps them in a local cache for later merges. Thread-safe; every method blocks. */
-final class SegmentBuilder {
-    private static final Logger LOG = LoggerFactory.getLogger(SegmentBuilder.class);
+final class SegmentPublisher {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentPublisher.class);
 
     /** A flush reads only a few rows of its older segments, so it leaves their larger files to the scrub. */
     private static final long MAX_VERIFIED_FLUSH_INPUT_BYTES = 8 << 20;
@@ -42,7 +42,7 @@ final class SegmentBuilder {
     private final VerifiedStore store;
     private final Consumer<List<String>> failedUploadConsumer;
 
-    SegmentBuilder(
+    SegmentPublisher(
             SegmentCache cache, ClusterView view, VerifiedStore store, Consumer<List<String>> failedUploadConsumer) {
         this.cache = cache;
         this.view = view;

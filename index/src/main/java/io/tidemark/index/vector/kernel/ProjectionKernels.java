@@ -5,14 +5,14 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Projects a vector on the axes of {@link #BASIS_COUNT} randomly signed Hadamard bases at once, with one basis in each lane. */
-public final class ListKernels {
+public final class ProjectionKernels {
     public static final int BASIS_COUNT = 128;
     public static final int BASIS_AXIS_COUNT = 64;
     public static final int AXIS_COUNT = BASIS_COUNT * BASIS_AXIS_COUNT;
 
     private static final VectorSpecies<Short> SHORTS = VectorSpecies.of(short.class, CpuFeatures.SHAPE);
 
-    private ListKernels() {}
+    private ProjectionKernels() {}
 
     /**
      * Adds {@link #BASIS_AXIS_COUNT} signed components from {@code firstComponent} on to {@code scores}.

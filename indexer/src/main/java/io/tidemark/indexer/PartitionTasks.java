@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The unfinished tasks and retry delays of one partition. Confined to the coordinator thread. */
-final class PartitionState {
+final class PartitionTasks {
     private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One query's candidates in one partition. A <em>predicting</em> scan keeps them for later scoring, and raises its minimum level so as to end
  * with about a target count. A <em>streaming</em> scan hands them on in batches. Either way their memory is bounded.
  */
-final class CandidateCollector {
+final class LevelCollector {
     static final int MAX_CANDIDATE_COUNT = 1 << 17;
 
     /** The candidates are processed when a scan has added this many, and a quarter of all. */
@@ -40,7 +40,7 @@ final class CandidateCollector {
     }
 
     /** @param expectedCount the number of live matches that are expected to be candidates */
-    CandidateCollector(QuerySearch query, List<SourceMatches> sources, boolean usesLists, double expectedCount) {
+    LevelCollector(QuerySearch query, List<SourceMatches> sources, boolean usesLists, double expectedCount) {
         hasListOrder = !sources.isEmpty() && sources.getFirst().view().table().getOrder() instanceof ListOrder;
         this.usesLists = usesLists;
         double candidateShare = Math.min(1, expectedCount / estimateLiveCount(sources));

@@ -10,11 +10,11 @@ import java.util.function.Function;
  *
  * @param parameterNames the query parameters that it accepts
  */
-public record Route(
+public record JsonRoute(
         Method method, String path, String operation, List<String> parameterNames, Function<Exchange, JsonBody> handler)
         implements Endpoint {
 
-    Route(Method method, String path, String operation, Function<Exchange, JsonBody> handler) {
+    JsonRoute(Method method, String path, String operation, Function<Exchange, JsonBody> handler) {
         this(method, path, operation, List.of(), handler);
     }
 }

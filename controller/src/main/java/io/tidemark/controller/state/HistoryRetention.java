@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /** Pins and the GC horizon. Downtime that the timestamps skipped does not count against any retention period. */
-final class Retention {
+final class HistoryRetention {
     private static final int MAX_PIN_COUNT = 10_000;
     private static final long MAX_PIN_TTL_MS = TimeUnit.HOURS.toMillis(24);
 
@@ -22,7 +22,7 @@ final class Retention {
     private long resumedTs;
     private long skippedMicros;
 
-    Retention(StateSnapshot snapshot) {
+    HistoryRetention(StateSnapshot snapshot) {
         snapshot.getPinsList().forEach(pin -> pins.put(pin.getPinId(), pin));
         gcHorizonTs = snapshot.getView().getGcHorizonTs();
         resumedTs = snapshot.getResumedTs();

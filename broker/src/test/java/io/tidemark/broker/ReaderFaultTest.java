@@ -147,7 +147,7 @@ class ReaderFaultTest extends BrokerFixture {
     void namesThePartitionThatMissesTheDeadline() {
         vectorReaders.forEach(reader -> reader.interceptor = (request, response) -> null);
 
-        assertThat(sendSearch(Map.of("mode", "vector", "timeout_ms", 1_000)).requireError(504, "deadline_exceeded"))
+        assertThat(sendSearch(Map.of("timeout_ms", 1_000)).requireError(504, "deadline_exceeded"))
                 .contains("partition 0 (vector lane)");
     }
 

@@ -88,8 +88,21 @@ only moved the refusals to the broker (169 of 507), so its reserve now goes to a
 A patch that needed more than the free disk space failed its partition's subscription once a second, and the neighbour lost 8 of 57
 reads with `min_ts`. The backlog's task now retries by itself, and it lost none of 230.
 
+## Upserts without a vector
+
+The vector lane encodes and stores a zero vector for an upsert that has none, but its work was estimated from the request. With 1,536
+dimensions, 10,000 short upserts stayed under the 1 MiB limit and indexed 61 MB on the subscription's thread. They now count their vectors.
+
+A neighbour searched during eight such requests, three times before the change and then three times after it, on a busy shared machine:
+
+| | Searches | `too_stale` | Slowest search of each run |
+|---|---|---|---|
+| Before | 507 | 3 | 1.00, 0.92, 1.00 s |
+| After | 840 | 0 | 0.05, 0.03, 0.01 s |
+
 ## What remains
 
+- Three requests with a million distinct attribute names each became searchable 22 s after the last one. The neighbour lost no search.
 - With slow searches on eight collections, the neighbour still lost 8 of 304 searches. A count of calls cannot tell eight slow
   collections from cheap ones; that needs queues that are fair by cost.
 - A batch of 50 queries with 22,500 excluded phrases each delayed a neighbour's search in the broker by 2 s.

@@ -103,15 +103,19 @@ public record ResolvedMutation(
     }
 
     private static long measureBytes(Mutation mutation, @Nullable SourceRow liveRow) {
+        Operation operation = mutation.operation();
+        long vectorBytes = (long) Float.BYTES * operation.getVectorDimensionCount();
         if (liveRow == null) {
-            return mutation.getSizeBytes();
+            // The vector lane encodes and stores a zero vector for an upsert that has none.
+            boolean addsZeroVector = !operation.getIsDelete()
+                    && !operation.getIsPatch()
+                    && operation.getVector().isEmpty();
+            return mutation.getSizeBytes() + (addsZeroVector ? vectorBytes : 0);
         }
         StoredText stored = liveRow.source().findStoredText();
         return (long) mutation.getSizeBytes()
                 + liveRow.source().getRowTable().getAttributeSizeBytes(liveRow.row())
-                + (stored == null
-                        ? (long) Float.BYTES * mutation.operation().getVectorDimensionCount()
-                        : stored.getSizeBytes(liveRow.row()));
+                + (stored == null ? vectorBytes : stored.getSizeBytes(liveRow.row()));
     }
 
     long getClientVersion() {

@@ -166,9 +166,20 @@ test("a page of another origin can neither write nor read", async (context) => {
   const session = await page.context().newCDPSession(page);
   await session.send("Network.enable");
   for (const request of requests) {
-    const status = new Promise((resolve) =>
-      session.once("Network.responseReceivedExtraInfo", (event) => resolve(event.statusCode)),
-    );
+    // The page also requests its icon, and the two events of a request arrive in either order.
+    const status = new Promise((resolve) => {
+      const statusesById = new Map();
+      let requestId = "";
+      const resolveIfKnown = () => statusesById.has(requestId) && resolve(statusesById.get(requestId));
+      session.on("Network.requestWillBeSent", (event) => {
+        requestId = event.request.url === request.url ? event.requestId : requestId;
+        resolveIfKnown();
+      });
+      session.on("Network.responseReceivedExtraInfo", (event) => {
+        statusesById.set(event.requestId, event.statusCode);
+        resolveIfKnown();
+      });
+    });
     await page.evaluate(
       ({ url, ...options }) =>
         fetch(url, { ...options, mode: "no-cors" }).then(

@@ -1,9 +1,11 @@
 """Retries and read-your-writes against a scripted server."""
 
+import contextlib
 import json
 import pickle
 import socket
 import threading
+import time
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -11,6 +13,7 @@ from tidemark import Client, TidemarkError
 
 COMMITTED = (200, '{"commit_ts": 7}')
 CONNECTION_CLOSED = (0, "")
+SLOW_RESPONSE = (200, "{}" + " " * 100)
 
 
 def format_error(status, code):
@@ -19,6 +22,13 @@ def format_error(status, code):
 
 class ScriptedHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
+
+    def handle_expect_100(self):
+        if self.server.replies[0] == CONNECTION_CLOSED:
+            self.server.replies.pop(0)
+            self.close_connection = True
+            return False
+        return super().handle_expect_100()
 
     def do_POST(self):
         self.server.requests.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
@@ -31,7 +41,14 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             if self.server.is_stopping:
                 self.send_header("Tidemark-Stopping", "true")
             self.end_headers()
-            self.wfile.write(body.encode())
+            if (status, body) != SLOW_RESPONSE:
+                self.wfile.write(body.encode())
+                return
+            self.close_connection = True
+            with contextlib.suppress(ConnectionError):
+                for character in body:
+                    self.wfile.write(character.encode())
+                    time.sleep(0.1)
 
 
 class TransportTest(unittest.TestCase):
@@ -55,6 +72,22 @@ class TransportTest(unittest.TestCase):
                 client.write("c")
         self.assertEqual(len(stopping_server.requests), 1)
 
+    def test_repeats_write_whose_body_a_stopping_broker_did_not_request(self):
+        self.server.is_stopping = True
+        self.server.replies += [COMMITTED, CONNECTION_CLOSED, COMMITTED]
+        self.assertEqual([self.client.write("c"), self.client.write("c")], [7, 7])
+        self.assertEqual(len(self.server.requests), 2)
+
+    def test_ends_attempt_during_slow_response(self):
+        self.server.replies.append(SLOW_RESPONSE)
+        with Client(self.url, max_attempt_count=1) as client, self.assertRaisesRegex(TidemarkError, "TimeoutError"):
+            client.search("c", "q", timeout_ms=1)
+
+    def test_sends_commit_deadline(self):
+        self.server.replies.append(COMMITTED)
+        self.client.write("c", commit_deadline_ts=9)
+        self.assertEqual(self.server.requests[0]["commit_deadline_ts"], 9)
+
     def test_retries_refused_write(self):
         self.server.replies += [format_error(429, "overloaded"), format_error(503, "unavailable"), COMMITTED]
         self.assertEqual(self.client.write("c", deletes=["a"]), 7)
@@ -62,7 +95,8 @@ class TransportTest(unittest.TestCase):
 
     def test_never_resends_write_that_may_have_committed(self):
         replies = [format_error(504, "commit_unknown"), format_error(500, "internal"), (502, "<html>"), (200, '{"c')]
-        for reply in [*replies, CONNECTION_CLOSED]:
+        proxy_replies = [(408, "stream timeout"), format_error(408, "upstream_timeout"), (200, "{}")]
+        for reply in [*replies, *proxy_replies, CONNECTION_CLOSED]:
             with self.subTest(reply=reply):
                 self.server.requests.clear()
                 self.server.replies[:] = [reply, COMMITTED]
@@ -93,6 +127,11 @@ class TransportTest(unittest.TestCase):
         self.server.replies.append(COMMITTED)
         with Client(self.url, api_key="key\n") as client:
             self.assertEqual(client.write("c"), 7)
+
+    def test_refuses_url_components_that_it_would_not_send(self):
+        for suffix in ["/staging", "/?cluster=staging", "#staging"]:
+            with self.subTest(suffix=suffix), self.assertRaises(ValueError):
+                Client(self.url + suffix)
 
     def test_refuses_unsafe_configuration(self):
         for url, api_key in [("127.0.0.1:1", None), ("http://127.0.0.1.invalid", "key"), (self.url, "a\r\nHost: b")]:

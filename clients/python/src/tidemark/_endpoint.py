@@ -10,6 +10,7 @@ from collections import deque
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
+from tidemark._exchange import Exchange
 from tidemark.errors import CONNECTION_FAILED, NO_RESPONSE, TidemarkError
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
@@ -30,7 +31,8 @@ class BrokerEndpoint:
 
     def __init__(self, url: str, api_key: str | None, ssl_context: ssl.SSLContext | None) -> None:
         parts = urlsplit(url)
-        if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
+        has_suffix = parts.path.strip("/") or parts.query or parts.fragment
+        if parts.scheme not in ("http", "https") or not parts.hostname or has_suffix:
             raise ValueError(f"a broker URL must look like http://HOST:PORT, but is {url!r}")
         self.url = url
         self._host = parts.hostname
@@ -46,25 +48,31 @@ class BrokerEndpoint:
             self._headers["Authorization"] = f"Bearer {api_key}"
         self._idle_connections: deque[tuple[int, http.client.HTTPConnection]] = deque()
         self.excluded_until = 0.0
+        self._stopping_until = 0.0
 
     def exchange_request(self, method: str, path: str, body: bytes | None, timeout_seconds: float) -> Response:
-        """Sends a request once. `timeout_seconds` bounds the send and each wait for response bytes."""
+        """Sends a request once. `timeout_seconds` bounds the send and the whole response together."""
         try:
             connection = self._acquire_connection()
         except OSError as error:
             raise self._record_failure(CONNECTION_FAILED, f"cannot connect to {self.url}: {error}") from error
         is_reusable = False
+        exchange = Exchange(connection, timeout_seconds)
+        # A stopping broker answers every request whose body it has asked for, and any other can be repeated.
+        is_stopping = time.monotonic() < self._stopping_until
         try:
-            connection.sock.settimeout(timeout_seconds)
-            connection.request(method, path, body, self._headers)
-            with connection.getresponse() as reply:
+            with exchange.send_request(method, path, body, self._headers, expects_continue=is_stopping) as reply:
                 delay = reply.getheader("Retry-After", "")
                 response = Response(reply.status, int(delay) if delay.isdecimal() else 0, reply.read())
-                is_reusable = not reply.will_close
-                is_stopping = reply.getheader("Tidemark-Stopping") is not None
-            self.excluded_until = time.monotonic() + _EXCLUSION_SECONDS if is_stopping else 0.0
+                is_reusable = not reply.will_close and not exchange.is_body_withheld
+                if reply.getheader("Tidemark-Stopping") is not None:
+                    self._stopping_until = time.monotonic() + _EXCLUSION_SECONDS
+            self.excluded_until = self._stopping_until
             return response
         except (OSError, http.client.HTTPException) as error:
+            if exchange.is_body_withheld:
+                message = f"the connection to {self.url} ended before the request's body was sent: {error!r}"
+                raise self._record_failure(CONNECTION_FAILED, message) from error
             raise self._record_failure(NO_RESPONSE, f"no response from {self.url}{path}: {error!r}") from error
         finally:
             if is_reusable:

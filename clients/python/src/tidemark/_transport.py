@@ -33,8 +33,12 @@ class Transport:
         *,
         timeout_ms: int = 30_000,
         is_repeatable: bool = True,
+        required_field: str | None = None,
     ) -> Any:
-        """Unless `is_repeatable`, the request is sent again only if the previous attempt provably had no effect."""
+        """Unless `is_repeatable`, the request is sent again only if the previous attempt provably had no effect.
+
+        Returns the response, or the value of its `required_field`.
+        """
         payload = None if body is None else _encode_body(body)
         timeout_seconds = max(timeout_ms, 0) / 1000 + _RESPONSE_MARGIN_SECONDS
         call_number = next(self._call_numbers)
@@ -43,7 +47,7 @@ class Transport:
             try:
                 broker = self._select_broker(call_number + attempt)
                 response = broker.exchange_request(method, path, payload, timeout_seconds)
-                return _parse_response(broker.url, response)
+                return _parse_response(broker.url, response, required_field)
             except TidemarkError as error:
                 is_safe = is_repeatable or not error.is_outcome_unknown
                 if attempt == self._max_attempt_count or not error.retryable or not is_safe:
@@ -74,11 +78,11 @@ def _convert_value(value: Any) -> Any:
     raise TypeError(f"a request cannot hold a value of type {type(value).__name__}")
 
 
-def _parse_response(url: str, response: Response) -> Any:
+def _parse_response(url: str, response: Response, required_field: str | None) -> Any:
     try:
         body = json.loads(response.body)
         if response.status == 200:
-            return body
+            return body if required_field is None else body[required_field]
         error = body["error"]
         raise TidemarkError(
             response.status, error["code"], error["message"], error["retryable"], error.get("commit_deadline_ts")

@@ -64,7 +64,9 @@ class Client:
 
     def delete_collection(self, collection: str) -> None:
         """Like a write, this is not repeated when its outcome is unknown."""
-        self._transport.execute_call("DELETE", _format_path(collection), is_repeatable=False)
+        self._transport.execute_call(
+            "DELETE", _format_path(collection), is_repeatable=False, required_field="dropped_ts"
+        )
 
     def write(
         self,
@@ -74,12 +76,19 @@ class Client:
         deletes: Sequence[str | models.VersionedDelete] = (),
         patches: Sequence[models.Patch] = (),
         timeout_ms: int = 5000,
+        commit_deadline_ts: int | None = None,
     ) -> int:
-        """Commits the operations atomically and returns `commit_ts`. After an error, check `is_outcome_unknown`."""
+        """Commits the operations atomically and returns `commit_ts`. After an error, check `is_outcome_unknown`.
+
+        With `commit_deadline_ts`, they commit at or before that timestamp, or never, even if no response arrives.
+        """
         body = {"upserts": upserts, "deletes": deletes, "patches": patches, "timeout_ms": timeout_ms}
+        if commit_deadline_ts is not None:
+            body["commit_deadline_ts"] = commit_deadline_ts
         path = _format_path(collection, "/write")
-        response = self._transport.execute_call("POST", path, body, timeout_ms=timeout_ms, is_repeatable=False)
-        commit_ts: int = response["commit_ts"]
+        commit_ts: int = self._transport.execute_call(
+            "POST", path, body, timeout_ms=timeout_ms, is_repeatable=False, required_field="commit_ts"
+        )
         if self._read_your_writes:
             slot = hash(collection) % _COMMIT_SLOT_COUNT
             with self._commit_lock:

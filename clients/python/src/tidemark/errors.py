@@ -8,6 +8,24 @@ CONNECTION_FAILED = "connection_failed"
 NO_RESPONSE = "no_response"
 """Set by the client: the request may have been executed, but no valid response arrived."""
 
+# A status proves nothing, because a proxy may have chosen it.
+_REFUSAL_CODES = frozenset(
+    {
+        CONNECTION_FAILED,
+        "commit_deadline_passed",
+        "invalid_request",
+        "unauthorized",
+        "forbidden",
+        "collection_not_found",
+        "collection_exists",
+        "cursor_expired",
+        "snapshot_expired",
+        "payload_too_large",
+        "overloaded",
+        "unavailable",
+    }
+)
+
 
 @dataclass(eq=False)
 class TidemarkError(Exception):
@@ -31,7 +49,5 @@ class TidemarkError(Exception):
 
     @property
     def is_outcome_unknown(self) -> bool:
-        """Whether a write that failed with this error may still have committed."""
-        if self.code in (CONNECTION_FAILED, "unavailable"):
-            return False
-        return self.code == NO_RESPONSE or self.status >= 500
+        """Whether a write or a drop that failed with this error may still have committed."""
+        return self.code not in _REFUSAL_CODES

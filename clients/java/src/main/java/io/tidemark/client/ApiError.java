@@ -15,6 +15,9 @@ public record ApiError(
     /** The server does not know whether the write commits. */
     public static final String COMMIT_UNKNOWN = "commit_unknown";
 
+    /** The write did not commit by its {@link WriteRequest#commitDeadlineTs}, and never will. */
+    public static final String COMMIT_DEADLINE_PASSED = "commit_deadline_passed";
+
     /** Set by the client: no connection was established, so the request was not sent. */
     public static final String CONNECTION_FAILED = "connection_failed";
 

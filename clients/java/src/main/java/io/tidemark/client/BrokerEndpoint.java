@@ -32,7 +32,11 @@ final class BrokerEndpoint implements AutoCloseable {
     private long stoppingUntilNanos = System.nanoTime();
 
     BrokerEndpoint(URI uri) {
-        if (uri.getHost() == null || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
+        if (uri.getHost() == null
+                || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))
+                || !uri.getRawPath().matches("/*")
+                || uri.getRawQuery() != null
+                || uri.getRawFragment() != null) {
             throw new IllegalArgumentException("broker URL must look like http://HOST:PORT, but is " + uri);
         }
         this.uri = uri;

@@ -16,6 +16,7 @@ import org.apache.hc.core5.http.ParseException;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Sends JSON requests to the brokers in rotation, avoids brokers that did not respond, and retries when safe. */
 final class BrokerTransport implements AutoCloseable {
@@ -29,8 +30,6 @@ final class BrokerTransport implements AutoCloseable {
 
     /** @param repeatable whether the request may be sent again after an attempt whose outcome is unknown */
     record Call(String method, String path, @Nullable Object body, int timeoutMs, boolean repeatable) {}
-
-    private record ErrorBody(@Nullable ApiError error) {}
 
     private final List<BrokerEndpoint> brokers;
     private final ClientOptions options;
@@ -227,12 +226,19 @@ final class BrokerTransport implements AutoCloseable {
         JacksonException parseFailure = null;
         try {
             if (response.status() == 200) {
-                return Json.MAPPER.readValue(response.body(), responseType);
-            }
-            ApiError error =
-                    Json.MAPPER.readValue(response.body(), ErrorBody.class).error();
-            if (error != null) {
-                throw new TidemarkClientException(response.status(), error, null);
+                T result = Json.MAPPER.readValue(response.body(), responseType);
+                if (result != null) {
+                    return result;
+                }
+            } else {
+                JsonNode error = Json.MAPPER.readTree(response.body()).path("error");
+                // A proxy's own error can be JSON too.
+                if (error.path("code").isString()
+                        && error.path("message").isString()
+                        && error.path("retryable").isBoolean()) {
+                    throw new TidemarkClientException(
+                            response.status(), Json.MAPPER.treeToValue(error, ApiError.class), null);
+                }
             }
         } catch (JacksonException e) {
             parseFailure = e;

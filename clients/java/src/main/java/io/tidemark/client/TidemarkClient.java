@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.client.BrokerTransport.Call;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -26,11 +27,16 @@ import tools.jackson.databind.JsonNode;
  * }</pre>
  */
 public final class TidemarkClient implements AutoCloseable {
-    private static final int DEFAULT_SEARCH_TIMEOUT_MS = 1000;
+    private static final int DEFAULT_READ_TIMEOUT_MS = 1000;
+    private static final int DEFAULT_SCAN_TIMEOUT_MS = 10_000;
     private static final int DEFAULT_WRITE_TIMEOUT_MS = 5000;
     private static final int OTHER_TIMEOUT_MS = 30_000;
 
-    private record WriteResponse(long commitTs) {}
+    private record WriteResponse(
+            @JsonProperty(required = true) long commitTs) {}
+
+    private record DropResponse(
+            @JsonProperty(required = true) long droppedTs) {}
 
     private record PinRequest(
             long ttlMs, @Nullable Long snapshotTs, @Nullable Boolean holdChanges) {}
@@ -75,7 +81,7 @@ public final class TidemarkClient implements AutoCloseable {
     /** Drops a collection. Like a write, it is not repeated when its outcome is unknown. */
     public void deleteCollection(String collection) {
         transport.executeCall(
-                new Call("DELETE", formatPath(collection, ""), null, OTHER_TIMEOUT_MS, false), JsonNode.class);
+                new Call("DELETE", formatPath(collection, ""), null, OTHER_TIMEOUT_MS, false), DropResponse.class);
     }
 
     /**
@@ -94,7 +100,7 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** Returns one page of hits. */
     public SearchResponse search(String collection, SearchRequest request) {
-        int timeoutMs = Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_SEARCH_TIMEOUT_MS);
+        int timeoutMs = Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_READ_TIMEOUT_MS);
         long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), request.cursor());
         Call call = new Call(
                 "POST",
@@ -119,20 +125,26 @@ public final class TidemarkClient implements AutoCloseable {
 
     public GetResponse getDocuments(String collection, GetRequest request) {
         long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), null);
-        return executeRepeatable(
-                "POST",
-                formatPath(collection, "/get"),
-                minTs == 0 ? request : request.withMinTs(minTs),
+        return transport.executeCall(
+                new Call(
+                        "POST",
+                        formatPath(collection, "/get"),
+                        minTs == 0 ? request : request.withMinTs(minTs),
+                        Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_READ_TIMEOUT_MS),
+                        true),
                 GetResponse.class);
     }
 
     /** Returns one page of all documents. */
     public ScanResponse scan(String collection, ScanRequest request) {
         long minTs = raiseMinTs(collection, request.minTs(), request.snapshotTs(), request.cursor());
-        return executeRepeatable(
-                "POST",
-                formatPath(collection, "/scan"),
-                minTs == 0 ? request : request.withMinTs(minTs),
+        return transport.executeCall(
+                new Call(
+                        "POST",
+                        formatPath(collection, "/scan"),
+                        minTs == 0 ? request : request.withMinTs(minTs),
+                        Objects.requireNonNullElse(request.timeoutMs(), DEFAULT_SCAN_TIMEOUT_MS),
+                        true),
                 ScanResponse.class);
     }
 

@@ -1,10 +1,26 @@
 package io.tidemark.client;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A request that was refused, or whose response did not arrive. */
 public final class TidemarkClientException extends RuntimeException {
     private static final long serialVersionUID = 1;
+
+    /** The codes that prove that a request had no effect. A status proves nothing, because a proxy may have chosen it. */
+    private static final Set<String> REFUSAL_CODES = Set.of(
+            ApiError.CONNECTION_FAILED,
+            ApiError.COMMIT_DEADLINE_PASSED,
+            "invalid_request",
+            "unauthorized",
+            "forbidden",
+            "collection_not_found",
+            "collection_exists",
+            "cursor_expired",
+            "snapshot_expired",
+            "payload_too_large",
+            "overloaded",
+            "unavailable");
 
     private final int httpStatus;
     private final transient ApiError error;
@@ -30,11 +46,8 @@ public final class TidemarkClientException extends RuntimeException {
         return error.code();
     }
 
-    /** Returns whether a write that failed with this exception may still have committed. */
+    /** Returns whether a write or a drop that failed with this exception may still have committed. */
     public boolean isOutcomeUnknown() {
-        return switch (error.code()) {
-            case ApiError.CONNECTION_FAILED, "unavailable" -> false;
-            default -> httpStatus < 400 || httpStatus >= 500;
-        };
+        return !REFUSAL_CODES.contains(error.code());
     }
 }

@@ -17,14 +17,21 @@ record WriteJson(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
         List<Patch> patches,
 
-        @Nullable Integer timeoutMs) {
+        @Nullable Integer timeoutMs,
+        @Nullable Long commitDeadlineTs) {
     static WriteJson fromRequest(@Nullable Long commitTs, WriteRequest request) {
         List<Object> deletes = new ArrayList<>();
         for (String id : request.deletes()) {
             Long version = request.deleteVersions().get(id);
             deletes.add(version == null ? id : new VersionedDelete(id, version));
         }
-        return new WriteJson(commitTs, request.upserts(), deletes, request.patches(), request.timeoutMs());
+        return new WriteJson(
+                commitTs,
+                request.upserts(),
+                deletes,
+                request.patches(),
+                request.timeoutMs(),
+                request.commitDeadlineTs());
     }
 
     WriteRequest toRequest() {
@@ -44,6 +51,7 @@ record WriteJson(
                 ids,
                 versions,
                 Objects.requireNonNullElse(patches, List.of()),
-                timeoutMs);
+                timeoutMs,
+                commitDeadlineTs);
     }
 }

@@ -12,18 +12,29 @@ import org.jspecify.annotations.Nullable;
  * Upserts, deletes and patches that commit atomically. An id may appear once.
  *
  * @param deleteVersions the versions of those {@code deletes} that have one
+ * @param commitDeadlineTs the request commits at or before this timestamp, or never, even if no response arrives
  */
 public record WriteRequest(
         List<Document> upserts,
         List<String> deletes,
         Map<String, Long> deleteVersions,
         List<Patch> patches,
-        @Nullable Integer timeoutMs) {
+        @Nullable Integer timeoutMs,
+        @Nullable Long commitDeadlineTs) {
     public WriteRequest {
         upserts = List.copyOf(upserts);
         deletes = List.copyOf(deletes);
         deleteVersions = Map.copyOf(deleteVersions);
         patches = List.copyOf(patches);
+    }
+
+    public WriteRequest(
+            List<Document> upserts,
+            List<String> deletes,
+            Map<String, Long> deleteVersions,
+            List<Patch> patches,
+            @Nullable Integer timeoutMs) {
+        this(upserts, deletes, deleteVersions, patches, timeoutMs, null);
     }
 
     public WriteRequest(List<Document> upserts, List<String> deletes, @Nullable Integer timeoutMs) {
@@ -51,7 +62,7 @@ public record WriteRequest(
     }
 
     public WriteRequest withPatches(List<Patch> patches) {
-        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs);
+        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs, commitDeadlineTs);
     }
 
     /** Returns this request with {@code added} after its deletes. */
@@ -62,11 +73,15 @@ public record WriteRequest(
             ids.add(delete.id());
             versions.put(delete.id(), delete.version());
         }
-        return new WriteRequest(upserts, ids, versions, patches, timeoutMs);
+        return new WriteRequest(upserts, ids, versions, patches, timeoutMs, commitDeadlineTs);
     }
 
     public WriteRequest withTimeoutMs(int timeoutMs) {
-        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs);
+        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs, commitDeadlineTs);
+    }
+
+    public WriteRequest withCommitDeadlineTs(long commitDeadlineTs) {
+        return new WriteRequest(upserts, deletes, deleteVersions, patches, timeoutMs, commitDeadlineTs);
     }
 
     @JsonValue

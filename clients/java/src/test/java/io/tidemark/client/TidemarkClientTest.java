@@ -77,6 +77,12 @@ class TidemarkClientTest {
                 createError(500, "internal"),
                 new Reply(0, ""),
                 new Reply(502, "<html>"),
+                new Reply(408, "stream timeout"),
+                new Reply(429, "null"),
+                new Reply(408, "{\"error\": {\"code\": 408, \"message\": \"timeout\"}}"),
+                new Reply(503, "{\"error\": {\"code\": \"unavailable\"}}"),
+                createError(408, "upstream_timeout"),
+                new Reply(200, "{}"),
                 new Reply(200, "{\"commit"))) {
             requestBodies.clear();
             replies.add(reply);
@@ -122,6 +128,29 @@ class TidemarkClientTest {
                         List.of(URI.create("http://localhost:" + stalled.getLocalPort())), options)) {
             assertThatThrownBy(() -> stalledClient.write("c", largeWrite)).hasMessageStartingWith("no_response");
         }
+    }
+
+    @Test
+    void endsGetsAndScansAfterTheirOwnTimeout() throws IOException {
+        ClientOptions options = new ClientOptions(1, Duration.ofSeconds(10), Duration.ofMillis(50), null);
+        try (ServerSocket stalled = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());
+                TidemarkClient stalledClient = new TidemarkClient(
+                        List.of(URI.create("http://localhost:" + stalled.getLocalPort())), options)) {
+            assertThatThrownBy(() -> stalledClient.getDocuments(
+                            "c", GetRequest.of(List.of("a")).withTimeoutMs(10)))
+                    .hasMessageContaining("of at most 60 ms");
+            assertThatThrownBy(() -> stalledClient.scan("c", ScanRequest.DEFAULT.withTimeoutMs(20)))
+                    .hasMessageContaining("of at most 70 ms");
+        }
+    }
+
+    @Test
+    void refusesUrlComponentsThatItWouldNotSend() {
+        for (String suffix : List.of("/staging", "/?cluster=staging", "#staging")) {
+            assertThatThrownBy(() -> new TidemarkClient(List.of(URI.create(broker + suffix))))
+                    .hasMessageContaining("must look like http://HOST:PORT");
+        }
+        new TidemarkClient(List.of(URI.create(broker + "/"))).close();
     }
 
     @Test

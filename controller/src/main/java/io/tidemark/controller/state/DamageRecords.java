@@ -2,6 +2,7 @@ package io.tidemark.controller.state;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.AcceptLoss;
@@ -102,8 +103,14 @@ final class DamageRecords {
     }
 
     static PartitionManifest applyHorizons(PartitionManifest manifest, ManifestEdit edit, long ts) {
-        return manifest.toBuilder()
-                .setGcHorizonTs(edit.getIsLoss() ? ts : Math.max(manifest.getGcHorizonTs(), edit.getGcHorizonTs()))
+        PartitionManifest.Builder updated = manifest.toBuilder();
+        if (edit.hasLoss()) {
+            updated.clearLosses()
+                    .addAllLosses(AcceptedLosses.listLosses(manifest))
+                    .addLosses(edit.getLoss().toBuilder().setTs(ts).setFlushedTs(manifest.getFlushedTs()));
+        }
+        return updated.setGcHorizonTs(
+                        edit.getIsLoss() ? ts : Math.max(manifest.getGcHorizonTs(), edit.getGcHorizonTs()))
                 .setLossTs(edit.getIsLoss() ? ts : manifest.getLossTs())
                 .build();
     }

@@ -9,15 +9,17 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.StateSnapshot;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * The merges within the log's retention. A copy of the object store from that period has the inputs of a merge instead
+ * The flushes and merges within the log's retention. A copy of the object store from that period has the inputs of a merge instead
  * of its output, and only these records have their ranges and checksums.
  */
 final class MergeLineage {
@@ -30,37 +32,49 @@ final class MergeLineage {
 
     /** @param previous the manifest before {@code edit} */
     void recordEdit(ManifestEdit edit, PartitionManifest previous, long ts) {
-        List<SegmentInfo> inputs = previous.getSegmentsList().stream()
-                .filter(segment -> segment.getExpiresTs() == 0
-                        && edit.getRemovedSegmentsList().contains(segment.getName()))
+        // The inputs of an accepted loss have documents that its output must not regain.
+        if (edit.getIsLoss()) {
+            return;
+        }
+        Predicate<SegmentInfo> isRecorded = segment -> segment.getExpiresTs() == 0 || edit.getRecordsFullLineage();
+        List<SegmentInfo> inputs = new ArrayList<>(selectSegments(
+                previous,
+                isRecorded.and(segment -> edit.getRemovedSegmentsList().contains(segment.getName()))));
+        if (inputs.isEmpty() && !edit.getRecordsFullLineage()) {
+            return;
+        }
+        if (edit.getFlushedTs() != 0) {
+            inputs.add(SegmentInfo.newBuilder()
+                    .setAfterTs(edit.getExpectedFlushedTs())
+                    .setThroughTs(edit.getFlushedTs())
+                    .build());
+        }
+        long afterTs = inputs.stream()
+                .filter(input -> input.getExpiresTs() == 0)
+                .mapToLong(SegmentInfo::getAfterTs)
+                .min()
+                .orElse(0);
+        edit.getAddedSegmentsList().stream().filter(isRecorded).forEach(output -> {
+            MergeRecord.Builder record = MergeRecord.newBuilder()
+                    .setOutputName(output.getName())
+                    .addAllInputs(inputs)
+                    .setTs(ts);
+            if (output.getExpiresTs() != 0) {
+                record.addAllOlderSegments(selectSegments(
+                        previous, older -> older.getExpiresTs() == 0 && older.getThroughTs() <= afterTs));
+            }
+            recordsByOutput.put(output.getName(), record.build());
+        });
+    }
+
+    private static List<SegmentInfo> selectSegments(PartitionManifest manifest, Predicate<SegmentInfo> isSelected) {
+        return manifest.getSegmentsList().stream()
+                .filter(isSelected)
                 .map(segment -> segment.toBuilder()
                         .clearSampledCollectionIds()
                         .clearCollectionIds()
                         .build())
                 .toList();
-        // The inputs of an accepted loss have documents that its output must not regain.
-        if (inputs.isEmpty() || edit.getIsLoss()) {
-            return;
-        }
-        // A flush that also merges has one more input, without files: its range of the log.
-        List<SegmentInfo> logRange = edit.getFlushedTs() == 0
-                ? List.of()
-                : List.of(SegmentInfo.newBuilder()
-                        .setAfterTs(edit.getExpectedFlushedTs())
-                        .setThroughTs(edit.getFlushedTs())
-                        .build());
-        for (SegmentInfo output : edit.getAddedSegmentsList()) {
-            if (output.getExpiresTs() == 0) {
-                recordsByOutput.put(
-                        output.getName(),
-                        MergeRecord.newBuilder()
-                                .setOutputName(output.getName())
-                                .addAllInputs(inputs)
-                                .addAllInputs(logRange)
-                                .setTs(ts)
-                                .build());
-            }
-        }
     }
 
     void expireRecords(long throughTs) {
@@ -76,15 +90,17 @@ final class MergeLineage {
         manifests.forEach(
                 manifest -> manifest.getDamageList().forEach(damage -> outputNames.add(damage.getSegmentName())));
         Set<String> withheldKeys = new HashSet<>();
+        Set<String> visitedNames = new HashSet<>();
         while (!outputNames.isEmpty()) {
             MergeRecord record = recordsByOutput.get(outputNames.remove());
-            if (record == null) {
+            if (record == null || !visitedNames.add(record.getOutputName())) {
                 continue;
             }
-            List<String> inputNames =
-                    record.getInputsList().stream().map(SegmentInfo::getName).toList();
+            List<SegmentInfo> sources = new ArrayList<>(record.getInputsList());
+            sources.addAll(record.getOlderSegmentsList());
+            List<String> inputNames = sources.stream().map(SegmentInfo::getName).toList();
             outputNames.addAll(inputNames);
-            for (SegmentInfo input : record.getInputsList()) {
+            for (SegmentInfo input : sources) {
                 input.getFilesList()
                         .forEach(file ->
                                 withheldKeys.add(SegmentObject.formatKey(input.getName(), file.getExtension())));

@@ -11,6 +11,7 @@ public enum ErrorCode {
     COLLECTION_EXISTS(409, false),
     CURSOR_EXPIRED(410, false),
     SNAPSHOT_EXPIRED(410, false),
+    COMMIT_DEADLINE_PASSED(410, false),
     PAYLOAD_TOO_LARGE(413, false),
     OVERLOADED(429, true),
     INTERNAL(500, false),

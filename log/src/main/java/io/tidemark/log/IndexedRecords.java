@@ -22,11 +22,13 @@ import java.util.function.LongPredicate;
 final class IndexedRecords {
     private static final int INITIAL_CAPACITY = 64;
     private static final int INDEX_BYTES_PER_OPERATION = 3 * Integer.BYTES;
-    private static final int INDEX_BYTES_PER_RECORD = Long.BYTES + Integer.BYTES;
+    private static final int INDEX_BYTES_PER_RECORD = 2 * Long.BYTES + Integer.BYTES;
+    private static final long NO_DEADLINE = -1;
 
     private final ByteString bytes;
     private int recordCount;
     private long[] collectionIds = new long[INITIAL_CAPACITY];
+    private long[] commitDeadlines = new long[INITIAL_CAPACITY];
     /** For each record, the number of operations through it. */
     private int[] operationEnds = new int[INITIAL_CAPACITY];
 
@@ -52,13 +54,16 @@ final class IndexedRecords {
         if (recordCount == collectionIds.length) {
             collectionIds = Arrays.copyOf(collectionIds, 2 * recordCount);
             operationEnds = Arrays.copyOf(operationEnds, 2 * recordCount);
+            commitDeadlines = Arrays.copyOf(commitDeadlines, 2 * recordCount);
         }
+        commitDeadlines[recordCount] = NO_DEADLINE;
         int outerLimit = input.pushLimit(input.readRawVarint32());
         while (!input.isAtEnd()) {
             int offset = input.getTotalBytesRead();
             int tag = input.readTag();
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case WriteRecord.COLLECTION_ID_FIELD_NUMBER -> collectionIds[recordCount] = input.readInt64();
+                case WriteRecord.COMMIT_DEADLINE_TS_FIELD_NUMBER -> commitDeadlines[recordCount] = input.readInt64();
                 case WriteRecord.OPERATIONS_FIELD_NUMBER -> indexOperation(input, offset);
                 default -> input.skipField(tag);
             }
@@ -120,6 +125,10 @@ final class IndexedRecords {
                 if (size > 0 || keepsEmptyRecords) {
                     size += CodedOutputStream.computeInt64Size(
                             WriteRecord.COLLECTION_ID_FIELD_NUMBER, collectionIds[record]);
+                    if (commitDeadlines[record] != NO_DEADLINE) {
+                        size += CodedOutputStream.computeInt64Size(
+                                WriteRecord.COMMIT_DEADLINE_TS_FIELD_NUMBER, commitDeadlines[record]);
+                    }
                 }
             }
             recordSizes[record] = size;
@@ -135,6 +144,9 @@ final class IndexedRecords {
                 continue;
             }
             output.writeInt64(WriteRecord.COLLECTION_ID_FIELD_NUMBER, collectionIds[record]);
+            if (commitDeadlines[record] != NO_DEADLINE) {
+                output.writeInt64(WriteRecord.COMMIT_DEADLINE_TS_FIELD_NUMBER, commitDeadlines[record]);
+            }
             for (int operation = getOperationStart(record); operation < operationEnds[record]; operation++) {
                 if (matchesPartition.test(partitions[operation])) {
                     output.write(source.slice(source.position() + offsets[operation], lengths[operation]));

@@ -77,6 +77,11 @@ final class LogFormat {
                 .orElseThrow(() -> new IllegalStateException("The cluster view has no log shard " + shardId));
     }
 
+    /** Returns the highest timestamp at which {@code record} may commit in a batch with {@code batchDeadlineTs}. */
+    static long getCommitDeadlineTs(WriteRecord record, long batchDeadlineTs) {
+        return record.hasCommitDeadlineTs() ? Math.min(record.getCommitDeadlineTs(), batchDeadlineTs) : batchDeadlineTs;
+    }
+
     /** {@code view} must include the cut that contains {@code commitTs}. */
     static boolean isAfterDrop(ClusterView view, WriteRecord record, long commitTs) {
         long droppedTs = view.getDroppedTs(record.getCollectionId());

@@ -121,8 +121,8 @@ final class LogScanner implements AutoCloseable {
                 if (commitTs > positionTs) {
                     positionTs = commitTs;
                     boolean isSelected = record.getCollectionId() != 0;
-                    boolean isVoid =
-                            commitTs > entry.getCommitDeadlineTs() || LogFormat.isAfterDrop(view, record, commitTs);
+                    boolean isVoid = commitTs > LogFormat.getCommitDeadlineTs(record, entry.getCommitDeadlineTs())
+                            || LogFormat.isAfterDrop(view, record, commitTs);
                     if (isSelected && !isVoid && !sink.acceptRecord(commitTs, record)) {
                         return false;
                     }

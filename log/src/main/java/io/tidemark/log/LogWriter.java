@@ -98,10 +98,20 @@ final class LogWriter {
 
     private void enqueueRecord(PendingRecord record) {
         // A caller that was told commit_unknown relies on the old deadline, so its record is never sent again.
-        if (!record.result().isDone()) {
-            queue.add(record);
-            queuedBytes += record.record().getSerializedSize();
+        if (record.result().isDone()) {
+            return;
         }
+        if (record.record().hasCommitDeadlineTs() && record.record().getCommitDeadlineTs() <= history.getLatestTs()) {
+            record.result()
+                    .completeExceptionally(new TidemarkException(
+                            ErrorCode.COMMIT_DEADLINE_PASSED,
+                            "The write did not commit by its commit_deadline_ts "
+                                    + record.record().getCommitDeadlineTs()
+                                    + "; send it again with one above the latest timestamp " + history.getLatestTs()));
+            return;
+        }
+        queue.add(record);
+        queuedBytes += record.record().getSerializedSize();
     }
 
     /** Does all work that is due. Returns the nanoseconds until the next call, or {@link #NO_TIMER}. */

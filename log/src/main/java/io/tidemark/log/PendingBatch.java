@@ -133,7 +133,7 @@ final class PendingBatch {
             record.result()
                     .completeExceptionally(new TidemarkException(
                             ErrorCode.COLLECTION_NOT_FOUND, "The collection was dropped before the write committed"));
-        } else if (commitTs > batch.getCommitDeadlineTs()) {
+        } else if (commitTs > LogFormat.getCommitDeadlineTs(record.record(), batch.getCommitDeadlineTs())) {
             voidSink.accept(record);
         } else {
             record.result().complete(commitTs);
@@ -154,6 +154,6 @@ final class PendingBatch {
                         "Log shard " + shardId
                                 + " or the sequencer did not confirm the write within timeout_ms. It commits at or"
                                 + " before commit_deadline_ts, or never; read with that min_ts to find out",
-                        batch.getCommitDeadlineTs()));
+                        LogFormat.getCommitDeadlineTs(record.record(), batch.getCommitDeadlineTs())));
     }
 }

@@ -162,6 +162,32 @@ class RemoteLogClientTest {
     }
 
     @Test
+    void recordCommitsByItsOwnDeadlineOrNever() throws Exception {
+        Recorder recorder = subscribeRecorder(1, 0);
+        Change first = appendRecord(buildRecord(1, "first", 0, 0)).join();
+        log.pauseSequencer();
+        long deadlineTs = log.controller.getLatestCut().getTs() + 1_000;
+        WriteRecord late = buildRecord(1, "late", 0, 0, 1).toBuilder()
+                .setCommitDeadlineTs(deadlineTs)
+                .build();
+        CompletableFuture<Change> refused = appendRecord(late);
+        CompletableFuture<Change> timely = appendRecord(
+                late.toBuilder().setCommitDeadlineTs(Long.MAX_VALUE).build());
+        assertThatThrownBy(log.client.appendRecord(late, Duration.ofSeconds(1))::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        CommitUnknownException.class,
+                        failure -> assertThat(failure.getCommitDeadlineTs()).isEqualTo(deadlineTs));
+        log.resumeSequencer(1_000);
+
+        assertThatThrownBy(refused::join).hasMessageContaining("did not commit by its commit_deadline_ts");
+        assertThatThrownBy(appendRecord(late)::join).hasMessageContaining("did not commit by its commit_deadline_ts");
+        List<Change> expected = List.of(first, timely.join());
+        assertThat(awaitMutations(recorder)).isEqualTo(selectMutations(expected, 1, 0));
+        assertThat(log.client.readChanges(1, 0, 10).changes()).isEqualTo(expected);
+    }
+
+    @Test
     void hidesRecordsSequencedAfterTheirDeadline() throws Exception {
         Recorder recorder = subscribeRecorder(1, 0);
         Change first = appendRecord(buildRecord(1, "first", 0, 0)).join();

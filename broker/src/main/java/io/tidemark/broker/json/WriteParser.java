@@ -11,6 +11,7 @@ import io.tidemark.broker.write.WriteRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonToken;
@@ -37,6 +38,7 @@ public final class WriteParser {
 
     private WriteRequest readWrite() {
         int timeoutMs = DEFAULT_TIMEOUT_MS;
+        OptionalLong commitDeadlineTs = OptionalLong.empty();
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
                 case "upserts" -> readOperations(this::readUpsert);
@@ -44,10 +46,11 @@ public final class WriteParser {
                 case "patches" -> readOperations(this::readPatch);
                 case "timeout_ms" ->
                     timeoutMs = input.readOptionalInteger(1, Limits.MAX_TIMEOUT_MS, DEFAULT_TIMEOUT_MS);
-                default -> throw input.refuseField("upserts, deletes, patches or timeout_ms");
+                case "commit_deadline_ts" -> commitDeadlineTs = input.readOptionalLong(0, ReadParser.MAX_TIMESTAMP);
+                default -> throw input.refuseField("upserts, deletes, patches, timeout_ms or commit_deadline_ts");
             }
         }
-        return new WriteRequest(operations, timeoutMs);
+        return new WriteRequest(operations, timeoutMs, commitDeadlineTs);
     }
 
     private void readOperations(Supplier<Operation.Builder> operationReader) {

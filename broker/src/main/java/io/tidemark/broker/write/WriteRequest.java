@@ -4,9 +4,10 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.broker.catalog.ClientVectors;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A validated write. Its operations have distinct ids, and no partition yet. */
-public record WriteRequest(List<Operation.Builder> operations, int timeoutMs) {
+public record WriteRequest(List<Operation.Builder> operations, int timeoutMs, OptionalLong commitDeadlineTs) {
     /** Checks the vectors against the collection's settings, and copies those settings into the operations. */
     void bindCollection(Collection collection) {
         int upsertIndex = 0;

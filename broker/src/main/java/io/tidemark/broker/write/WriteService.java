@@ -91,6 +91,7 @@ public final class WriteService {
 
     private WriteRecord createRecord(Collection collection, WriteRequest request) {
         WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
+        request.commitDeadlineTs().ifPresent(record::setCommitDeadlineTs);
         int clusterPartitionCount = view.getPartitionCount();
         for (Operation.Builder operation : request.operations()) {
             int partition = Partitioning.getPartition(collection, operation.getId(), clusterPartitionCount);

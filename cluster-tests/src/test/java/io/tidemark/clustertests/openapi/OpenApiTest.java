@@ -157,7 +157,8 @@ class OpenApiTest {
             String operationId = operationIds.get(random.nextInt(operationIds.size()));
             String pointer = api.operations.get(operationId).getRequestPointer();
             ObjectNode body = (ObjectNode) generator.generateValue(api.document.at(pointer), 0);
-            body.put("timeout_ms", 30_000).remove(List.of("min_ts", "snapshot_ts", "cursor_ttl_ms"));
+            body.put("timeout_ms", 30_000)
+                    .remove(List.of("min_ts", "snapshot_ts", "cursor_ttl_ms", "commit_deadline_ts"));
             String collection = collections.get(random.nextInt(collections.size()));
             for (int page = 0; page < 3; page++) {
                 HttpResponse<String> response = callWithRetries(operationId, collection, body.toString());

@@ -14,12 +14,11 @@ import io.tidemark.cli.importer.ImportCounts;
 import io.tidemark.cli.importer.ImportException;
 import io.tidemark.cli.importer.ImportInput;
 import io.tidemark.cli.importer.Quoting;
+import io.tidemark.cli.importer.StoredCollection;
 import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.CollectionSettings;
-import io.tidemark.client.GetRequest;
-import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -142,14 +141,13 @@ public final class ImportCommand implements Callable<Integer> {
         checkRange("--batch-size", batchSize, Limits.MAX_OPERATION_COUNT);
         checkRange("--concurrency", concurrency, MAX_CONCURRENCY);
         try (Closer closer = Closer.create()) {
-            importInputs(files.stream()
+            return importInputs(files.stream()
                     .map(file -> closer.register(new ImportInput(file, System.in)))
                     .toList());
         }
-        return 0;
     }
 
-    private void importInputs(List<ImportInput> inputs) throws IOException {
+    private int importInputs(List<ImportInput> inputs) throws IOException {
         ColumnMapping mapping = new ColumnMapping(
                 idColumn,
                 textColumns.isEmpty() ? ColumnMapping.DEFAULT.textColumns() : textColumns,
@@ -170,9 +168,10 @@ public final class ImportCommand implements Callable<Integer> {
                 ImportCounts counts = new ImportCounts()) {
             BatchWriter writer = createWriter(client, versionClient, collection, counts, batchSize, concurrency);
             Stopwatch stopwatch = Stopwatch.createStarted();
+            boolean isSearchable;
             try (CollectionImport target = new CollectionImport(client, options, writer, errors::println)) {
                 writeFiles(inputs, reader, target, writer, counts);
-                target.finishImport();
+                isSearchable = target.finishImport();
             }
             ImportCounts.Summary summary = counts.summarizeRows();
             spec.commandLine()
@@ -185,6 +184,7 @@ public final class ImportCommand implements Callable<Integer> {
                             stopwatch.elapsed().toMillis() / 1e3,
                             writer.getLastCommitTs());
             summary.describeOtherRows().forEach(spec.commandLine().getOut()::println);
+            return isSearchable ? 0 : 1;
         }
     }
 
@@ -197,20 +197,11 @@ public final class ImportCommand implements Callable<Integer> {
             int concurrency) {
         return new BatchWriter(
                 request -> client.write(collection, request),
-                (ids, snapshotTs) -> readVersions(versionClient, collection, ids, snapshotTs),
+                new StoredCollection.Remote(versionClient, collection),
                 Uninterruptibles::sleepUninterruptibly,
                 counts,
                 batchSize,
                 concurrency);
-    }
-
-    private static List<StoredDocument> readVersions(
-            TidemarkClient client, String collection, List<String> ids, long snapshotTs) {
-        GetRequest request = GetRequest.of(ids)
-                .withSnapshotTs(snapshotTs)
-                .withFields(List.of())
-                .withTimeoutMs(Limits.MAX_TIMEOUT_MS);
-        return client.getDocuments(collection, request).documents();
     }
 
     private void checkRange(String option, int value, int maximum) {

@@ -74,6 +74,7 @@ public final class RecoverCommand implements Callable<Integer> {
 
     private final Map<String, Long> rowCountsByCollection = new HashMap<>();
     private final Set<Integer> damagedPartitions = new TreeSet<>();
+    private boolean isSearchable = true;
 
     @Override
     public Integer call() throws IOException {
@@ -98,7 +99,7 @@ public final class RecoverCommand implements Callable<Integer> {
             }
             points.forEach(this::printResult);
         }
-        return damagedPartitions.isEmpty() ? 0 : 1;
+        return damagedPartitions.isEmpty() && isSearchable ? 0 : 1;
     }
 
     private List<RecoveryPoint> selectPoints(CatalogBackup backup) {
@@ -166,7 +167,7 @@ public final class RecoverCommand implements Callable<Integer> {
                     .withVectorDimensions(dimensionCount == 0 ? null : dimensionCount));
             source.readOperations(collection, snapshotTs, target::addOperation);
             writer.flushBatches();
-            target.finishImport();
+            isSearchable &= target.finishImport();
         }
         rowCountsByCollection.merge(name, counts.getRowCount() - earlierRowCount, Long::sum);
     }

@@ -1,15 +1,12 @@
 package io.tidemark.cli.importer;
 
 import io.tidemark.client.Document;
-import io.tidemark.client.Patch;
 import io.tidemark.client.VersionedDelete;
 import io.tidemark.client.WriteRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Operations on distinct ids that have the same effect as the rows that were added, in their order. */
 final class Batch {
@@ -44,11 +41,6 @@ final class Batch {
         return characterCount;
     }
 
-    @Nullable
-    Long getVersion(String id) {
-        return Objects.requireNonNull(operations.get(id)).document().version();
-    }
-
     /** Returns false if the id has an operation that {@code operation} cannot be merged with: one of them has no version. */
     boolean canAdd(Operation operation) {
         Operation earlier = operations.get(operation.document().id());
@@ -64,23 +56,17 @@ final class Batch {
     }
 
     private static Operation selectWinner(Operation earlier, Operation later) {
-        Long earlierVersion = earlier.document().version();
-        Long laterVersion = later.document().version();
-        return earlierVersion == null
-                        || laterVersion == null
-                        || laterVersion > earlierVersion
-                        || (later.isDelete() && laterVersion.equals(earlierVersion))
-                ? later
-                : earlier;
+        Operation.Rank earlierRank = earlier.getRank();
+        Operation.Rank laterRank = later.getRank();
+        return earlierRank == null || laterRank == null || laterRank.isAbove(earlierRank) ? later : earlier;
     }
 
-    /** Returns one request, followed by patches for any attributes that do not fit in an upsert. */
-    List<WriteRequest> createRequests() {
+    /** Leaves out the attributes that do not fit in an upsert; see {@link DocumentSize#splitAttributes}. */
+    static WriteRequest createRequest(List<Operation> operations) {
         List<Document> upserts = new ArrayList<>();
         List<String> deletes = new ArrayList<>();
         List<VersionedDelete> versionedDeletes = new ArrayList<>();
-        List<WriteRequest> requests = new ArrayList<>();
-        for (Operation operation : operations.values()) {
+        for (Operation operation : operations) {
             Document document = operation.document();
             if (!operation.isDelete()) {
                 List<Map<String, Object>> parts = DocumentSize.splitAttributes(document);
@@ -93,17 +79,12 @@ final class Batch {
                                         parts.getFirst(),
                                         document.version(),
                                         document.vector()));
-                for (Map<String, Object> part : parts.subList(1, parts.size())) {
-                    requests.add(WriteRequest.ofPatches(
-                            List.of(new Patch(document.id(), new LinkedHashMap<String, @Nullable Object>(part)))));
-                }
             } else if (document.version() == null) {
                 deletes.add(document.id());
             } else {
                 versionedDeletes.add(new VersionedDelete(document.id(), document.version()));
             }
         }
-        requests.addFirst(new WriteRequest(upserts, deletes).plusVersionedDeletes(versionedDeletes));
-        return requests;
+        return new WriteRequest(upserts, deletes).plusVersionedDeletes(versionedDeletes);
     }
 }

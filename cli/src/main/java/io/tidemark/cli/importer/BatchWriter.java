@@ -1,17 +1,18 @@
 package io.tidemark.cli.importer;
 
-import com.google.common.collect.Maps;
 import io.tidemark.client.ApiError;
-import io.tidemark.client.Document;
+import io.tidemark.client.GetRequest;
+import io.tidemark.client.Patch;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.TidemarkClientException;
 import io.tidemark.client.WriteRequest;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,13 +39,9 @@ public final class BatchWriter {
         void sleepFor(Duration delay);
     }
 
-    public interface VersionReader {
-        /** Returns the live documents of {@code ids}, which need only their versions and commit timestamps. */
-        List<StoredDocument> readVersions(List<String> ids, long snapshotTs);
-    }
-
     private final ToLongFunction<WriteRequest> writeRequest;
-    private final VersionReader versionReader;
+    private final StoredCollection collection;
+    private final VersionTies versionTies;
     private final Sleeper sleeper;
     private final int batchSize;
     private final List<BatchQueue> queues;
@@ -58,13 +55,14 @@ public final class BatchWriter {
     /** {@code writeRequest} returns the commit timestamp, and itself retries a few times as {@code Retry-After} says. */
     public BatchWriter(
             ToLongFunction<WriteRequest> writeRequest,
-            VersionReader versionReader,
+            StoredCollection collection,
             Sleeper sleeper,
             ImportCounts counts,
             int batchSize,
             int concurrency) {
         this.writeRequest = writeRequest;
-        this.versionReader = versionReader;
+        this.collection = collection;
+        this.versionTies = new VersionTies(collection);
         this.counts = counts;
         this.sleeper = sleeper;
         this.batchSize = batchSize;
@@ -94,7 +92,16 @@ public final class BatchWriter {
         // Read first: a batch is pending before the position passes any of its rows.
         InputPosition added = position;
         Map.Entry<Long, InputPosition> oldest = pendingStarts.firstEntry();
-        return oldest == null ? added : oldest.getValue();
+        InputPosition committed = oldest == null ? added : oldest.getValue();
+        return versionTies
+                .findFirstPosition()
+                .filter(tie -> tie.rowCount() < committed.rowCount())
+                .orElse(committed);
+    }
+
+    /** Throws {@link ImportException} if a row could not be ordered against a stored version. Follows {@link #flushBatches}. */
+    void checkVersionTies() {
+        versionTies.checkResult();
     }
 
     /** Writes the remaining documents and waits for all batches. */
@@ -109,31 +116,45 @@ public final class BatchWriter {
     }
 
     private void commitBatch(Batch batch) {
-        List<WriteRequest> requests = batch.createRequests();
-        Commit commit = commitRequest(requests.getFirst(), batch);
-        List<String> versionedIds = batch.listOperations().stream()
-                .map(Operation::document)
-                .filter(document -> document.version() != null)
-                .map(Document::id)
-                .toList();
-        Map<String, StoredDocument> storedById = Maps.uniqueIndex(
-                versionedIds.isEmpty() ? List.of() : versionReader.readVersions(versionedIds, commit.ts()),
-                StoredDocument::id);
-        for (WriteRequest request : requests.subList(1, requests.size())) {
-            // A patch has no version, so it would apply even though a higher version made the upsert before it void.
-            String id = request.patches().getFirst().id();
-            StoredDocument stored = storedById.get(id);
-            if (Objects.equals(batch.getVersion(id), stored == null ? null : stored.version())) {
-                commitRequest(request, batch);
+        List<Operation> operations = versionTies.selectSafeOperations(batch);
+        List<Operation> appliedOperations = new ArrayList<>();
+        if (!operations.isEmpty()) {
+            Commit commit = commitRequest(Batch.createRequest(operations), batch);
+            Map<String, StoredDocument> versionsById = collection.getDocumentsById(
+                    operations.stream()
+                            .filter(operation -> operation.getRank() != null)
+                            .toList(),
+                    request -> request.withSnapshotTs(commit.ts()).withFields(List.of()));
+            for (Operation operation : operations) {
+                StoredDocument stored = versionsById.get(operation.getId());
+                List<Map<String, Object>> parts = listPatchParts(operation, stored, commit.ts());
+                for (Map<String, Object> part : parts) {
+                    Patch patch = new Patch(operation.getId(), new LinkedHashMap<String, @Nullable Object>(part));
+                    commitRequest(WriteRequest.ofPatches(List.of(patch)), batch);
+                }
+                if (!parts.isEmpty() || commit.hasApplied(operation, stored)) {
+                    appliedOperations.add(operation);
+                }
             }
+            versionTies.addCommit(batch, operations, commit.ts(), versionsById);
         }
-        counts.addBatch(
-                batch,
-                batch.listOperations().stream()
-                        .filter(operation -> commit.hasApplied(
-                                operation, storedById.get(operation.document().id())))
-                        .toList());
+        counts.addBatch(batch, appliedOperations);
         pendingStarts.remove(batch.getStart().rowCount());
+    }
+
+    /** A patch has no version, so it would apply even though the stored version made the upsert before it void. */
+    private List<Map<String, Object>> listPatchParts(
+            Operation operation, @Nullable StoredDocument storedVersion, long commitTs) {
+        List<Map<String, Object>> parts = DocumentSize.splitAttributes(operation.document());
+        if (parts.size() == 1 || operation.getRank() == null) {
+            return parts.subList(1, parts.size());
+        }
+        if (!operation.hasVersionOf(storedVersion)) {
+            return List.of();
+        }
+        GetRequest request = GetRequest.of(List.of(operation.getId())).withSnapshotTs(commitTs);
+        return DocumentSize.listMissingParts(
+                operation.document(), collection.getDocuments(request).getFirst());
     }
 
     /** @param followsUnknownAttempt whether an earlier attempt may have committed the same request */

@@ -83,8 +83,12 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         }
     }
 
-    /** Ends an import whose batches have all committed, and waits until both lanes have them. */
-    public void finishImport() throws IOException {
+    /**
+     * Ends an import whose batches have all committed, and waits until both lanes have them. Returns false, after a
+     * message, if the rows did not become searchable.
+     */
+    public boolean finishImport() throws IOException {
+        writer.checkVersionTies();
         Integer dimensionCount = openCollection(options.settings()).vectorDimensions();
         if (checkpointedWriter != null) {
             checkpointedWriter.finishImport();
@@ -92,15 +96,21 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         float[] components = new float[Objects.requireNonNullElse(dimensionCount, 1)];
         components[0] = 1;
         try {
+            // A resumed import may have written nothing itself, but still answers for the rows of the earlier run.
+            long minTs = writer.getLastCommitTs() > 0
+                    ? writer.getLastCommitTs()
+                    : client.getCollection(options.collection()).snapshotTs();
             client.search(
                     options.collection(),
                     SearchRequest.of("import")
                             .withVector(dimensionCount == null ? null : DenseVector.of(components))
                             .withLimit(1)
-                            .withMinTs(writer.getLastCommitTs())
+                            .withMinTs(minTs)
                             .withTimeoutMs(Limits.MAX_TIMEOUT_MS));
+            return true;
         } catch (TidemarkClientException failure) {
-            messages.accept("warning: the documents are durable, but not searchable yet: " + failure.getMessage());
+            messages.accept("error: the documents are durable, but not searchable yet: " + failure.getMessage());
+            return false;
         }
     }
 

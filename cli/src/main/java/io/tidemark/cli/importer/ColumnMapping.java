@@ -60,15 +60,20 @@ public record ColumnMapping(
                         "'" + idColumn + "' must be a non-empty string or an integer, in one column");
             }
             checkLimit("the id's size in bytes", Utf8.encodedLength(id.asString()), Limits.MAX_ID_BYTES);
-            Long version = feedColumns.versionColumn() == null
+            JsonNode versionField = feedColumns.versionColumn() == null
                     ? null
-                    : Long.valueOf(feedColumns.parseVersion(
-                            takeRequiredField(row, feedColumns.versionColumn(), "--version-column", unusedFields)));
+                    : takeRequiredField(row, feedColumns.versionColumn(), "--version-column", unusedFields);
+            Long version = versionField == null ? null : Long.valueOf(feedColumns.parseVersion(versionField));
             boolean isDelete =
                     feedColumns.parseDeleted(takeOptionalField(row, feedColumns.deletedColumn(), unusedFields));
             Document document =
                     isDelete ? new Document(id.asString(), "") : mapContent(id.asString(), row, unusedFields);
-            return new Operation(document.withVersion(version), isDelete, row.fileName(), row.lineNumber());
+            return new Operation(
+                    document.withVersion(version),
+                    isDelete,
+                    row.fileName(),
+                    row.lineNumber(),
+                    versionField == null ? null : FeedColumns.parseVersionNanos(versionField));
         } catch (IllegalArgumentException exception) {
             throw new ImportException(row.formatLocation(), String.valueOf(exception.getMessage()));
         }

@@ -2,6 +2,8 @@ package io.tidemark.cli.importer;
 
 import io.tidemark.api.Limits;
 import io.tidemark.client.Document;
+import io.tidemark.client.Json;
+import io.tidemark.client.StoredDocument;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +13,9 @@ import java.util.Map;
 final class DocumentSize {
     /** A character takes at most six bytes of JSON, so a part of this size fits in a request. */
     private static final int MAX_PART_CHARACTER_COUNT = 2 << 20;
+
+    /** Leaves room for the other fields of a request. */
+    private static final int MAX_UPSERT_BYTES = Limits.MAX_REQUEST_BYTES - 256;
 
     private static final int NUMBER_CHARACTER_COUNT = 8;
 
@@ -31,8 +36,36 @@ final class DocumentSize {
         return value instanceof List<?> elements ? elements.size() : 0;
     }
 
+    static boolean fitsInUpsert(Document document) {
+        return document.attributes().size() <= Limits.MAX_ATTRIBUTE_COUNT
+                && document.attributes().values().stream()
+                                .mapToLong(DocumentSize::countElements)
+                                .sum()
+                        <= Limits.MAX_ARRAY_ELEMENT_COUNT
+                && (countCharacters(document) <= MAX_PART_CHARACTER_COUNT
+                        || Json.MAPPER.writeValueAsBytes(document).length <= MAX_UPSERT_BYTES);
+    }
+
+    /**
+     * Returns the last parts of {@code document} of which {@code stored} has no attribute. Parts commit atomically and in
+     * order, so these are the ones that no import has written, and writing them replaces no value.
+     */
+    static List<Map<String, Object>> listMissingParts(Document document, StoredDocument stored) {
+        if (!stored.text().equals(document.text())) {
+            return List.of();
+        }
+        List<Map<String, Object>> parts = splitAttributes(document);
+        return parts.subList(1, parts.size()).reversed().stream()
+                .takeWhile(part -> part.keySet().stream().noneMatch(stored.attributes()::containsKey))
+                .toList()
+                .reversed();
+    }
+
     /** Returns the attributes in order: those for the upsert, then those for each patch that must follow it. */
     static List<Map<String, Object>> splitAttributes(Document document) {
+        if (fitsInUpsert(document)) {
+            return List.of(document.attributes());
+        }
         List<Map<String, Object>> parts = new ArrayList<>(List.of(new LinkedHashMap<>()));
         long characterCount = document.text().length();
         long elementCount = 0;

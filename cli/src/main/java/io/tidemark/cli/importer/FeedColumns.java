@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.tidemark.client.DenseVector;
 import java.math.BigDecimal;
+import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -20,6 +21,7 @@ public record FeedColumns(
     public static final FeedColumns NONE = new FeedColumns(null, null, null);
 
     private static final Pattern INTEGER = Pattern.compile("[0-9]+(\\.0{1,2})?");
+    private static final Pattern SUB_MILLISECOND = Pattern.compile(":[0-9]{2}[.,][0-9]{4}");
     private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?");
     private static final CharMatcher VECTOR_PADDING =
             CharMatcher.anyOf("[](){}").or(CharMatcher.whitespace());
@@ -46,6 +48,15 @@ public record FeedColumns(
                     "'" + versionColumn + "'", value, "an integer from 0 to 2^63 - 1, or " + Timestamps.DESCRIPTION);
         }
         return version;
+    }
+
+    /** Returns what {@link #parseVersion} drops of a date, or null if it has no digits beyond milliseconds. */
+    static @Nullable Integer parseVersionNanos(JsonNode value) {
+        return value.isString() && SUB_MILLISECOND.matcher(value.stringValue()).find()
+                ? Timestamps.parseInstant(value.stringValue())
+                        .map(date -> date.get(ChronoField.NANO_OF_SECOND) % 1_000_000)
+                        .orElse(null)
+                : null;
     }
 
     boolean parseDeleted(JsonNode value) {

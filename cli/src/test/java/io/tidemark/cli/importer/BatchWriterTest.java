@@ -50,7 +50,7 @@ class BatchWriterTest {
     @Test
     void lastRowOfEachIdWinsDespiteLateCommits() {
         FaultyCluster cluster = new FaultyCluster();
-        BatchWriter writer = new BatchWriter(cluster::commitWrite, (_, _) -> List.of(), _ -> {}, counts, 5, 4);
+        BatchWriter writer = new BatchWriter(cluster::commitWrite, new FakeCollection(), _ -> {}, counts, 5, 4);
         Random random = new Random(2);
         Map<String, Document> expected = new HashMap<>();
         for (int version = 0; version < 2000; version++) {
@@ -79,7 +79,7 @@ class BatchWriterTest {
                         actual.resolveWrite(1, request);
                         return 1;
                     },
-                    (_, _) -> List.of(),
+                    new FakeCollection(),
                     _ -> {},
                     counts,
                     50,
@@ -91,9 +91,7 @@ class BatchWriterTest {
                         random.nextInt(3) == 0,
                         "file",
                         row);
-                Batch single = new Batch(InputPosition.START, "");
-                single.addOperation(operation, 0);
-                expected.resolveWrite(1, single.createRequests().getFirst());
+                expected.resolveWrite(1, Batch.createRequest(List.of(operation)));
                 writer.addOperation(operation);
             }
             writer.flushBatches();
@@ -112,7 +110,7 @@ class BatchWriterTest {
                     }
                     return 1;
                 },
-                (_, _) -> List.of(),
+                new FakeCollection(),
                 _ -> {},
                 counts,
                 1,
@@ -129,7 +127,7 @@ class BatchWriterTest {
                 _ -> {
                     throw createFailure("invalid_request", null);
                 },
-                (_, _) -> List.of(),
+                new FakeCollection(),
                 _ -> {},
                 counts,
                 5,

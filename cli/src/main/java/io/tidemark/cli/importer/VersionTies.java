@@ -1,0 +1,155 @@
+package io.tidemark.cli.importer;
+
+import io.tidemark.client.StoredDocument;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows whose date is finer than their version, a millisecond, and whose id already has that version. The cluster
+ * cannot tell which of the two changes is later, so such a row fails the import unless its effect is stored, or another
+ * row of this import is known to be later (see journal/import-microsecond-versions.md). Thread-safe; the calls for one id
+ * must come in input order.
+ */
+final class VersionTies {
+    /** Forgetting a row can cause a refusal, but never a wrong result. */
+    private static final int MAX_REMEMBERED_COUNT = 200_000;
+
+    /** @param isConfirmed false while the id is known to be deleted, but not at which version */
+    private record Tie(Operation.Rank rank, String location, InputPosition batchStart, boolean isConfirmed) {}
+
+    private final StoredCollection collection;
+    /** For recent ids, the row of this import that the collection has. */
+    private final SequencedMap<String, Operation.Rank> storedRanks = new LinkedHashMap<>();
+
+    private final Map<String, Tie> ties = new HashMap<>();
+
+    VersionTies(StoredCollection collection) {
+        this.collection = collection;
+    }
+
+    /** Returns the batch's operations without the deletes that could remove a later change of their millisecond. */
+    List<Operation> selectSafeOperations(Batch batch) {
+        Map<String, StoredDocument> storedById = collection.getDocumentsById(
+                batch.listOperations().stream()
+                        .filter(operation -> operation.isDelete() && operation.versionNanos() != null)
+                        .toList(),
+                request -> request.withMinTs(collection.getLatestTs()).withFields(List.of()));
+        return batch.listOperations().stream()
+                .filter(operation ->
+                        !operation.isDelete() || admitDelete(operation, storedById.get(operation.getId()), batch))
+                .toList();
+    }
+
+    private synchronized boolean admitDelete(Operation delete, @Nullable StoredDocument stored, Batch batch) {
+        Operation.Rank rank = delete.getRank();
+        if (rank == null) {
+            return true;
+        }
+        Operation.Rank storedRank = storedRanks.get(delete.getId());
+        if (storedRank != null && storedRank.version() == rank.version()) {
+            return !storedRank.isAbove(rank);
+        }
+        if (delete.hasVersionOf(stored)) {
+            addTie(delete.getId(), new Tie(rank, delete.formatLocation(), batch.getStart(), true));
+            return false;
+        }
+        return true;
+    }
+
+    /** @param versionsById the versions of the live documents at {@code commitTs} */
+    void addCommit(Batch batch, List<Operation> operations, long commitTs, Map<String, StoredDocument> versionsById) {
+        Map<String, StoredDocument> contentsById = collection.getDocumentsById(
+                operations.stream()
+                        .filter(operation -> {
+                            StoredDocument stored = versionsById.get(operation.getId());
+                            return operation.versionNanos() != null
+                                    && stored != null
+                                    && stored.commitTs() != commitTs
+                                    && operation.hasVersionOf(stored);
+                        })
+                        .toList(),
+                request -> request.withSnapshotTs(commitTs));
+        for (Operation operation : operations) {
+            StoredDocument content = contentsById.get(operation.getId());
+            StoredDocument stored = versionsById.get(operation.getId());
+            boolean isStored = operation.isDelete()
+                    ? stored == null
+                    : operation.hasVersionOf(stored)
+                            && (content == null || content.toDocument().equals(operation.document()));
+            if (isStored) {
+                addStoredRow(operation);
+            } else if (stored == null || content != null) {
+                addSkippedRow(operation, batch, stored != null);
+            }
+        }
+    }
+
+    private synchronized void addStoredRow(Operation operation) {
+        Operation.Rank rank = operation.getRank();
+        Tie tie = ties.get(operation.getId());
+        if (tie != null && rank != null && !tie.rank().isAbove(rank)) {
+            ties.remove(operation.getId());
+        }
+        if (rank != null && operation.versionNanos() != null) {
+            storedRanks.merge(operation.getId(), rank, (earlier, later) -> later.isAbove(earlier) ? later : earlier);
+            if (storedRanks.size() > MAX_REMEMBERED_COUNT) {
+                storedRanks.pollFirstEntry();
+            }
+        }
+    }
+
+    private synchronized void addSkippedRow(Operation operation, Batch batch, boolean isLive) {
+        Operation.Rank rank = operation.getRank();
+        Operation.Rank storedRank = storedRanks.get(operation.getId());
+        if (rank != null && rank.nanos() > 0 && (storedRank == null || rank.isAbove(storedRank))) {
+            addTie(operation.getId(), new Tie(rank, operation.formatLocation(), batch.getStart(), isLive));
+        }
+    }
+
+    private void addTie(String id, Tie tie) {
+        ties.merge(id, tie, (earlier, later) -> later.rank().isAbove(earlier.rank()) ? later : earlier);
+    }
+
+    /** Returns the position that a checkpoint must not pass, so that a resumed import finds the same ties. */
+    Optional<InputPosition> findFirstPosition() {
+        return findFirstTie().map(Tie::batchStart);
+    }
+
+    private synchronized Optional<Tie> findFirstTie() {
+        return ties.values().stream()
+                .min(Comparator.comparingLong(tie -> tie.batchStart().rowCount()));
+    }
+
+    /** Throws {@link ImportException} if a tie remains. No batch may be in flight. */
+    void checkResult() {
+        Map<String, Long> deleteVersions = new HashMap<>();
+        if (!ties.values().stream().allMatch(Tie::isConfirmed)) {
+            collection.scanDeletes(delete -> {
+                if (ties.containsKey(delete.id())) {
+                    deleteVersions.put(delete.id(), delete.version());
+                }
+            });
+        }
+        synchronized (this) {
+            ties.entrySet()
+                    .removeIf(entry -> !entry.getValue().isConfirmed()
+                            && !Objects.equals(
+                                    deleteVersions.get(entry.getKey()),
+                                    entry.getValue().rank().version()));
+        }
+        findFirstTie().ifPresent(tie -> {
+            throw new ImportException(
+                    tie.location(),
+                    "the id already has other content with a version in the same millisecond, and versions keep no"
+                            + " finer digits. Rows not imported for this cause: " + ties.size()
+                            + ". Remove such a row to keep the stored content, or add 1 ms to its date to apply it");
+        });
+    }
+}

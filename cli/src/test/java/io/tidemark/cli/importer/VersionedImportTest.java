@@ -1,0 +1,163 @@
+package io.tidemark.cli.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.Document;
+import io.tidemark.client.Patch;
+import io.tidemark.client.StoredDocument;
+import io.tidemark.client.WriteRequest;
+import java.io.ByteArrayInputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class VersionedImportTest {
+    private static final ColumnMapping MAPPING =
+            new ColumnMapping("id", List.of("text"), List.of(), List.of(), new FeedColumns("at", null, "deleted"));
+
+    private FakeCollection collection = new FakeCollection();
+    private BatchWriter writer;
+
+    /** An empty {@code text} makes the row a delete. */
+    private static String formatRow(int micros, String text) {
+        return "2026-03-04 10:00:00." + micros + "+00,a," + text + "," + text.isEmpty() + "\n";
+    }
+
+    private void importRows(int batchSize, String... rows) {
+        writer = collection.createWriter(batchSize);
+        byte[] content = ("at,id,text,deleted\n" + String.join("", rows)).getBytes(UTF_8);
+        new DocumentReader(MAPPING, UTF_8)
+                .readOperations("file", new ByteArrayInputStream(content), writer::addOperation);
+        writer.flushBatches();
+        writer.checkVersionTies();
+    }
+
+    private List<String> listTexts() {
+        return collection.listDocuments().stream().map(StoredDocument::text).toList();
+    }
+
+    @Test
+    void laterRowOfOneMillisecondWinsAndKeepsAVersionInMilliseconds() {
+        for (int batchSize : List.of(10, 10, 1)) {
+            importRows(batchSize, formatRow(123100, "draft"), formatRow(123200, ""), formatRow(123900, "final"));
+
+            assertThat(listTexts()).containsExactly("final");
+        }
+        assertThat(collection.listDocuments().getFirst().version())
+                .isEqualTo(Instant.parse("2026-03-04T10:00:00.123Z").toEpochMilli());
+    }
+
+    @Test
+    void tieWithAnEarlierImportFailsAndHoldsTheCheckpoint() {
+        importRows(1, formatRow(123500, "stored"));
+
+        for (String row : List.of(formatRow(123900, "later"), formatRow(123000, ""))) {
+            assertThatThrownBy(() -> importRows(1, row)).hasMessageContainingAll("file:2", "same millisecond");
+            assertThat(listTexts()).containsExactly("stored");
+            assertThat(writer.getCommittedPosition().rowCount()).isZero();
+        }
+    }
+
+    @Test
+    void deleteWithTheDateOfItsUpsertCanBeRepeated() {
+        importRows(1, formatRow(123500, "text"), formatRow(123500, ""));
+        importRows(1, formatRow(123500, "text"), formatRow(123500, ""));
+        importRows(1, formatRow(122500, "older"));
+
+        assertThat(listTexts()).isEmpty();
+    }
+
+    @Test
+    void importsLeaveTheLatestRowUnlessOneFails() {
+        Random random = new Random(1);
+        int successCount = 0;
+        for (int trial = 0; trial < 300; trial++) {
+            collection = new FakeCollection();
+            List<String> rows = new ArrayList<>();
+            String latestText = "";
+            for (int micros :
+                    random.ints(123_000, 126_000).distinct().limit(5).sorted().toArray()) {
+                latestText = random.nextInt(3) == 0 ? "" : "text " + micros;
+                rows.add(formatRow(micros, latestText));
+            }
+            Collections.shuffle(rows, random);
+            int splitIndex = random.nextInt(rows.size());
+            try {
+                importRows(1 + random.nextInt(4), rows.subList(0, splitIndex).toArray(String[]::new));
+                importRows(
+                        1 + random.nextInt(4),
+                        rows.subList(splitIndex, rows.size()).toArray(String[]::new));
+            } catch (ImportException failure) {
+                assertThat(failure).hasMessageContaining("same millisecond");
+                continue;
+            }
+            successCount++;
+            assertThat(String.join("", listTexts())).as("%s", rows).isEqualTo(latestText);
+        }
+        assertThat(successCount).isGreaterThan(150);
+    }
+
+    private void importDocument(Document document) {
+        writer = collection.createWriter(10);
+        writer.addOperation(new Operation(document, false, "file", 1));
+        writer.flushBatches();
+    }
+
+    private static Document createDocument(int attributeCount, String value) {
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        for (int index = 0; index < attributeCount; index++) {
+            attributes.put("a" + index, value);
+        }
+        attributes.put("status", "open");
+        return new Document("a", "refund", attributes).withVersion(5L);
+    }
+
+    @Test
+    void skippedLargeRowUndoesNoPatch() {
+        for (Document document : List.of(createDocument(1, "x".repeat(2_200_000)), createDocument(600, "x"))) {
+            for (Patch patch : List.of(
+                    new Patch("a", Map.of("status", "solved")), new Patch("a", Map.of()).withRemoval("status"))) {
+                collection = new FakeCollection();
+                importDocument(document);
+                long patchTs = collection.commitWrite(WriteRequest.ofPatches(List.of(patch)));
+
+                importDocument(document);
+
+                assertThat(collection.listDocuments().getFirst().commitTs()).isEqualTo(patchTs);
+            }
+        }
+    }
+
+    @Test
+    void repeatedImportCompletesADocumentWhosePatchesWereInterrupted() {
+        Document document = createDocument(600, "x");
+        collection.commitWrite(Batch.createRequest(List.of(new Operation(document, false, "file", 1))));
+
+        importDocument(document);
+
+        assertThat(collection.listDocuments().getFirst().toDocument()).hasToString(document.toString());
+    }
+
+    @Test
+    void everyEditOfARowChangesTheCheckpointDigest() {
+        assertThat(Stream.<Map<String, Object>>of(
+                                Map.of("public", true, "spam", false),
+                                Map.of("public", false, "spam", true),
+                                Map.of("assignee", 0),
+                                Map.of("assignee", -1),
+                                Map.of("assignee", "0"),
+                                Map.of("team", "Aa"),
+                                Map.of("team", "BB"))
+                        .map(attributes -> new Operation(new Document("a", "", attributes), false, "file", 1))
+                        .map(InputPosition.START::advancePast))
+                .doesNotHaveDuplicates();
+    }
+}

@@ -130,6 +130,12 @@ final class FollowerAppender extends LogAppenderBase {
         FollowerInfo follower = getFollower();
         var request =
                 getLeaderState().newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement());
+        if (previous == null) {
+            // Ratis would let the follower commit one entry more than the request has, which nothing has compared.
+            request = request.toBuilder()
+                    .setLeaderCommit(Math.min(request.getLeaderCommit(), entries.size() - 1L))
+                    .build();
+        }
         // A member that was deposed while it built the request must not send it under its new term.
         if (!isRunning() || request.getLeaderTerm() != getServer().getInfo().getCurrentTerm()) {
             return;

@@ -56,7 +56,6 @@ public final class RatisHost implements RaftHost {
             throws IOException {
         recovery.prepareStart();
         RecoveryGuard guard = service.createGuard();
-        StorageRepair.truncateTornTail(directory);
         try {
             return new RatisMember(
                     context, membership, memberId, guard, directory, stateMachine, recovery::handleFailure);

@@ -14,7 +14,6 @@ import io.tidemark.platform.DiskLimits;
 import io.tidemark.raft.proto.MemberStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,13 +28,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -64,15 +61,19 @@ import org.slf4j.LoggerFactory;
  * methods of the same names.
  */
 final class RatisMember implements AutoCloseable {
+    static final Duration STORAGE_TIMEOUT = Duration.ofSeconds(30);
+
     private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(2);
-    private static final String BOOTSTRAP_CONFIGURATION_FILE_NAME = "raft-meta.bootstrap";
+    private static final Duration BACKLOG_DELAY = Duration.ofMillis(50);
     private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(10);
-    private static final Duration STORAGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
     private final AtomicLong followedTerm = new AtomicLong();
+    /** The commit index when the log first caught up. The member is not live before it has applied that entry. */
+    private final AtomicLong replayEndIndex = new AtomicLong(Long.MAX_VALUE);
+
     private final String groupName;
     private final RaftGroupId groupId;
     private final int memberId;
@@ -86,6 +87,11 @@ final class RatisMember implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ConfigurationChanger configurationChanger;
+    private final ApplyBacklog applyBacklog;
+    private final SnapshotInstaller snapshotInstaller;
+    /** An installation discards the queued tasks of the log, which would include a purge. */
+    private final Object snapshotLock = new Object();
+
     private final Thread pollerThread;
     private volatile boolean isRunning;
     private volatile boolean hasLeftConfiguration;
@@ -108,11 +114,14 @@ final class RatisMember implements AutoCloseable {
         groupName = membership.getLatest().getGroupName();
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
         Path logDirectory = directory.resolve(groupId.getUuid().toString(), RaftStorageDirectory.CURRENT_DIR_NAME);
+        StorageRepair.repairFiles(logDirectory);
         storageSync = new StorageSync(logDirectory);
+        ConfigurationFile configurationFile = new ConfigurationFile(logDirectory);
         transport = new GuardedTransport(context, membership, guard, storageSync, this::knowsConfiguration);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
+                configurationFile,
                 failure -> {
                     if (isRunning) {
                         failureHandler.accept(failure);
@@ -130,8 +139,6 @@ final class RatisMember implements AutoCloseable {
                 .sorted()
                 .map(KnownMembership::toPeer)
                 .toList();
-        // Ratis stores them, and would refuse to start with others.
-        Files.deleteIfExists(logDirectory.resolve(BOOTSTRAP_CONFIGURATION_FILE_NAME));
         server = RaftServer.newBuilder()
                 .setServerId(KnownMembership.toPeer(memberId).getId())
                 .setGroup(RaftGroup.valueOf(groupId, peers))
@@ -140,16 +147,18 @@ final class RatisMember implements AutoCloseable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(stateMachine)
                 .build();
+        RatisInternals.startServer(server, groupId);
         try {
-            server.start();
-            checkLogContinuesSnapshot(server.getDivision(groupId), directory);
+            division = server.getDivision(groupId);
+            RatisInternals.allowCacheEviction(division.getRaftLog(), StoredRaftLog.listSegments(logDirectory));
             storageSync.syncAfterStart(context.getConfig().dataDirectory());
         } catch (IOException | RuntimeException failure) {
             server.close();
             throw failure;
         }
         stateMachine.restoreLoadedState();
-        division = server.getDivision(groupId);
+        applyBacklog = new ApplyBacklog(division);
+        snapshotInstaller = new SnapshotInstaller(division, stateMachine, configurationFile);
         inboundExecutor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name(groupName + "-inbound").factory());
         configurationChanger = new ConfigurationChanger(division, membership);
@@ -170,18 +179,6 @@ final class RatisMember implements AutoCloseable {
             failureHandler.accept(new IOException("Ratis stopped the state machine"));
         } else {
             hasLeftConfiguration = true;
-        }
-    }
-
-    /** Ratis accepts such a gap. The member then applies nothing, but still votes and can become the leader. */
-    private static void checkLogContinuesSnapshot(RaftServer.Division division, Path directory) throws IOException {
-        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-        long snapshotIndex = snapshot == null ? -1 : snapshot.getIndex();
-        long startIndex = division.getRaftLog().getStartIndex();
-        if (startIndex > snapshotIndex + 1) {
-            throw new CorruptedFileException(
-                    directory.toFile(),
-                    "the log starts at index " + startIndex + ", but the snapshot ends at " + snapshotIndex);
         }
     }
 
@@ -214,9 +211,9 @@ final class RatisMember implements AutoCloseable {
                 .build();
     }
 
-    /** Ratis discards a snapshot's configuration at the next append if the entry that holds it is still to come. */
     private boolean knowsConfiguration() {
-        return division.getRaftConf().getLogEntryIndex() >= 0 || getStatus().getLastEntryIndex() < 0;
+        return division.getRaftConf().getLogEntryIndex() >= snapshotInstaller.getMinConfigurationIndex()
+                || getStatus().getLastEntryIndex() < 0;
     }
 
     private boolean isLive() {
@@ -253,6 +250,9 @@ final class RatisMember implements AutoCloseable {
             DiskLimits.claimSpace(directory, request.getSerializedSize());
         }
         checkLeader(request.getServerRequest(), request.getLeaderTerm());
+        if (!applyBacklog.tryAddEntries(request)) {
+            return postponeEntries(request);
+        }
         CompletableFuture<AppendEntriesReplyProto> result = server.appendEntriesAsync(request);
         OptionalLong truncationIndex = storageSync.takeTruncationIndex();
         storageSync.syncTerm(request.getLeaderTerm());
@@ -267,6 +267,21 @@ final class RatisMember implements AutoCloseable {
         });
     }
 
+    /** Treats the request as a heartbeat, and asks for its entries again after a delay. */
+    private CompletableFuture<AppendEntriesReplyProto> postponeEntries(AppendEntriesRequestProto request)
+            throws IOException {
+        return handleAppend(request.toBuilder().clearEntries().build())
+                .thenApplyAsync(
+                        reply -> reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                                ? reply.toBuilder()
+                                        .setResult(AppendEntriesReplyProto.AppendResult.INCONSISTENCY)
+                                        .setNextIndex(request.getEntries(0).getIndex())
+                                        .build()
+                                : reply,
+                        CompletableFuture.delayedExecutor(
+                                BACKLOG_DELAY.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
+    }
+
     private void recordProgress(AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
         // The request's leaderCommit is capped at its last entry, so it would hide any lag.
         long commitIndex = request.getLeaderCommit();
@@ -275,7 +290,9 @@ final class RatisMember implements AutoCloseable {
         }
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
                 && commitIndex >= 0
-                && reply.getNextIndex() > commitIndex) {
+                && reply.getNextIndex() > commitIndex
+                && division.getInfo().getLastAppliedIndex()
+                        >= replayEndIndex.accumulateAndGet(commitIndex, Math::min)) {
             livenessExpiryNanos = System.nanoTime() + LIVENESS_TIMEOUT.toNanos();
             long term = request.getLeaderTerm();
             if (followedTerm.getAndSet(term) != term) {
@@ -295,13 +312,10 @@ final class RatisMember implements AutoCloseable {
 
     InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
         checkLeader(request.getServerRequest(), request.getLeaderTerm());
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
-        if (reply.getResult() == InstallSnapshotResult.SUCCESS
-                && request.getSnapshotChunk().getDone()) {
-            stateMachine.syncInstalledSnapshot(
-                    TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+        DiskLimits.claimSpace(directory, request.getSerializedSize());
+        synchronized (snapshotLock) {
+            return snapshotInstaller.installChunk(request);
         }
-        return reply;
     }
 
     RecoveryGuard getGuard() {
@@ -390,11 +404,13 @@ final class RatisMember implements AutoCloseable {
             return 0;
         }
         try {
-            // A log that Ratis closes meanwhile never completes the purge.
-            division.getRaftLog()
-                    .purge(snapshot.getIndex())
-                    .orTimeout(STORAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
+            synchronized (snapshotLock) {
+                // A log that Ratis closes meanwhile never completes the purge.
+                division.getRaftLog()
+                        .purge(snapshot.getIndex())
+                        .orTimeout(STORAGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+            }
         } catch (CompletionException | IllegalArgumentException failure) {
             throw new IOException("Cannot purge " + groupName + " through index " + snapshot.getIndex(), failure);
         }

@@ -4,12 +4,14 @@ import static io.tidemark.raft.StorageSync.syncPath;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -40,19 +42,25 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final Runnable stopListener;
     private final Runnable leadershipListener;
     private final StorageSync storageSync;
+    private final ConfigurationFile configurationFile;
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private volatile boolean isPaused;
+    private volatile Runnable installationPreparer = () -> {};
+    private volatile CompletableFuture<Void> reload = CompletableFuture.completedFuture(null);
     private @Nullable Runnable pendingRestore;
 
     StateMachineAdapter(
             ReplicatedStateMachine delegate,
             StorageSync storageSync,
+            ConfigurationFile configurationFile,
             Consumer<Throwable> failureHandler,
             Runnable stopListener,
             Runnable leadershipListener) {
         this.stopListener = stopListener;
         this.storageSync = storageSync;
+        this.configurationFile = configurationFile;
         this.leadershipListener = leadershipListener;
         this.delegate = delegate;
         this.failureHandler = failureHandler;
@@ -102,10 +110,26 @@ final class StateMachineAdapter extends BaseStateMachine {
         return latestSnapshot;
     }
 
+    /**
+     * Returns a future that completes when the next installed snapshot is loaded, and fails if the member stops first.
+     *
+     * @param preparer runs directly before the snapshot is published, which an exception from it prevents
+     */
+    CompletableFuture<Void> expectInstallation(Runnable preparer) {
+        installationPreparer = preparer;
+        reload = new CompletableFuture<>();
+        return reload.acceptEither(closure, _ -> {});
+    }
+
     /** Ratis pauses the state machine before it replaces the snapshot directory with the leader's. */
     @Override
     public synchronized void pause() {
+        installationPreparer.run();
         isPaused = true;
+    }
+
+    boolean isPaused() {
+        return isPaused;
     }
 
     @Override
@@ -118,6 +142,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         loadSnapshot();
         restoreLoadedState();
         isPaused = false;
+        reload.complete(null);
     }
 
     /** Ratis does not fsync a snapshot that it installs, although it deletes the log that the snapshot replaces. */
@@ -170,6 +195,20 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
 
     @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        try {
+            configurationFile.writeEntry(LogEntryProto.newBuilder()
+                    .setTerm(term)
+                    .setIndex(index)
+                    .setConfigurationEntry(configuration)
+                    .build());
+        } catch (IOException failure) {
+            failureHandler.accept(failure);
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    @Override
     public void notifyLeaderReady() {
         leadershipListener.run();
     }
@@ -181,6 +220,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     @Override
     public void close() {
+        closure.completeExceptionally(new IOException("The member has stopped"));
         stopListener.run();
     }
 

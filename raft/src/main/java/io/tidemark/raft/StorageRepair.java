@@ -5,25 +5,25 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Discards the unreadable part of a stopped member's directory. The {@link RecoveryGuard} makes the loss safe. */
+/**
+ * Brings a stopped member's directory into a state that Ratis can open, and discards what is unreadable. The
+ * {@link RecoveryGuard} makes the loss safe.
+ */
 final class StorageRepair {
     private static final Logger LOG = LoggerFactory.getLogger(StorageRepair.class);
+    private static final String TERM_FILE_NAME = "raft-meta";
+    private static final String BOOTSTRAP_CONFIGURATION_FILE_NAME = "raft-meta.bootstrap";
     private static final List<String> FILE_PARSERS = List.of(
             "LogSegment.readSegmentFile(",
             "SegmentedRaftLogCache.loadSegment(",
@@ -33,43 +33,46 @@ final class StorageRepair {
     private StorageRepair() {}
 
     /**
-     * Truncates the open log segment after its last valid entry. Ratis reports a partly written entry as corruption,
-     * and one power loss can leave such an entry on every member, so it must not cost the whole directory.
+     * @param logDirectory holds the log segments, the term and the configuration
+     * @throws IOException that {@link #isCorruption} accepts if the member must start with an empty directory
      */
-    static void truncateTornTail(Path directory) throws IOException {
-        if (!Files.exists(directory)) {
+    static void repairFiles(Path logDirectory) throws IOException {
+        // Ratis stores the initial peers, and would refuse to start with others.
+        Files.deleteIfExists(logDirectory.resolve(BOOTSTRAP_CONFIGURATION_FILE_NAME));
+        Files.deleteIfExists(logDirectory.resolve(TERM_FILE_NAME + ".tmp"));
+        if (Files.notExists(logDirectory) || MoreFiles.listFiles(logDirectory).isEmpty()) {
             return;
         }
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.toList()) {
-                if (path.getFileName().toString().matches("log_inprogress_\\d+")) {
-                    truncateSegment(LogSegmentPath.matchLogSegment(path));
-                }
-            }
+        if (Files.notExists(logDirectory.resolve(TERM_FILE_NAME))) {
+            throw new CorruptedFileException(logDirectory.toFile(), TERM_FILE_NAME + " is missing");
         }
+        new ConfigurationFile(logDirectory).restoreRatisFile();
+        Path snapshotDirectory = logDirectory.resolveSibling(RaftStorageDirectory.STATE_MACHINE_DIR_NAME);
+        undoInterruptedInstallation(snapshotDirectory);
+        List<Path> snapshots = StoredRaftLog.listSnapshots(snapshotDirectory);
+        LogRepair.repairLog(
+                logDirectory,
+                snapshots.isEmpty()
+                        ? TermIndex.valueOf(0, -1)
+                        : SimpleStateMachineStorage.getTermIndexFromSnapshotFile(
+                                snapshots.getLast().toFile()));
     }
 
-    private static void truncateSegment(LogSegmentPath segment) throws IOException {
-        AtomicLong entryBytes = new AtomicLong();
-        try {
-            LogSegment.readSegmentFile(
-                    segment.getPath().toFile(),
-                    segment.getStartEnd(),
-                    RatisProperties.MAX_ENTRY_SIZE,
-                    CorruptionPolicy.EXCEPTION,
-                    null,
-                    // A length prefix, the entry and a checksum.
-                    entry -> entryBytes.addAndGet(CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES));
-        } catch (IOException | RuntimeException failure) {
-            if (!isCorruption(failure)) {
-                throw failure;
+    /** Ratis publishes a received snapshot with two renames, between which there is no snapshot directory. */
+    private static void undoInterruptedInstallation(Path snapshotDirectory) throws IOException {
+        deleteIfExists(snapshotDirectory.resolveSibling(RaftStorageDirectory.TMP_DIR_NAME));
+        // Their names end with the time of the first rename.
+        List<Path> formerDirectories = MoreFiles.listFiles(snapshotDirectory.resolveSibling("")).stream()
+                .filter(path -> path.toString().startsWith(snapshotDirectory + ".tmp"))
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        for (Path path : formerDirectories) {
+            if (Files.notExists(snapshotDirectory)) {
+                Files.move(path, snapshotDirectory);
             }
-            long validBytes = entryBytes.get() == 0 ? 0 : SegmentedRaftLogFormat.getHeaderLength() + entryBytes.get();
-            LOG.warn("Truncating {} to {} bytes: {}", segment.getPath(), validBytes, failure.toString());
-            try (FileChannel file = FileChannel.open(segment.getPath(), StandardOpenOption.WRITE)) {
-                file.truncate(validBytes).force(true);
-            }
+            deleteIfExists(path);
         }
+        Files.createDirectories(snapshotDirectory);
     }
 
     /**
@@ -92,9 +95,12 @@ final class StorageRepair {
     }
 
     static void deleteQuarantine(Path directory) throws IOException {
-        Path quarantine = getQuarantine(directory);
-        if (Files.exists(quarantine)) {
-            MoreFiles.deleteRecursively(quarantine, RecursiveDeleteOption.ALLOW_INSECURE);
+        deleteIfExists(getQuarantine(directory));
+    }
+
+    static void deleteIfExists(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 

@@ -12,21 +12,18 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a member's directory without starting the member or changing a file. Corrupt parts are left out. */
 public final class StoredRaftLog {
     private static final Pattern SNAPSHOT_NAME = Pattern.compile("snapshot\\.\\d+_\\d+");
-    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(inprogress_|\\d+-)\\d+");
 
     private StoredRaftLog() {}
 
     /** Returns the state in the latest snapshot, or null. */
     public static @Nullable ByteString readSnapshot(Path directory) throws IOException {
-        List<Path> snapshots = listFiles(directory, SNAPSHOT_NAME);
+        List<Path> snapshots = listSnapshots(directory);
         try {
             return snapshots.isEmpty() ? null : ChecksummedFiles.readFile(snapshots.getLast());
         } catch (CorruptedFileException _) {
@@ -36,25 +33,33 @@ public final class StoredRaftLog {
 
     /** Passes the commands to {@code consumer} in log order, including those that are not committed. */
     public static void readCommands(Path directory, Consumer<ByteString> consumer) throws IOException {
-        for (Path path : listFiles(directory, SEGMENT_NAME)) {
+        for (StoredSegment segment : listSegments(directory)) {
             try {
-                LogSegment.readSegmentFile(
-                        path.toFile(),
-                        LogSegmentPath.matchLogSegment(path).getStartEnd(),
-                        RatisProperties.MAX_ENTRY_SIZE,
-                        CorruptionPolicy.EXCEPTION,
-                        null,
-                        entry -> {
-                            if (entry.hasStateMachineLogEntry()) {
-                                consumer.accept(StateMachineAdapter.getCommand(entry));
-                            }
-                        });
+                segment.readEntries(entry -> {
+                    if (entry.hasStateMachineLogEntry()) {
+                        consumer.accept(StateMachineAdapter.getCommand(entry));
+                    }
+                });
             } catch (IOException | RuntimeException failure) {
                 if (!StorageRepair.isCorruption(failure)) {
                     throw failure;
                 }
             }
         }
+    }
+
+    /** Returns the snapshots in log order, without those whose transfer is incomplete. */
+    static List<Path> listSnapshots(Path directory) throws IOException {
+        return listFiles(directory, SNAPSHOT_NAME).stream()
+                .filter(path -> !path.resolveSibling("").resolveSibling("").endsWith(RaftStorageDirectory.TMP_DIR_NAME))
+                .toList();
+    }
+
+    /** Returns the segments in log order. */
+    static List<StoredSegment> listSegments(Path directory) throws IOException {
+        return listFiles(directory, StoredSegment.NAME).stream()
+                .map(StoredSegment::parsePath)
+                .toList();
     }
 
     /** Both kinds of file name end with a log index, which gives the order. */

@@ -79,7 +79,7 @@ class MembershipChangeTest {
             waitForRemoval(oldIndex);
         }
         checkReplication(3, 4, 5);
-        group.close();
+        group.stopNodes();
         group.deleteDisk(4);
         for (int index = 3; index < 6; index++) {
             group.startNode(index);
@@ -110,7 +110,7 @@ class MembershipChangeTest {
     void replacementResumesAfterEveryMemberRestarts() throws Exception {
         group.stopNode(2);
         publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));
-        group.close();
+        group.stopNodes();
         for (int index : List.of(0, 1, 3)) {
             group.startNode(index);
         }
@@ -187,7 +187,7 @@ class MembershipChangeTest {
         publishChange(replaceMember(2, 3).markLost(group.addresses.get(2)));
         completeReplacement();
         checkReplication(0, 1, 3);
-        group.close();
+        group.stopNodes();
         group.deleteDisk(1);
         group.copyDisk(5, group.getDirectory(1));
 

@@ -1,5 +1,7 @@
 package io.tidemark.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
@@ -8,48 +10,66 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
+import io.tidemark.raft.proto.MemberStatus;
 import io.tidemark.testsupport.Polling;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
 import org.awaitility.core.ConditionFactory;
 
 /** Three members on loopback sockets that replicate a list of strings, and addresses for three more. */
 final class RaftGroupFixture implements AutoCloseable {
     static final ConditionFactory AWAIT = Polling.createPoller(Duration.ofSeconds(60), Duration.ofMillis(20));
 
+    private static final int PORT_BLOCK_SIZE = 10;
+
     final List<String> addresses = new ArrayList<>();
     final Node[] nodes = new Node[6];
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final Path root;
+    /** Listens on the first port of the block, so that no other fixture takes the port of a stopped member. */
+    private final ServerSocket portLock = lockPortBlock();
 
     record Node(NodeContext context, RatisHost host, RaftMember member, ListState state) {}
 
+    /** Trailing spaces are padding, and are not stored. A thread that holds the monitor blocks the apply thread. */
     static final class ListState implements ReplicatedStateMachine {
         final List<String> values = new CopyOnWriteArrayList<>();
         volatile long term;
         volatile long index;
 
         @Override
-        public ByteString applyEntry(long term, long index, ByteString command) {
+        public synchronized ByteString applyEntry(long term, long index, ByteString command) {
             this.term = term;
             this.index = index;
-            values.add(command.toStringUtf8());
-            return command;
+            values.add(command.toStringUtf8().stripTrailing());
+            return ByteString.EMPTY;
         }
 
         @Override
-        public void restoreState(long term, long index, ByteString state) {
+        public synchronized void restoreState(long term, long index, ByteString state) {
             this.term = term;
             this.index = index;
             values.clear();
@@ -59,25 +79,29 @@ final class RaftGroupFixture implements AutoCloseable {
 
     RaftGroupFixture(Path root) throws IOException {
         this.root = root;
-        // Below the ephemeral range, so that no outgoing connection takes the port of a stopped member.
-        for (int port = 9_000 + (int) (ProcessHandle.current().pid() % 100) * 10;
-                addresses.size() < nodes.length;
-                port++) {
-            if (isPortFree(port)) {
-                addresses.add("127.0.0.1:" + port);
-            }
+        for (int index = 0; index < nodes.length; index++) {
+            addresses.add("127.0.0.1:" + (portLock.getLocalPort() + 1 + index));
         }
         for (int index = 0; index < 3; index++) {
             startNode(index);
         }
     }
 
-    private static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException exception) {
-            return false;
+    /** The blocks are below the ephemeral range, so neither an outgoing connection nor a bind to port 0 takes a port. */
+    private static ServerSocket lockPortBlock() throws IOException {
+        for (int firstPort = 9_100; firstPort < 10_000; firstPort += PORT_BLOCK_SIZE) {
+            ServerSocket lock = new ServerSocket();
+            try {
+                lock.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), firstPort));
+                for (int port = firstPort + 1; port < firstPort + PORT_BLOCK_SIZE; port++) {
+                    new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+                }
+                return lock;
+            } catch (BindException _) {
+                lock.close();
+            }
         }
+        throw new BindException("No block of " + PORT_BLOCK_SIZE + " ports is free");
     }
 
     Path getDirectory(int index) {
@@ -90,6 +114,10 @@ final class RaftGroupFixture implements AutoCloseable {
     }
 
     void startNode(int index, List<String> commandLineAddresses) throws IOException {
+        startNode(index, commandLineAddresses, new ListState());
+    }
+
+    void startNode(int index, List<String> commandLineAddresses, ListState state) throws IOException {
         int port = Integer.parseInt(addresses.get(index).substring("127.0.0.1:".length()));
         NodeContext context = new NodeContext(new NodeConfig(
                 "node-" + index,
@@ -103,15 +131,19 @@ final class RaftGroupFixture implements AutoCloseable {
                 "",
                 1,
                 Settings.parseOverrides(Map.of())));
-        ListState state = new ListState();
         RatisHost host = new RatisHost(context, failures::add);
-        nodes[index] = new Node(
-                context,
-                host,
-                host.startMember(
-                        Memberships.createMembership("test", Memberships.UNCONFIRMED_VERSION, commandLineAddresses),
-                        state),
-                state);
+        try {
+            nodes[index] = new Node(
+                    context,
+                    host,
+                    host.startMember(
+                            Memberships.createMembership("test", Memberships.UNCONFIRMED_VERSION, commandLineAddresses),
+                            state),
+                    state);
+        } catch (IOException | RuntimeException failure) {
+            context.close();
+            throw failure;
+        }
     }
 
     void stopNode(int index) throws IOException {
@@ -145,7 +177,83 @@ final class RaftGroupFixture implements AutoCloseable {
 
     /** A candidacy that the member's own guard refuses counts once for each other member. */
     long countDecidedVotes(int index) {
-        return ((GroupSupervisor) nodes[index].member()).findMember().getGuard().getDecidedVoteCount();
+        return getRatisMember(index).getGuard().getDecidedVoteCount();
+    }
+
+    RatisMember getRatisMember(int index) {
+        return ((GroupSupervisor) nodes[index].member()).findMember();
+    }
+
+    List<Path> listFiles(int index, String namePattern) throws IOException {
+        try (Stream<Path> paths = Files.walk(getDirectory(index).resolve("raft/test"))) {
+            return paths.filter(path -> path.getFileName().toString().matches(namePattern))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Stores a snapshot of the values that the node has applied. */
+    void compactLog(int index) throws IOException {
+        ListState state = nodes[index].state();
+        TermIndex lastEntry;
+        String values;
+        synchronized (state) {
+            lastEntry = TermIndex.valueOf(state.term, state.index);
+            values = String.join(",", state.values);
+        }
+        nodes[index].member().compactLog(lastEntry.getTerm(), lastEntry.getIndex(), ByteString.copyFromUtf8(values));
+    }
+
+    /** Stops the leader with {@code entryCount} entries that no other member has, and returns its index. */
+    int stopLeaderWithUncommittedEntries(int entryCount) throws IOException {
+        while (true) {
+            int leader = waitForLeader();
+            nodes[leader].context().close();
+            long lastIndex = getRatisMember(leader).getStatus().getLastEntryIndex();
+            CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
+            for (int count = 0; count < entryCount; count++) {
+                proposal = nodes[leader].member().proposeEntry(ByteString.copyFromUtf8("uncommitted"));
+            }
+            // The entries are flushed by the time that the leader steps down.
+            proposal.handle((_, _) -> true).join();
+            boolean hasEntries = getRatisMember(leader).getStatus().getLastEntryIndex() == lastIndex + entryCount;
+            stopNode(leader);
+            if (hasEntries) {
+                return leader;
+            }
+            startNode(leader);
+            waitForLiveMembers();
+        }
+    }
+
+    /** A member that is not live may still wait for the other members' replies. */
+    void waitForLiveMembers() {
+        AWAIT.alias("live members")
+                .until(() -> listRunningNodes().stream()
+                        .allMatch(index -> getRatisMember(index).buildReport().getIsLive()));
+    }
+
+    /** Sends the request of a leadership transfer on behalf of the leader. */
+    void moveLeadership(int target) {
+        AWAIT.alias("the leadership of node " + target).until(() -> {
+            int leader = findLeader();
+            if (leader >= 0 && leader != target) {
+                MemberStatus status = getRatisMember(leader).getStatus();
+                getRatisMember(target)
+                        .handleTransfer(StartLeaderElectionRequestProto.newBuilder()
+                                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                        .setRequestorId(KnownMembership.toPeer(leader)
+                                                .getId()
+                                                .toByteString())
+                                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(
+                                                UUID.nameUUIDFromBytes("test".getBytes(StandardCharsets.UTF_8))))))
+                                .setLeaderLastEntry(
+                                        TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex())
+                                                .toProto())
+                                .build());
+            }
+            return leader == target;
+        });
     }
 
     int waitForLeader() {
@@ -154,7 +262,7 @@ final class RaftGroupFixture implements AutoCloseable {
 
     /** Retries through elections, so a value can be appended more than once. */
     void appendValue(String value) {
-        AWAIT.alias("the commit of " + value).until(() -> {
+        AWAIT.alias("the commit of " + value.stripTrailing()).until(() -> {
             int leader = findLeader();
             return leader >= 0
                     && nodes[leader]
@@ -171,10 +279,40 @@ final class RaftGroupFixture implements AutoCloseable {
                         nodes[index].state().values.stream().distinct().toList().equals(List.of(expected)));
     }
 
-    @Override
-    public void close() throws IOException {
+    /** Appends a new value to the group and to {@code values}. Every running node must then have the same entries. */
+    void checkReplication(List<String> values) {
+        String value = "value-" + values.size();
+        values.add(value);
+        appendValue(value);
+        Set<List<String>> histories = new HashSet<>();
+        for (int index : listRunningNodes()) {
+            List<String> applied = AWAIT.alias("node " + index + " to apply " + value)
+                    .until(() -> List.copyOf(nodes[index].state().values), copy -> copy.contains(value));
+            assertThat(applied.stream().distinct())
+                    .as("the values of node %d", index)
+                    .isEqualTo(values);
+            histories.add(applied.subList(0, applied.indexOf(value)));
+        }
+        assertThat(histories).hasSize(1);
+    }
+
+    List<Integer> listRunningNodes() {
+        return IntStream.range(0, nodes.length)
+                .filter(index -> nodes[index] != null)
+                .boxed()
+                .toList();
+    }
+
+    void stopNodes() throws IOException {
         for (int index = 0; index < nodes.length; index++) {
             stopNode(index);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (portLock) {
+            stopNodes();
         }
     }
 }

@@ -103,7 +103,7 @@ class RecoveryTest {
         group.startNode(0);
         group.waitForValues(0, "compacted", "fifth");
 
-        group.close();
+        group.stopNodes();
         for (int index = 0; index < 3; index++) {
             group.startNode(index);
         }
@@ -188,7 +188,7 @@ class RecoveryTest {
         for (int index = 0; index < 3; index++) {
             group.waitForValues(index, "first", tornValue);
         }
-        group.close();
+        group.stopNodes();
         for (Path path : listPaths(root)) {
             int valueOffset = path.getFileName().toString().startsWith("log_")
                     ? Files.readString(path, StandardCharsets.ISO_8859_1).indexOf(tornValue)

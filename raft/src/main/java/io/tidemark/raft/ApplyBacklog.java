@@ -1,0 +1,42 @@
+package io.tidemark.raft;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
+
+/**
+ * Bounds the entries that a follower has received and not yet applied, which Ratis keeps on the heap. Without a bound,
+ * those that arrive during a long replay would fill it. Confined to the member's inbound executor.
+ */
+final class ApplyBacklog {
+    private static final long MAX_BYTES = 2L * RaftMember.LOG_SEGMENT_BYTES;
+
+    private record Append(long lastIndex, int sizeBytes) {}
+
+    private final RaftServer.Division division;
+    private final Queue<Append> appends = new ArrayDeque<>();
+    private long sizeBytes;
+
+    ApplyBacklog(RaftServer.Division division) {
+        this.division = division;
+    }
+
+    /** Returns false if the entries of {@code request} must wait until more entries are applied. */
+    boolean tryAddEntries(AppendEntriesRequestProto request) {
+        if (request.getEntriesCount() == 0) {
+            return true;
+        }
+        long appliedIndex = division.getInfo().getLastAppliedIndex();
+        while (!appends.isEmpty() && appends.element().lastIndex() <= appliedIndex) {
+            sizeBytes -= appends.remove().sizeBytes();
+        }
+        // Uncommitted entries may need a later entry to commit, so they alone refuse nothing.
+        if (sizeBytes >= MAX_BYTES && appliedIndex < division.getRaftLog().getLastCommittedIndex()) {
+            return false;
+        }
+        appends.add(new Append(request.getEntriesList().getLast().getIndex(), request.getSerializedSize()));
+        sizeBytes += request.getSerializedSize();
+        return true;
+    }
+}

@@ -178,7 +178,7 @@ class RemoteLogClientTest {
                 .isInstanceOfSatisfying(
                         CommitUnknownException.class,
                         failure -> assertThat(failure.getCommitDeadlineTs()).isEqualTo(deadlineTs));
-        log.resumeSequencer(1_000);
+        log.resumeSequencer(10_000);
 
         assertThatThrownBy(refused::join).hasMessageContaining("did not commit by its commit_deadline_ts");
         assertThatThrownBy(appendRecord(late)::join).hasMessageContaining("did not commit by its commit_deadline_ts");

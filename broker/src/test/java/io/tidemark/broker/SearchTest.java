@@ -168,6 +168,17 @@ class SearchTest extends BrokerFixture {
     }
 
     @Test
+    void skippedTimestampsDoNotCountAgainstACursor() {
+        String earlierCursor = openCursor(Map.of("cursor_ttl_ms", 60_000));
+        controller.skipTimestamps(Duration.ofHours(1).toNanos() / 1_000);
+        List<String> cursors = List.of(earlierCursor, openCursor(Map.of("cursor_ttl_ms", 60_000)));
+        cursors.forEach(cursor -> sendSearch(Map.of("cursor", cursor)).requireSuccess());
+
+        controller.advanceTimestamp(Duration.ofMinutes(2).toNanos() / 1_000);
+        cursors.forEach(cursor -> sendSearch(Map.of("cursor", cursor)).requireError(410, "cursor_expired"));
+    }
+
+    @Test
     void expiresTheCursorOfARecreatedCollection() {
         String cursor = openCursor(Map.of());
         sendRequest("DELETE", TICKETS, null).requireSuccess();

@@ -82,6 +82,10 @@ public final class ControllerFixtures {
                 .build();
     }
 
+    public static Command reportInventory(long startTs) {
+        return Command.newBuilder().setReportInventory(startTs).build();
+    }
+
     public static Command editManifest(ManifestEdit.Builder edit) {
         return Command.newBuilder()
                 .setEditManifests(EditManifests.newBuilder().addEdits(edit))

@@ -28,7 +28,7 @@ public final class Indexer implements AutoCloseable {
         ClusterView view = controller.getView();
         VerifiedStore verifiedStore = new VerifiedStore(store, controller);
         SegmentCache cache = new SegmentCache(cacheDirectory, verifiedStore);
-        inventory = new StoreInventory(config, view, store, verifiedStore);
+        inventory = new StoreInventory(config, controller, store, verifiedStore);
         // An indexer runs no searches, so all of its time is spare.
         BackgroundBudget budget = new BackgroundBudget(/* spareTimeShare= */ () -> 1);
         scrubber = new StoreScrubber(config, view, verifiedStore, cache, budget);

@@ -1,42 +1,52 @@
 package io.tidemark.indexer;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares a listing of the store with all manifests, which finds missing objects long before the scrub would, while
- * the log still has their content. Every indexer does so when it starts, and that of partition 0 periodically.
+ * Compares a listing of the store with all manifests, which finds missing and truncated objects long before the scrub
+ * would. The controller truncates the log only on the report of a complete inventory. Every indexer takes one when it
+ * starts, and that of partition 0 periodically.
  */
 final class StoreInventory {
     private static final Logger LOG = LoggerFactory.getLogger(StoreInventory.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+    /** The log outlasts {@code log_retention} by the interval between inventories, so that is at most this fraction. */
+    private static final int LOG_RETENTION_DIVISOR = 10;
 
     private final NodeConfig config;
+    private final ControllerClient controller;
     private final ClusterView view;
     private final ObjectStore store;
     private final VerifiedStore verifiedStore;
     private final StepLoop loop = new StepLoop("indexer-inventory", POLL_INTERVAL, this::runStep);
     private long nextListingNanos = System.nanoTime();
+    private long lastStartTs;
     private volatile boolean isChecked;
     private volatile boolean hasAttemptedCheck;
 
-    StoreInventory(NodeConfig config, ClusterView view, ObjectStore store, VerifiedStore verifiedStore) {
+    StoreInventory(NodeConfig config, ControllerClient controller, ObjectStore store, VerifiedStore verifiedStore) {
         this.config = config;
-        this.view = view;
+        this.controller = controller;
+        this.view = controller.getView();
         this.store = store;
         this.verifiedStore = verifiedStore;
     }
@@ -45,7 +55,7 @@ final class StoreInventory {
         loop.start();
     }
 
-    /** The first flush waits for this, because it releases a part of the log that a restored store may need. */
+    /** The first flush waits for this, so that it merges no segment that a restored store lacks. */
     boolean hasAttemptedCheck() {
         return hasAttemptedCheck;
     }
@@ -58,15 +68,23 @@ final class StoreInventory {
     }
 
     private void runStep() {
-        if (System.nanoTime() - nextListingNanos < 0
+        // An erasure that waits for log files keeps requesting flushes.
+        boolean isDue = System.nanoTime() - nextListingNanos >= 0
+                || view.getErasurePlan().getFlushTs() > lastStartTs;
+        if (!isDue
                 || (isChecked
                         && !Assignments.getPartitions(view, config.name(), Role.INDEXER)
                                 .get(0))) {
             return;
         }
-        Duration delay = config.settings().scrubInterval();
+        Duration delay = Comparators.min(
+                config.settings().scrubInterval(),
+                config.settings().logRetention().dividedBy(LOG_RETENTION_DIVISOR));
+        lastStartTs = view.getLatestCut().getTs();
         try {
             reportMissingObjects();
+            var _ = ControllerCalls.awaitResult(controller.submitCommand(
+                    Command.newBuilder().setReportInventory(lastStartTs).build()));
         } catch (IOException e) {
             LOG.warn("Cannot check the object store for missing objects; retrying: {}", e.toString());
             isChecked = false;
@@ -81,11 +99,13 @@ final class StoreInventory {
         List<PartitionManifest> manifests = IntStream.range(0, view.getPartitionCount())
                 .mapToObj(view::getManifest)
                 .toList();
-        Set<String> storedKeys = Set.copyOf(store.listKeys(ObjectKeys.PREFIX));
+        Map<String, Long> sizesByKey = store.listObjectSizes(ObjectKeys.PREFIX);
         for (PartitionManifest manifest : manifests) {
             verifiedStore.checkObjects(
                     SegmentObject.listObjects(manifest).stream()
-                            .filter(object -> !storedKeys.contains(object.getKey()) && !object.isDamaged(view))
+                            .filter(object -> sizesByKey.getOrDefault(object.getKey(), -1L)
+                                            != object.file().getSizeBytes()
+                                    && !object.isDamaged(view))
                             .toList(),
                     _ -> {});
         }

@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -131,8 +133,13 @@ final class LocalObjectStore implements ObjectStore {
     }
 
     @Override
-    public List<String> listKeys(String prefix) throws IOException {
-        return listFileNames(prefix).stream().filter(KEY.asMatchPredicate()).toList();
+    public SortedMap<String, Long> listObjectSizes(String prefix) throws IOException {
+        SortedMap<String, Long> sizesByKey = new TreeMap<>();
+        listFileNames(prefix).stream()
+                .filter(KEY.asMatchPredicate())
+                .forEach(key ->
+                        sizesByKey.put(key, directory.resolve(key).toFile().length()));
+        return sizesByKey;
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Predicate;
 
 /** A flat namespace of immutable objects. A key has no path separator and does not start with a dot. */
@@ -81,7 +82,12 @@ public interface ObjectStore extends AutoCloseable {
     void deleteObjects(List<String> keys) throws IOException;
 
     /** Returns the sorted keys of the complete objects that start with {@code prefix}. */
-    List<String> listKeys(String prefix) throws IOException;
+    default List<String> listKeys(String prefix) throws IOException {
+        return List.copyOf(listObjectSizes(prefix).keySet());
+    }
+
+    /** Returns the size in bytes, or 0 if it is unknown, of each complete object whose key starts with {@code prefix}. */
+    SortedMap<String, Long> listObjectSizes(String prefix) throws IOException;
 
     /** Deletes the unfinished uploads, of any process, whose keys match. One failure does not stop the others. */
     void abortUploads(Predicate<String> isKeyAbandoned) throws IOException;

@@ -26,8 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -253,7 +256,7 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public List<String> listKeys(String prefix) throws IOException {
+    public SortedMap<String, Long> listObjectSizes(String prefix) throws IOException {
         return runRequests(
                 "list '" + prefix + "'",
                 () -> client
@@ -261,9 +264,11 @@ final class S3ObjectStore implements ObjectStore {
                                 request -> request.bucket(bucket).prefix(keyPrefix + prefix))
                         .contents()
                         .stream()
-                        .flatMap(object -> parseKey(object.key()).stream())
-                        .sorted()
-                        .toList());
+                        .flatMap(object -> parseKey(object.key())
+                                .map(key -> Map.entry(key, Objects.requireNonNullElse(object.size(), 0L)))
+                                .stream())
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, Map.Entry::getValue, (_, later) -> later, TreeMap::new)));
     }
 
     @Override

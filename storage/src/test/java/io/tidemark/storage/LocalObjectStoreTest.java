@@ -53,6 +53,7 @@ class LocalObjectStoreTest {
         store.putObjects(Map.of("b1-0.rows", source));
         Files.writeString(directory.resolve("store/.upload-a1-1.rows"), "con");
         assertThat(store.listKeys("a")).containsExactly("a1-0.rows");
+        assertThat(store.listObjectSizes("a")).containsEntry("a1-0.rows", Files.size(source));
         assertThatThrownBy(() -> store.getObject("a1-1.rows", source)).isInstanceOf(NoSuchFileException.class);
 
         store.deleteObjects(List.of("a1-0.rows", "a1-1.rows", "absent"));

@@ -118,6 +118,7 @@ class S3ObjectStoreTest {
         try (ObjectStore store = openStore("s3://test/pages/")) {
             store.putObjects(Map.of("b", Files.writeString(directory.resolve("small"), "content")));
             assertThat(store.listKeys("a1")).isEqualTo(keys);
+            assertThat(store.listObjectSizes("b")).containsEntry("b", 7L);
             store.abortUploads("a1-0"::equals);
             assertThat(client.listMultipartUploads(request -> request.bucket("test"))
                             .uploads())

@@ -314,6 +314,12 @@ public class FakeController implements ControllerClient, ClusterView {
         return CompletableFuture.completedFuture(manifests.getGarbage(includeReferences));
     }
 
+    /** Advances the timestamps without any running time. */
+    public void skipTimestamps(long micros) {
+        sequencer.skipTimestamps(micros);
+        advanceTimestamp(1);
+    }
+
     @Override
     public Cut getLatestCut() {
         return sequencer.getLatestCut();

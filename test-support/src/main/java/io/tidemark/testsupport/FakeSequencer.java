@@ -40,13 +40,22 @@ final class FakeSequencer {
     synchronized Cut advanceTimestamp(long micros) {
         latestCut = Cut.newBuilder()
                 .setTs(latestCut.getTs() + micros)
+                .setSkippedMicros(latestCut.getSkippedMicros())
                 .setManifestVersion(latestCut.getManifestVersion() + 1)
                 .build();
         return latestCut;
     }
 
+    synchronized void skipTimestamps(long micros) {
+        latestCut = latestCut.toBuilder()
+                .setTs(latestCut.getTs() + micros)
+                .setSkippedMicros(latestCut.getSkippedMicros() + micros)
+                .build();
+    }
+
     synchronized Cut sequenceReports(long elapsedMicros) {
-        Cut.Builder cut = Cut.newBuilder().setPreviousTs(latestCut.getTs());
+        Cut.Builder cut =
+                Cut.newBuilder().setPreviousTs(latestCut.getTs()).setSkippedMicros(latestCut.getSkippedMicros());
         long nextTs = latestCut.getTs() + elapsedMicros;
         for (ShardReport report : reports.values()) {
             LogShard shard = shards.get(report.getShardId());

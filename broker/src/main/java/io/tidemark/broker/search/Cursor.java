@@ -9,7 +9,7 @@ import io.tidemark.broker.snapshot.SnapshotRequest;
 /**
  * Where a search or a scan continues.
  *
- * @param expiresTs the cluster timestamp after which the cursor is refused
+ * @param expiresTs the cluster timestamp, less all skips, after which the cursor is refused
  * @param offset the number of hits on earlier pages
  * @param fusedDigest identifies the fused list; hybrid mode only
  * @param statistics the keyword lane's, or empty. Counting them again would cost a reader time for every document that

@@ -41,14 +41,15 @@ public final class SearchService {
         if (request.cursor() != null) {
             Cursor cursor = codec.decodeCursor(request.cursor());
             cursor.checkRequest(queryDigest, request.snapshot());
-            if (freshness.estimateCurrentTs() > cursor.expiresTs()) {
-                throw Cursor.createExpiryFailure("it was valid until timestamp " + cursor.expiresTs());
+            if (freshness.estimateRunningMicros() > cursor.expiresTs()) {
+                throw Cursor.createExpiryFailure("its cursor_ttl_ms or snapshot_retention has passed");
             }
             return opener.readAtCursor(
                     name, cursor, lanes, deadline, read -> readPage(read, request, cursor, deadline, memory, timer));
         }
         try (SnapshotRead read = opener.openRead(name, request.snapshot(), lanes, deadline)) {
-            long expiresTs = freshness.estimateCurrentTs() + TimeUnit.MILLISECONDS.toMicros(getCursorTtlMs(request));
+            long expiresTs =
+                    freshness.estimateRunningMicros() + TimeUnit.MILLISECONDS.toMicros(getCursorTtlMs(request));
             Cursor start = Cursor.createStart(read, view.getLatestCut().getManifestVersion(), expiresTs, queryDigest);
             return readPage(read, request, start, deadline, memory, timer);
         }

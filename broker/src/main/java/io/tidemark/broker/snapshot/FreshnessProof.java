@@ -2,6 +2,7 @@ package io.tidemark.broker.snapshot;
 
 import com.google.common.base.Ticker;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.Cut;
 import io.tidemark.query.route.TimestampWaiters;
 import java.time.Duration;
 import java.util.List;
@@ -24,11 +25,12 @@ public final class FreshnessProof {
     private final TimestampWaiters waiters = new TimestampWaiters();
     private volatile List<Proof> proofs = List.of();
     private volatile long clockOffsetMicros;
+    private volatile long runningOffsetMicros;
 
     public FreshnessProof(ControllerClient controller, Ticker ticker) {
         this.controller = controller;
         this.ticker = ticker;
-        this.clockOffsetMicros = controller.getView().getLatestCut().getTs() - readMicros();
+        setClock(controller.getView().getLatestCut().getTs());
     }
 
     /** Call it periodically. Requests overlap, so one that is stuck on a failed leader does not delay the next. */
@@ -57,6 +59,12 @@ public final class FreshnessProof {
         return Math.max(controller.getView().getLatestCut().getTs(), readMicros() + clockOffsetMicros);
     }
 
+    /** Returns {@link #estimateCurrentTs} less all skips of the timestamps, so that a difference is elapsed time. */
+    public long estimateRunningMicros() {
+        Cut cut = controller.getView().getLatestCut();
+        return Math.max(cut.getTs() - cut.getSkippedMicros(), readMicros() + runningOffsetMicros);
+    }
+
     void awaitProof(long arrivalNanos, long timeoutNanos) {
         waiters.awaitTimestamp(0, timeoutNanos, () -> getFreshTs(arrivalNanos) != NO_PROOF);
     }
@@ -67,9 +75,15 @@ public final class FreshnessProof {
         proofs = Stream.concat(proofs.stream().filter(older -> older.isValidAt(nowNanos)), Stream.of(proof))
                 .toList();
         if (nowNanos - proof.requestNanos() < MAX_CLOCK_ROUND_TRIP_NANOS) {
-            clockOffsetMicros = proof.cutTs() - readMicros();
+            setClock(proof.cutTs());
         }
         waiters.publishTimestamp(proof.cutTs());
+    }
+
+    private void setClock(long ts) {
+        long offsetMicros = ts - readMicros();
+        clockOffsetMicros = offsetMicros;
+        runningOffsetMicros = offsetMicros - controller.getView().getLatestCut().getSkippedMicros();
     }
 
     private long readMicros() {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -111,8 +112,8 @@ final class MarkedObjectStore implements ObjectStore {
     }
 
     @Override
-    public List<String> listKeys(String prefix) throws IOException {
-        return delegate.listKeys(prefix);
+    public SortedMap<String, Long> listObjectSizes(String prefix) throws IOException {
+        return delegate.listObjectSizes(prefix);
     }
 
     @Override

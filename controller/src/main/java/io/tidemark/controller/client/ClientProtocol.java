@@ -47,6 +47,7 @@ public final class ClientProtocol {
     private volatile GroupMembership controllerMembership = GroupMembership.getDefaultInstance();
     private @Nullable MemberStream leader;
     private long leaderTerm;
+    private long latestCutMicros;
     private long nextRequestId;
 
     private record PendingRequest(ClientMessage message, long deadlineMicros, CompletableFuture<Reply> reply) {}
@@ -73,7 +74,10 @@ public final class ClientProtocol {
     /** A member ignores a stream until its first heartbeat. */
     public ClientMessage buildHeartbeat(NodeReport report) {
         return ClientMessage.newBuilder()
-                .setHeartbeat(Heartbeat.newBuilder().setReport(report).setKnownTs(getKnownTs()))
+                .setHeartbeat(Heartbeat.newBuilder()
+                        .setReport(report)
+                        .setKnownTs(getKnownTs())
+                        .setKnownTsAgeMicros(view == null ? 0 : monotonicMicros.getAsLong() - latestCutMicros))
                 .build();
     }
 
@@ -155,6 +159,9 @@ public final class ClientProtocol {
     private void handleUpdate(MemberStream stream, ViewUpdate update, boolean isFromFollower) {
         LocalView current = view == null ? new LocalView(update.getGenesis()) : view;
         boolean isNewCut = current.applyUpdate(update);
+        if (isNewCut) {
+            latestCutMicros = monotonicMicros.getAsLong();
+        }
         view = current;
         if (isFromFollower) {
             followerSelector.recordCut(stream, update.getCut().getTs());

@@ -1,46 +1,87 @@
 package io.tidemark.controller.leader;
 
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Extrapolates the committed timestamps with the monotonic clock. Every member does so, so a new leader continues at
- * real-time speed whatever its wall clock says. The wall clock is read only when the whole cluster starts.
+ * Continues the timestamps by the time that a monotonic clock has measured since one of the latest cuts. Any further
+ * step towards Unix time is a skip, which counts against no pin, cursor or retention. An offset is a timestamp less the
+ * reading of this process's monotonic clock. See {@code journal/clock-jump-after-controller-outage.md}.
  */
 final class ClusterClock {
     /** Leaves over a century below 2^53, however wrong the wall clock is. */
     private static final long MAX_WALL_CLOCK_MICROS = 1L << 52;
-    /** Shorter downtime is not skipped, so that pending commit deadlines and cursors survive a quick restart. */
+    /** A shorter lag is not skipped, so that pending commit deadlines survive a quick restart. */
     private static final long MIN_SKIP_MICROS = TimeUnit.MINUTES.toMicros(1);
+    /** Bounds the drift that a new leader adds, and covers the cut that the latest heartbeat names. */
+    private static final long OBSERVATION_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(2);
+
+    private static final long NO_OFFSET = Long.MIN_VALUE;
 
     private final MemberEnvironment environment;
-    private long offsetMicros = Long.MIN_VALUE;
-    private boolean isClusterRunning;
+    /** The recent cuts of {@link #term}. A cut is observed after it was stamped, so the largest offset is the best. */
+    private final NavigableMap<Long, Long> offsetMicrosByTs = new TreeMap<>();
+
+    private long term;
+    /** The latest cut that a heartbeat has named, and the offset that follows from its age. */
+    private long reportedTs;
+
+    private long reportedOffsetMicros = NO_OFFSET;
+    /** The largest offset that any running process has had. Timestamps skip no further, whatever the wall clock says. */
+    private long survivorOffsetMicros = NO_OFFSET;
 
     ClusterClock(MemberEnvironment environment) {
         this.environment = environment;
     }
 
-    /** A cut is observed after it was stamped, so the largest offset is the most accurate one. */
-    void observeTimestamp(long ts) {
-        offsetMicros = Math.max(offsetMicros, ts - environment.readMonotonicMicros());
+    /** @param observedMicros the monotonic time at which {@code ts} was stamped, or a later one */
+    void observeCut(long cutTerm, long ts, long observedMicros) {
+        // A new leader may have lost time, which an offset of an earlier term would add back later.
+        offsetMicrosByTs
+                .headMap(cutTerm == term ? ts - OBSERVATION_WINDOW_MICROS : ts)
+                .clear();
+        offsetMicrosByTs.put(ts, ts - observedMicros);
+        term = cutTerm;
     }
 
-    /** Records that some process has a view, which rules out a restart of the whole cluster. */
-    void markClusterRunning() {
-        isClusterRunning = true;
-    }
-
-    long readTimestamp() {
-        return offsetMicros == Long.MIN_VALUE ? readWallClock() : environment.readMonotonicMicros() + offsetMicros;
-    }
-
-    /** Returns the wall clock if the whole cluster appears to have been down for long, and otherwise 0. */
-    long findResumeTs() {
-        if (isClusterRunning) {
-            return 0;
+    /** Records that another process received the cut at {@code knownTs} at least {@code ageMicros} ago. */
+    void observeHeartbeat(long knownTs, long ageMicros) {
+        long nowMicros = environment.readMonotonicMicros();
+        survivorOffsetMicros = Math.max(survivorOffsetMicros, knownTs + ageMicros - nowMicros);
+        if (knownTs >= reportedTs) {
+            // The wall clock limits the effect of a node whose clock is too fast.
+            long offsetMicros = Math.min(knownTs + ageMicros, readWallClock()) - nowMicros;
+            reportedOffsetMicros = Math.max(offsetMicros, knownTs == reportedTs ? reportedOffsetMicros : NO_OFFSET);
+            reportedTs = knownTs;
         }
-        long wallClockTs = readWallClock();
-        return wallClockTs - readTimestamp() > MIN_SKIP_MICROS ? wallClockTs : 0;
+    }
+
+    /** Call it before the first cut of a leadership: a member that has restarted did not measure the outage itself. */
+    void adoptReportedOffset() {
+        offsetMicrosByTs.computeIfPresent(
+                reportedTs, (_, offsetMicros) -> Math.max(offsetMicros, reportedOffsetMicros));
+    }
+
+    /** Records that this process has sequenced a cut, which rules out a restart of the whole cluster. */
+    void markClusterRunning() {
+        survivorOffsetMicros = Math.max(survivorOffsetMicros, Collections.max(offsetMicrosByTs.values()));
+    }
+
+    boolean isClusterRunning() {
+        return survivorOffsetMicros != NO_OFFSET;
+    }
+
+    long computeTimestamp(long nowMicros) {
+        return offsetMicrosByTs.isEmpty() ? readWallClock() : nowMicros + Collections.max(offsetMicrosByTs.values());
+    }
+
+    /** Returns the timestamp to skip to if the timestamps lag far behind Unix time, and otherwise 0. */
+    long findResumeTs(long nowMicros) {
+        long resumeTs =
+                isClusterRunning() ? Math.min(readWallClock(), nowMicros + survivorOffsetMicros) : readWallClock();
+        return resumeTs - computeTimestamp(nowMicros) > MIN_SKIP_MICROS ? resumeTs : 0;
     }
 
     private long readWallClock() {

@@ -80,6 +80,7 @@ public final class ControllerMember {
         final SequencedMap<Session, Subscriber> subscribers = new LinkedHashMap<>();
 
         PendingWork.@Nullable Proposal proposal;
+        long proposalMicros;
 
         @Nullable
         Placement newPlacement;
@@ -110,14 +111,16 @@ public final class ControllerMember {
             state = ControllerState.createCluster(entry.getGenesis());
         }
         ControllerState.Transition transition = state.applyEntry(term, entry);
-        clock.observeTimestamp(state.getLatestTs());
         long nowMicros = environment.readMonotonicMicros();
+        clock.observeCut(term, state.getLatestTs(), nowMicros);
         for (Subscriber subscriber : followerSubscribers.values()) {
             subscriber.publishChanges(transition.changes(), state, List.of(), nowMicros);
         }
         if (leadership != null) {
             PendingWork.Proposal proposal = leadership.proposal;
             if (proposal != null && proposal.id() == entry.getProposalId()) {
+                // Otherwise the leader's clock would lose the commit latency again and again.
+                clock.observeCut(term, state.getLatestTs(), leadership.proposalMicros);
                 publishCut(leadership, state, proposal, transition);
             } else if (leadership.isConfirmed) {
                 // Another leader intervened, so subscribers start again from a full view. Before confirmation there are
@@ -134,7 +137,7 @@ public final class ControllerMember {
 
     public void restoreState(StateSnapshot snapshot) {
         state = new ControllerState(snapshot);
-        clock.observeTimestamp(state.getLatestTs());
+        clock.observeCut(snapshot.getView().getTerm(), state.getLatestTs(), environment.readMonotonicMicros());
         leadership = null;
         followerSubscribers.clear();
         entryCountSinceSnapshot = 0;
@@ -184,8 +187,14 @@ public final class ControllerMember {
             registry.startGracePeriod();
         }
         Leadership current = leadership;
-        long resumeTs = current.isConfirmed ? 0 : clock.findResumeTs();
-        if (current.proposal != null || (resumeTs != 0 && nowMicros - current.startMicros < RESUME_DELAY_MICROS)) {
+        long resumeTs = 0;
+        if (!current.isConfirmed) {
+            clock.adoptReportedOffset();
+            resumeTs = clock.findResumeTs(nowMicros);
+        }
+        boolean awaitsSurvivors =
+                resumeTs != 0 && !clock.isClusterRunning() && nowMicros - current.startMicros < RESUME_DELAY_MICROS;
+        if (current.proposal != null || awaitsSurvivors) {
             return pollMicros;
         }
         if (current.isConfirmed && state != null && nowMicros >= current.nextPlacementMicros) {
@@ -217,16 +226,16 @@ public final class ControllerMember {
     }
 
     private void proposeCut(Leadership current, long resumeTs) {
+        current.proposalMicros = environment.readMonotonicMicros();
         Entry.Builder entry = Entry.newBuilder()
                 .setFormatVersion(StoredFormat.VERSION)
                 .setProposalId(environment.getRandom().nextLong())
-                .setClockTs(clock.readTimestamp())
+                .setClockTs(clock.computeTimestamp(current.proposalMicros))
                 .setResumeTs(resumeTs)
                 .setSnapshotRetentionMicros(
                         TimeUnit.MICROSECONDS.convert(config.settings().snapshotRetention()))
                 .setLogRetentionMicros(
-                        TimeUnit.MICROSECONDS.convert(config.settings().logRetention())
-                                + (state == null ? 0 : state.computeLogRetentionExtensionMicros()))
+                        TimeUnit.MICROSECONDS.convert(config.settings().logRetention()))
                 .setMaxPinnedLogBytes(config.settings().maxPinnedLogBytes())
                 .addAllMemberships(current.newMemberships)
                 .addAllNewLogShards(current.newLogShards);
@@ -307,7 +316,7 @@ public final class ControllerMember {
     private void handleHeartbeat(Session session, Heartbeat heartbeat) {
         sessions.put(session, heartbeat);
         if (heartbeat.getKnownTs() != 0) {
-            clock.markClusterRunning();
+            clock.observeHeartbeat(heartbeat.getKnownTs(), heartbeat.getKnownTsAgeMicros());
         }
         groups.recordHeartbeat(heartbeat.getReport());
         boolean isNewNode = registry.recordHeartbeat(heartbeat.getReport(), state == null ? 0 : state.getLatestTs());

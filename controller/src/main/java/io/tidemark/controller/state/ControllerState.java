@@ -1,5 +1,6 @@
 package io.tidemark.controller.state;
 
+import com.google.common.primitives.Longs;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.Role;
@@ -43,6 +44,7 @@ public final class ControllerState {
     private final MergeLineage lineage;
     private final Manifests manifests;
     private final HistoryRetention retention;
+    private final LogRetention logRetention;
     private final Erasures erasures;
     private final CommandOutcomes outcomes;
     private long term;
@@ -63,6 +65,7 @@ public final class ControllerState {
         lineage = new MergeLineage(snapshot);
         manifests = new Manifests(snapshot, ledger, lineage);
         retention = new HistoryRetention(snapshot);
+        logRetention = new LogRetention(snapshot, manifests, cutLog, retention);
         erasures = new Erasures(snapshot);
         outcomes = new CommandOutcomes(snapshot);
         term = view.getTerm();
@@ -86,15 +89,18 @@ public final class ControllerState {
         List<LogShard> previousShards = cutLog.listShards();
         cutLog.createShards(entry.getNewLogShardsList());
         topology = TopologyChanges.applyMemberships(topology, entry.getMembershipsList(), cutLog);
-        Cut cut = cutLog.appendCut(latestCut.getTs(), advanceClock(entry), entry.getShardReportsList());
+        Cut cut = appendCut(entry);
         long ts = cut.getTs();
+        if (!StoredFormat.isLegacy(entry)) {
+            logRetention.recordStoreState(ts);
+        }
         if (entry.hasPlacement()) {
             replacePlacement(entry.getPlacement());
             changes.setPlacement(placement.toBuilder().clearChains());
         }
         List<Reply> replies = new ArrayList<>();
         for (IdentifiedCommand identified : entry.getCommandsList()) {
-            replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, ts, changes)));
+            replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, entry, ts, changes)));
         }
         expireState(entry, ts, changes);
         if (entry.hasErasureDecisions()) {
@@ -136,6 +142,7 @@ public final class ControllerState {
         ledger.writeSnapshot(snapshot);
         lineage.writeSnapshot(snapshot);
         retention.writeSnapshot(snapshot);
+        logRetention.writeSnapshot(snapshot);
         erasures.writeSnapshot(snapshot);
         outcomes.writeSnapshot(snapshot);
         return snapshot.build();
@@ -150,18 +157,14 @@ public final class ControllerState {
         // A pin must not delay the erasure of what was deleted before its snapshot.
         long releasedTs = Math.max(
                 retention.getGcHorizonTs(), Math.min(retention.getUnpinnedHorizonTs(), erasures.getLatestCleanupTs()));
-        long throughTs = Math.max(releasedTs, latestCut.getTs() - REPLACED_OBJECT_LIFETIME_MICROS);
+        long throughTs = Math.max(
+                releasedTs, retention.computeRetentionLimit(latestCut.getTs(), REPLACED_OBJECT_LIFETIME_MICROS));
         Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs));
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));
         }
         lineage.withholdRepairSources(garbage, manifests.listManifests(), request);
         return garbage.build();
-    }
-
-    /** Returns what the leader adds to {@code log_retention} in the next entry. */
-    public long computeLogRetentionExtensionMicros() {
-        return RepairLogRetention.computeExtensionMicros(latestCut.getTs(), manifests.computeMinimumFlushedTs());
     }
 
     public ClusterStatus buildStatus(List<ClusterStatus.Node> nodes, Settings settings) {
@@ -224,16 +227,18 @@ public final class ControllerState {
         return cutLog.isUnsequenced(report);
     }
 
-    private long advanceClock(Entry entry) {
+    private Cut appendCut(Entry entry) {
         long clockTs = Math.max(entry.getClockTs(), latestCut.getTs());
-        if (entry.getResumeTs() <= clockTs) {
-            return clockTs;
+        long skipMicros = Math.max(0, entry.getResumeTs() - clockTs);
+        if (skipMicros > 0) {
+            retention.skipDowntime(
+                    clockTs,
+                    entry.getResumeTs(),
+                    Math.max(entry.getSnapshotRetentionMicros(), entry.getLogRetentionMicros()));
         }
-        retention.skipDowntime(
-                clockTs,
-                entry.getResumeTs(),
-                Math.max(entry.getSnapshotRetentionMicros(), entry.getLogRetentionMicros()));
-        return entry.getResumeTs();
+        return cutLog.appendCut(latestCut.getTs(), clockTs + skipMicros, entry.getShardReportsList()).toBuilder()
+                .setSkippedMicros(latestCut.getSkippedMicros() + (StoredFormat.isLegacy(entry) ? 0 : skipMicros))
+                .build();
     }
 
     /** Aborts the attempts of replaced indexers, which fences them and turns their unused uploads into orphans. */
@@ -252,7 +257,7 @@ public final class ControllerState {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private CommandResult executeCommand(Command command, long ts, ViewUpdate.Builder changes) {
+    private CommandResult executeCommand(Command command, Entry entry, long ts, ViewUpdate.Builder changes) {
         CommandResult.Builder result = CommandResult.newBuilder().setTs(ts);
         switch (command.getKindCase()) {
             case CREATE_COLLECTION ->
@@ -284,6 +289,8 @@ public final class ControllerState {
             case REPORT_DAMAGE ->
                 manifests.updateManifests(
                         manifest -> DamageRecords.applyReport(manifest, command.getReportDamage(), ts), ts, changes);
+            case REPORT_INVENTORY ->
+                logRetention.recordInventory(command.getReportInventory(), entry.getLogRetentionMicros());
             case ACCEPT_LOSS -> {
                 DamageRecords.checkLost(manifests.listManifests(), command.getAcceptLoss());
                 manifests.updateManifests(
@@ -299,17 +306,24 @@ public final class ControllerState {
         outcomes.expireOutcomes(ts);
         retention.advanceGcHorizon(ts, entry.getSnapshotRetentionMicros());
         manifests.expireHistorySegments(retention.getGcHorizonTs(), ts, changes);
-        long truncationLimitTs = Math.min(
-                manifests.computeMinimumFlushedTs(),
-                retention.computeRetentionLimit(ts, entry.getLogRetentionMicros()));
         catalog.expireDroppedNames(retention.getGcHorizonTs());
+        truncateLog(entry, ts);
+    }
+
+    private void truncateLog(Entry entry, long ts) {
+        boolean isLegacy = StoredFormat.isLegacy(entry);
+        long truncationLimitTs = Longs.min(
+                manifests.computeMinimumFlushedTs(),
+                retention.computeRetentionLimit(ts, entry.getLogRetentionMicros()),
+                isLegacy ? ts : logRetention.computeTruncationLimit());
         long unpinnedTs = retention.holdChanges(
                 truncationLimitTs,
                 pinnedTs -> cutLog.measureBytes(pinnedTs, truncationLimitTs) > entry.getMaxPinnedLogBytes());
-        if (!RepairLogRetention.isLogHeld(manifests.listManifests(), ts)) {
+        boolean isHeld = isLegacy ? logRetention.isHeldInLegacyEntry(ts) : logRetention.isHeldByDamage();
+        if (!isHeld) {
             cutLog.truncateCuts(unpinnedTs);
             catalog.expireDrops(unpinnedTs);
-            lineage.expireRecords(truncationLimitTs);
+            lineage.expireRecords(truncationLimitTs, logRetention.listRecentlyDamagedSegments());
         }
     }
 

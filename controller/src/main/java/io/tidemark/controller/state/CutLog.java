@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The sequenced position of each log shard, and the retained cuts that have shard ranges. */
 final class CutLog {
@@ -112,6 +113,19 @@ final class CutLog {
     /** Returns the size of the entries of the retained cuts in (afterTs, throughTs]. */
     long measureBytes(long afterTs, long throughTs) {
         return findOffsetAfter(throughTs) - findOffsetAfter(afterTs);
+    }
+
+    /** Returns the timestamp of the first retained cut above {@code ts}. */
+    @Nullable
+    Long findNextCutTs(long ts) {
+        return cutsByTs.higherKey(ts);
+    }
+
+    /** Returns whether a retained record may have a timestamp in (afterTs, throughTs]. */
+    boolean hasRecords(long afterTs, long throughTs) {
+        Map.Entry<Long, ByteString> next = cutsByTs.higherEntry(afterTs);
+        return next != null
+                && StoredFormat.parseCut(next.getValue()).getRanges(0).getFirstCommitTs() <= throughTs;
     }
 
     private long findOffsetAfter(long ts) {

@@ -20,6 +20,8 @@ public final class ErasureProgress {
     private static final Duration FIXED_STEP_DURATION = Duration.ofSeconds(90);
 
     private static final long MIN_FLUSH_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(3);
+    /** The time that a shard needs to close its open file, which takes later records until then. */
+    private static final long LOG_FILE_CLOSE_MICROS = TimeUnit.SECONDS.toMicros(3);
 
     private final Erasures erasures;
     private final ErasureBlockers blockers;
@@ -56,7 +58,11 @@ public final class ErasureProgress {
         // Most pins end within this time, and a split costs another rewrite.
         Duration splitDelay =
                 getLongestRetention().plus(computeScheduleInterval().dividedBy(4));
+        boolean requiresFlush = false;
         for (Erasure erasure : erasures.listPending()) {
+            // A record's log_retention counts from its flush, which must not wait for flush_interval or a pause.
+            long closedTs = erasure.getTs() + LOG_FILE_CLOSE_MICROS;
+            requiresFlush |= closedTs <= latestTs && closedTs > Math.max(minimumFlushedTs, erasures.getFlushTs());
             if (erasure.getCleanupTs() == 0) {
                 if (!erasure.getIsPurge()
                         && !erasure.getIsSplit()
@@ -73,10 +79,11 @@ public final class ErasureProgress {
                 decisions.setErasedThroughTs(erasure.getTs());
             } else if (remaining.stream().anyMatch(blocker -> blocker.getKind() == ErasureStatus.Blocker.Kind.NODE)) {
                 // A log file or a reader's run can hold later writes too, and is deleted only once those are flushed.
-                decisions.setRequiresFlush(
-                        erasures.getFlushTs() <= Math.min(minimumFlushedTs, latestTs - MIN_FLUSH_INTERVAL_MICROS));
+                requiresFlush |=
+                        erasures.getFlushTs() <= Math.min(minimumFlushedTs, latestTs - MIN_FLUSH_INTERVAL_MICROS);
             }
         }
+        decisions.setRequiresFlush(requiresFlush);
         if (!decisions.build().equals(ErasureDecisions.getDefaultInstance())) {
             entry.setErasureDecisions(decisions);
         }

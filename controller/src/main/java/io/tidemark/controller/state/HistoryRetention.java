@@ -44,6 +44,11 @@ final class HistoryRetention {
         return limitTs < resumedTs ? limitTs - skippedMicros : limitTs;
     }
 
+    /** If true, {@link #computeRetentionLimit} may not know all the downtime that precedes {@code ts}. */
+    boolean isBeforeSkip(long ts) {
+        return ts < resumedTs;
+    }
+
     Pin setPin(SetPin command, long ts, long logTruncatedTs) {
         if (command.getTtlMs() < 0 || command.getTtlMs() > MAX_PIN_TTL_MS) {
             throw new TidemarkException(

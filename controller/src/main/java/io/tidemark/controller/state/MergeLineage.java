@@ -5,18 +5,22 @@ import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.MergeRecord;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.proto.StateSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The flushes and merges within the log's retention. A copy of the object store from that period has the inputs of a merge instead
@@ -77,29 +81,43 @@ final class MergeLineage {
                 .toList();
     }
 
-    void expireRecords(long throughTs) {
-        while (!recordsByOutput.isEmpty()
-                && recordsByOutput.firstEntry().getValue().getTs() <= throughTs) {
-            recordsByOutput.pollFirstEntry();
+    /** Keeps the records of {@code retainedNames} and of their ancestors. */
+    void expireRecords(long throughTs, Collection<String> retainedNames) {
+        List<String> expiredNames = recordsByOutput.values().stream()
+                .takeWhile(record -> record.getTs() <= throughTs)
+                .map(MergeRecord::getOutputName)
+                .toList();
+        Map<String, MergeRecord> retained = collectLineage(retainedNames);
+        expiredNames.stream().filter(name -> !retained.containsKey(name)).forEach(recordsByOutput::remove);
+    }
+
+    private Map<String, MergeRecord> collectLineage(Collection<String> segmentNames) {
+        Map<String, MergeRecord> lineage = new LinkedHashMap<>();
+        Deque<String> outputNames = new ArrayDeque<>(segmentNames);
+        while (!outputNames.isEmpty()) {
+            MergeRecord record = recordsByOutput.get(outputNames.remove());
+            if (record != null && lineage.putIfAbsent(record.getOutputName(), record) == null) {
+                listSources(record).forEach(source -> outputNames.add(source.getName()));
+            }
         }
+        return lineage;
+    }
+
+    private static List<SegmentInfo> listSources(MergeRecord record) {
+        return Stream.concat(record.getInputsList().stream(), record.getOlderSegmentsList().stream())
+                .toList();
     }
 
     /** Makes the ancestors of damaged segments neither garbage nor orphans. */
     void withholdRepairSources(Garbage.Builder garbage, List<PartitionManifest> manifests, Request.GetGarbage request) {
-        Deque<String> outputNames = new ArrayDeque<>();
-        manifests.forEach(
-                manifest -> manifest.getDamageList().forEach(damage -> outputNames.add(damage.getSegmentName())));
+        List<String> damagedNames = manifests.stream()
+                .flatMap(manifest -> manifest.getDamageList().stream())
+                .map(SegmentDamage::getSegmentName)
+                .toList();
         Set<String> withheldKeys = new HashSet<>();
-        Set<String> visitedNames = new HashSet<>();
-        while (!outputNames.isEmpty()) {
-            MergeRecord record = recordsByOutput.get(outputNames.remove());
-            if (record == null || !visitedNames.add(record.getOutputName())) {
-                continue;
-            }
-            List<SegmentInfo> sources = new ArrayList<>(record.getInputsList());
-            sources.addAll(record.getOlderSegmentsList());
+        for (MergeRecord record : collectLineage(damagedNames).values()) {
+            List<SegmentInfo> sources = listSources(record);
             List<String> inputNames = sources.stream().map(SegmentInfo::getName).toList();
-            outputNames.addAll(inputNames);
             for (SegmentInfo input : sources) {
                 input.getFilesList()
                         .forEach(file ->

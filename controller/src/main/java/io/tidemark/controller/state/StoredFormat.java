@@ -9,9 +9,16 @@ import io.tidemark.controller.proto.StateSnapshot;
 
 /** The encoding of Raft entries and snapshots. The Raft storage checksums both. */
 public final class StoredFormat {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
+    /** Written by releases 0.3.0 and 0.4.0. */
+    private static final int LEGACY_VERSION = 1;
 
     private StoredFormat() {}
+
+    /** A legacy entry is replayed under the rules of its release, because nodes have acted on its effects. */
+    static boolean isLegacy(Entry entry) {
+        return entry.getFormatVersion() == LEGACY_VERSION;
+    }
 
     public static Entry parseEntry(ByteString bytes) {
         Entry entry = parseMessage(Entry.parser(), bytes);
@@ -38,9 +45,9 @@ public final class StoredFormat {
     }
 
     private static void checkVersion(int version) {
-        if (version != VERSION) {
-            throw new IllegalStateException(
-                    "Controller state has format version " + version + "; this build reads version " + VERSION);
+        if (version < LEGACY_VERSION || version > VERSION) {
+            throw new IllegalStateException("Controller state has format version " + version
+                    + "; this build reads versions " + LEGACY_VERSION + " to " + VERSION);
         }
     }
 }

@@ -74,6 +74,9 @@ class ControllerSimulationTest {
                 injectFault(random, group, nodes.get(random.nextInt(3)));
             }
         });
+        scheduler.repeatAction(
+                () -> random.nextLong(1_000_000),
+                () -> workloads.get(random.nextInt(3)).takeInventory());
         // Each new reader takes partitions from the others, so the manifests that they follow change.
         for (int index = 0; index < 4; index++) {
             SimulatedNode reader =

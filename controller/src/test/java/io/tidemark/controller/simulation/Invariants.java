@@ -2,6 +2,7 @@ package io.tidemark.controller.simulation;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.PartitionManifest;
@@ -48,6 +49,7 @@ final class Invariants {
     /** The last cut whose manifest contained each segment. */
     private final Map<String, Long> lastReferencedTs = new HashMap<>();
 
+    private long inventoryStartTs;
     private ControllerState reference;
     private ViewUpdate latest = ViewUpdate.getDefaultInstance();
 
@@ -88,6 +90,12 @@ final class Invariants {
                 .filter(command -> command.getCommand().hasBeginAttempt())
                 .forEach(command -> attemptCommands.add(command.getId()));
         checkInvariant("CommandsRunAtMostOnce", state.getNextAttemptId() - 1 <= attemptCommands.size());
+        entry.getCommandsList()
+                .forEach(command -> inventoryStartTs =
+                        Math.max(inventoryStartTs, command.getCommand().getReportInventory()));
+        if (state.getView().getLogTruncatedTs() > latest.getLogTruncatedTs()) {
+            checkTruncation(state.getView().getLogTruncatedTs());
+        }
         latest = state.getView();
         history.put(getLatestTs(), state);
         checkObjects();
@@ -179,6 +187,28 @@ final class Invariants {
                 "LogIsRetained",
                 view.getLogTruncatedTs() <= ts - LOG_RETENTION_MICROS
                         && view.getLogTruncatedTs() >= latest.getLogTruncatedTs());
+    }
+
+    /** The store has had each truncated record without interruption, from the retention before the latest inventory. */
+    private void checkTruncation(long truncatedTs) {
+        Long oldestCopyTs = history.floorKey(inventoryStartTs - LOG_RETENTION_MICROS);
+        checkInvariant("TruncationFollowsInventory", oldestCopyTs != null);
+        List<ShardRange> truncatedRanges =
+                history.subMap(latest.getLogTruncatedTs(), false, truncatedTs, true).values().stream()
+                        .flatMap(state -> state.getView().getCut().getRangesList().stream())
+                        .toList();
+        history.tailMap(oldestCopyTs, true).values().stream()
+                .flatMap(state -> state.getView().getManifestsList().stream())
+                .forEach(manifest -> checkInvariant(
+                        "LogCompletesRecentCopies",
+                        truncatedRanges.stream().allMatch(range -> isStored(manifest, range.getFirstCommitTs()))));
+    }
+
+    private static boolean isStored(PartitionManifest manifest, long commitTs) {
+        return commitTs <= manifest.getFlushedTs()
+                && DamagedSegment.listSegments(manifest).stream()
+                        .map(DamagedSegment::info)
+                        .noneMatch(segment -> segment.getAfterTs() < commitTs && commitTs <= segment.getThroughTs());
     }
 
     private void checkManifests(ViewUpdate view) {

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ConfirmDeletion;
+import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.ControllerFixtures;
@@ -67,6 +69,36 @@ final class Workload {
                 .setAfterIndex(afterIndex)
                 .setPartitions(ByteString.copyFrom(partitions.toByteArray()))
                 .build());
+    }
+
+    /** The report can be late, and some inventories find an object damaged, which is repaired later. */
+    void takeInventory() {
+        if (!node.hasView()) {
+            return;
+        }
+        Command report =
+                ControllerFixtures.reportInventory(node.getView().getLatestCut().getTs());
+        scheduler.scheduleWithin(1_000_000, () -> node.submitCommand(report, _ -> {}));
+        PartitionManifest manifest = node.getView().getManifest(random.nextInt(4));
+        if (manifest.getSegmentsCount() > 0 && random.nextInt(15) == 0) {
+            String key = manifest.getSegments(random.nextInt(manifest.getSegmentsCount()))
+                            .getName() + ".rows";
+            submitDamageReport(
+                    manifest,
+                    ReportDamage.newBuilder()
+                            .addDamagedObjects(DamagedObject.newBuilder().setKey(key)));
+            scheduler.scheduleWithin(
+                    2_000_000,
+                    () -> submitDamageReport(manifest, ReportDamage.newBuilder().addValidKeys(key)));
+        }
+    }
+
+    private void submitDamageReport(PartitionManifest manifest, ReportDamage.Builder report) {
+        node.submitCommand(
+                Command.newBuilder()
+                        .setReportDamage(report.setPartition(manifest.getPartition()))
+                        .build(),
+                _ -> {});
     }
 
     private void appendRecord() {

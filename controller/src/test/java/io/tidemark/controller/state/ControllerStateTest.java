@@ -143,6 +143,7 @@ class ControllerStateTest {
                         .setPartition(partition)
                         .setAttemptId(attemptId)
                         .setFlushedTs(clockTs)));
+        executeCommand(ControllerFixtures.reportInventory(clockTs));
         ViewUpdate view = state.buildFullView(knownTs);
         assertThat(view.getDropsList()).isEmpty();
         assertThat(view.getIsCatalogComplete()).isTrue();
@@ -231,8 +232,8 @@ class ControllerStateTest {
     @Test
     void unknownFormatVersionIsRefused() {
         assertThatThrownBy(() -> StoredFormat.parseEntry(
-                        Entry.newBuilder().setFormatVersion(2).build().toByteString()))
-                .hasMessageContaining("format version 2");
+                        Entry.newBuilder().setFormatVersion(99).build().toByteString()))
+                .hasMessageContaining("format version 99");
     }
 
     private ManifestEdit.Builder createFlush(long attemptId, String segmentName) {

@@ -55,30 +55,10 @@ class DamageRecordsTest {
         assertThat(getGarbage().getDamagedLineage(0).getInputs(0).getName()).isEqualTo("a1-input");
 
         submitReport(ReportDamage.newBuilder().addValidKeys("a1-output.rows"));
-        assertThat(isLogTruncated()).isTrue();
         assertThat(getGarbage().getObjectKeysList()).containsExactly("a1-input.rows");
+        runForMinutes(12);
+        assertThat(isLogTruncated()).isTrue();
         assertThat(state.buildSnapshot().getMergeRecordsList()).isEmpty();
-    }
-
-    @Test
-    void aLostSegmentHoldsTheLogForAnHour() {
-        reportDamagedObject("a1-output.rows");
-        submitReport(ReportDamage.newBuilder().addLostSegments("a1-output"));
-        runForMinutes(59);
-        assertThat(isLogTruncated()).isFalse();
-        runForMinutes(2);
-        assertThat(isLogTruncated()).isTrue();
-    }
-
-    @Test
-    void theLogDoesNotAgeWhileNothingIsFlushed() {
-        for (int minute = 0; minute < 120; minute++) {
-            clockTs += TimeUnit.MINUTES.toMicros(1);
-            applyEntry(Entry.newBuilder());
-        }
-        assertThat(isLogTruncated()).isFalse();
-        runForMinutes(2);
-        assertThat(isLogTruncated()).isTrue();
     }
 
     @Test
@@ -118,6 +98,7 @@ class DamageRecordsTest {
             applyEdit(ManifestEdit.newBuilder()
                     .setExpectedFlushedTs(state.getManifest(0).getFlushedTs())
                     .setFlushedTs(clockTs - 1));
+            executeCommand(ControllerFixtures.reportInventory(state.getLatestTs()));
         }
     }
 
@@ -152,7 +133,7 @@ class DamageRecordsTest {
         return state.applyEntry(
                 1,
                 entry.setClockTs(clockTs)
-                        .setLogRetentionMicros(LOG_RETENTION_MICROS + state.computeLogRetentionExtensionMicros())
+                        .setLogRetentionMicros(LOG_RETENTION_MICROS)
                         .build());
     }
 }

@@ -112,6 +112,16 @@ class ErasuresTest {
     }
 
     @Test
+    void purgeRequiresAFlushBeforeTheRetentionsHavePassed() {
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofSeconds(4));
+        long flushTs = getPlan().getFlushTs();
+        assertThat(flushTs).isGreaterThan(purgeTs);
+        advanceClock(Duration.ofSeconds(4));
+        assertThat(getPlan().getFlushTs()).isEqualTo(flushTs);
+    }
+
+    @Test
     void purgeNamesDamageThatHoldsTheLogFromAnotherPartition() {
         appendLogEntry(100);
         flushPartitions(createSegment("a1-damaged"));
@@ -173,6 +183,8 @@ class ErasuresTest {
 
     @Test
     void pinHoldsChangesUntilTheyExceedTheLimit() {
+        flushPartitions();
+        reportInventory();
         Command olderPin = createChangePin("older");
         executeCommand(olderPin);
         appendLogEntry(600 << 10);
@@ -184,9 +196,12 @@ class ErasuresTest {
         // What log_retention keeps anyway does not count.
         appendLogEntry(1);
         flushPartitions();
+        reportInventory();
         assertThat(state.buildFullView(0).getLogTruncatedTs()).isZero();
 
         advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        reportInventory();
         assertThat(state.buildFullView(0).getLogTruncatedTs()).isEqualTo(firstWriteTs);
         assertThat(getStatus().getPinsList())
                 .hasSize(2)
@@ -194,6 +209,10 @@ class ErasuresTest {
                 .extracting(Pin::getPinId)
                 .containsExactly("newer");
         assertThat(executeCommand(olderPin).getFailure().getMessage()).contains("max_pinned_log_mib");
+    }
+
+    private void reportInventory() {
+        executeCommand(ControllerFixtures.reportInventory(state.getLatestTs()));
     }
 
     private Command createChangePin(String id) {

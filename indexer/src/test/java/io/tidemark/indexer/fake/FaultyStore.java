@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
@@ -23,6 +24,7 @@ public final class FaultyStore implements ObjectStore {
     public final AtomicInteger corruptUploadCount = new AtomicInteger();
 
     public volatile boolean isStreamingFailing;
+    public volatile boolean isListingFailing;
     public volatile boolean isUploadFailing;
     public volatile boolean isDownloadFailing;
 
@@ -68,8 +70,9 @@ public final class FaultyStore implements ObjectStore {
     }
 
     @Override
-    public List<String> listKeys(String prefix) throws IOException {
-        return delegate.listKeys(prefix);
+    public SortedMap<String, Long> listObjectSizes(String prefix) throws IOException {
+        injectFailure(isListingFailing);
+        return delegate.listObjectSizes(prefix);
     }
 
     @Override

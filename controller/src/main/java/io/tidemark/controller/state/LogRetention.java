@@ -1,0 +1,115 @@
+package io.tidemark.controller.state;
+
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.controller.proto.LogRetentionSnapshot;
+import io.tidemark.controller.proto.StateSnapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides what may leave the log. The invariant: the log completes every copy of the store that was taken after {@link
+ * #restorableTs}. Only an inventory of the store advances that timestamp, to {@code log_retention} before it began, so
+ * the passage of time alone discards nothing. See {@code journal/recent-backup-after-backlog.md}.
+ */
+final class LogRetention {
+    /** A store that accepts no uploads may be replaced by a copy from before that failure. */
+    private static final long MAX_FLUSH_AGE_MICROS = TimeUnit.MINUTES.toMicros(1);
+    /** For this long, a lost segment holds the whole log, and afterwards only the records of its own range. */
+    private static final long LOST_SEGMENT_HOLD_MICROS = TimeUnit.HOURS.toMicros(1);
+
+    private final Manifests manifests;
+    private final CutLog cutLog;
+    private final HistoryRetention history;
+    /** From a retained cut to the last timestamp at which it was the oldest that the store lacked. Values ascend too. */
+    private final NavigableMap<Long, Long> unstoredTsByCutTs;
+    /** The last timestamp at which each segment was damaged. */
+    private final Map<String, Long> damagedTsBySegment;
+
+    private long restorableTs;
+    private long releasedDamageTs;
+
+    LogRetention(StateSnapshot snapshot, Manifests manifests, CutLog cutLog, HistoryRetention history) {
+        this.manifests = manifests;
+        this.cutLog = cutLog;
+        this.history = history;
+        LogRetentionSnapshot stored = snapshot.getLogRetention();
+        unstoredTsByCutTs = new TreeMap<>(stored.getUnstoredTsByCutTsMap());
+        damagedTsBySegment = new TreeMap<>(stored.getDamagedTsBySegmentMap());
+        restorableTs = stored.getRestorableTs();
+        releasedDamageTs = stored.getReleasedDamageTs();
+    }
+
+    /** Records what the store has lacked until {@code ts}. Must precede the commands of each cut. */
+    void recordStoreState(long ts) {
+        // Before the first inventory, as after an upgrade, it is unknown when a cut was flushed.
+        long storedTs = restorableTs == 0 ? 0 : manifests.computeMinimumFlushedTs();
+        for (DamagedSegment segment : listDamagedSegments()) {
+            damagedTsBySegment.put(segment.info().getName(), ts);
+            if (cutLog.hasRecords(segment.info().getAfterTs(), segment.info().getThroughTs())) {
+                storedTs = Math.min(storedTs, segment.info().getAfterTs());
+            }
+        }
+        Long cutTs = cutLog.findNextCutTs(storedTs);
+        if (cutTs != null) {
+            unstoredTsByCutTs.tailMap(cutTs, false).clear();
+            unstoredTsByCutTs.put(cutTs, ts);
+        }
+    }
+
+    /** Records that, after {@code startTs}, the store had every object whose damage is not recorded. */
+    void recordInventory(long startTs, long logRetentionMicros) {
+        long verifiedTs = Math.min(startTs, manifests.computeMinimumFlushedTs() + MAX_FLUSH_AGE_MICROS);
+        if (history.isBeforeSkip(verifiedTs)) {
+            return;
+        }
+        releasedDamageTs =
+                Math.max(releasedDamageTs, history.computeRetentionLimit(verifiedTs, LOST_SEGMENT_HOLD_MICROS));
+        if (!isHeldByDamage()) {
+            restorableTs = Math.max(restorableTs, history.computeRetentionLimit(verifiedTs, logRetentionMicros));
+            unstoredTsByCutTs.values().removeIf(unstoredTs -> unstoredTs <= restorableTs);
+            damagedTsBySegment.values().removeIf(damagedTs -> damagedTs <= restorableTs);
+        }
+    }
+
+    /** Returns a timestamp through which the store has had every record since {@link #restorableTs}. */
+    long computeTruncationLimit() {
+        return unstoredTsByCutTs.isEmpty() ? restorableTs : Math.min(restorableTs, unstoredTsByCutTs.firstKey() - 1);
+    }
+
+    boolean isHeldByDamage() {
+        return hasHoldingDamage(releasedDamageTs);
+    }
+
+    /** The rule under which a {@linkplain StoredFormat#isLegacy legacy} entry at {@code ts} was first applied. */
+    boolean isHeldInLegacyEntry(long ts) {
+        return hasHoldingDamage(ts - LOST_SEGMENT_HOLD_MICROS);
+    }
+
+    private boolean hasHoldingDamage(long releasedTs) {
+        return listDamagedSegments().stream()
+                .anyMatch(segment -> !segment.isLost() || segment.damage().getDetectedTs() > releasedTs);
+    }
+
+    /** Returns the segments that a copy from after {@link #restorableTs} may lack because they were damaged. */
+    Set<String> listRecentlyDamagedSegments() {
+        return Set.copyOf(damagedTsBySegment.keySet());
+    }
+
+    void writeSnapshot(StateSnapshot.Builder snapshot) {
+        snapshot.setLogRetention(LogRetentionSnapshot.newBuilder()
+                .putAllUnstoredTsByCutTs(unstoredTsByCutTs)
+                .putAllDamagedTsBySegment(damagedTsBySegment)
+                .setRestorableTs(restorableTs)
+                .setReleasedDamageTs(releasedDamageTs));
+    }
+
+    private List<DamagedSegment> listDamagedSegments() {
+        return manifests.listManifests().stream()
+                .flatMap(manifest -> DamagedSegment.listSegments(manifest).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,205 @@
+package io.tidemark.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.controller.ControllerFixtures;
+import io.tidemark.controller.client.ClientProtocol;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.ServerMessage;
+import io.tidemark.controller.proto.StateSnapshot;
+import io.tidemark.controller.state.ControllerState;
+import io.tidemark.node.NodeConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members with their own clocks on one log. Pins, cursors and retentions age by the running time of the cuts. */
+class ClockFailoverTest {
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final long STEP_MICROS = 100_000;
+    private static final long START_TS = 1_800_000_000_000_000L;
+    private static final NodeConfig CONFIG =
+            ControllerFixtures.createConfig("controller", Set.of(Role.CONTROLLER), 0, Path.of(""), List.of(), Map.of());
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final List<CommittedEntry> log = new ArrayList<>();
+    private ControllerState state;
+    private Member leader;
+    private long term;
+    private long nowMicros;
+
+    private record CommittedEntry(long term, Entry entry) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {45, 600})
+    void aSurvivorDoesNotCountAnOutageThatARestartedLeaderLeftOut(int outageSeconds) {
+        Member survivor = new Member();
+        runTerm(5, survivor);
+        nowMicros += outageSeconds * SECOND_MICROS;
+        Member restarted = new Member();
+        restarted.wallClockOffsetMicros = -outageSeconds * SECOND_MICROS;
+        runTerm(1, restarted, survivor);
+
+        assertThat(measureTermOfOneSecond(survivor)).isBetween(SECOND_MICROS / 2, 2 * SECOND_MICROS);
+        assertThat(getLagMicros()).isBetween(0L, 60 * SECOND_MICROS);
+    }
+
+    @Test
+    void aFastFollowerDoesNotAccumulateDrift() {
+        Member follower = new Member();
+        follower.clockRate = 1.025;
+        runTerm(1_200, new Member(), follower);
+        assertThat(measureTermOfOneSecond(follower)).isBetween(SECOND_MICROS / 2, 2 * SECOND_MICROS);
+    }
+
+    @Test
+    void aLeaderDoesNotLoseItsCommitLatency() {
+        runTerm(1_200, new Member());
+        assertThat(getLagMicros()).isBetween(0L, SECOND_MICROS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 90})
+    void aClientMeasuresAnOutageOfAllControllers(int outageSeconds) {
+        runTerm(5, new Member());
+        ClientProtocol client = connectClient();
+        nowMicros += outageSeconds * SECOND_MICROS;
+        runTerm(1, startMemberWithHeartbeat(client));
+
+        assertThat(getLagMicros()).isBetween(0L, SECOND_MICROS);
+        assertThat(getLatestCut().getSkippedMicros()).isZero();
+    }
+
+    @Test
+    void anOutageIsSkippedIfTheOnlySurvivorMissedTheLatestCuts() {
+        runTerm(5, new Member());
+        ClientProtocol client = connectClient();
+        nowMicros += 45 * SECOND_MICROS;
+        runTerm(1, new Member());
+        nowMicros += 45 * SECOND_MICROS;
+
+        assertThat(measureTermOfOneSecond(startMemberWithHeartbeat(client))).isLessThan(2 * SECOND_MICROS);
+        assertThat(getLagMicros()).isBetween(0L, SECOND_MICROS);
+    }
+
+    @Test
+    void aWrongWallClockAtAFullRestartIsNotRunningTime() {
+        runTerm(5, new Member());
+        long startMicros = getRunningMicros();
+        Member restarted = new Member();
+        restarted.wallClockOffsetMicros = 3_600 * SECOND_MICROS;
+        runTerm(3, restarted);
+
+        assertThat(getLagMicros()).isNegative();
+        assertThat(getRunningMicros() - startMicros).isBetween(2 * SECOND_MICROS, 3 * SECOND_MICROS);
+    }
+
+    private ClientProtocol connectClient() {
+        ClientProtocol client = new ClientProtocol(1, () -> nowMicros, _ -> {}, 1);
+        client.handleMessage(
+                _ -> {},
+                ServerMessage.newBuilder().addUpdates(state.buildFullView(0)).build());
+        return client;
+    }
+
+    /** The member's wall clock is an hour ahead. */
+    private Member startMemberWithHeartbeat(ClientProtocol client) {
+        Member started = new Member();
+        started.wallClockOffsetMicros = 3_600 * SECOND_MICROS;
+        started.controller.handleMessage(_ -> {}, client.buildHeartbeat(NodeReport.getDefaultInstance()));
+        return started;
+    }
+
+    private long measureTermOfOneSecond(Member elected) {
+        long startMicros = getRunningMicros();
+        runTerm(1, elected);
+        return getRunningMicros() - startMicros;
+    }
+
+    private long getRunningMicros() {
+        return getLatestCut().getTs() - getLatestCut().getSkippedMicros();
+    }
+
+    private long getLagMicros() {
+        return START_TS + nowMicros - state.getLatestTs();
+    }
+
+    private Cut getLatestCut() {
+        return state.buildFullView(0).getCut();
+    }
+
+    /** The first of {@code members} leads, and each of its entries takes one step to commit. */
+    private void runTerm(int durationSeconds, Member... members) {
+        term++;
+        leader = members[0];
+        leader.applyLog();
+        for (long endMicros = nowMicros + durationSeconds * SECOND_MICROS; nowMicros < endMicros; ) {
+            leader.controller.runTimers();
+            nowMicros += STEP_MICROS;
+            List.of(members).forEach(Member::applyLog);
+        }
+    }
+
+    private final class Member implements MemberEnvironment {
+        double clockRate = 1;
+        long wallClockOffsetMicros;
+        final ControllerMember controller = new ControllerMember(CONFIG, this, Integer.MAX_VALUE);
+        private int appliedCount;
+
+        void applyLog() {
+            for (; appliedCount < log.size(); appliedCount++) {
+                CommittedEntry committed = log.get(appliedCount);
+                controller.applyEntry(committed.term(), appliedCount, committed.entry());
+            }
+        }
+
+        @Override
+        public long readMonotonicMicros() {
+            return (long) (clockRate * nowMicros);
+        }
+
+        @Override
+        public long readWallClockMicros() {
+            return START_TS + wallClockOffsetMicros + nowMicros;
+        }
+
+        @Override
+        public RandomGenerator getRandom() {
+            return random;
+        }
+
+        @Override
+        public boolean isLeader() {
+            return equals(leader);
+        }
+
+        @Override
+        public void proposeEntry(Entry entry) {
+            if (state == null) {
+                state = ControllerState.createCluster(entry.getGenesis());
+            }
+            state.applyEntry(term, entry);
+            log.add(new CommittedEntry(term, entry));
+        }
+
+        @Override
+        public void announceCommitIndex() {
+            throw new AssertionError("No client uses a follower");
+        }
+
+        @Override
+        public void compactLog(long entryTerm, long index, StateSnapshot snapshot) {
+            throw new AssertionError("No snapshot is expected");
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.indexer;
+
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.BeginAttempt;
+import io.tidemark.api.proto.Command;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.integrity.VerifiedStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The manifest names one object of 100 bytes. */
+class StoreInventoryTest {
+    @TempDir
+    Path directory;
+
+    private final StateMachineController controller = new StateMachineController(1);
+    private FakeCluster cluster;
+    private StoreInventory inventory;
+
+    @BeforeEach
+    void commitSegment() throws IOException {
+        cluster = new FakeCluster(directory, controller);
+        controller
+                .submitCommand(Command.newBuilder()
+                        .setBeginAttempt(BeginAttempt.getDefaultInstance())
+                        .build())
+                .join();
+        Command.Builder flush = Command.newBuilder();
+        flush.getEditManifestsBuilder()
+                .addEditsBuilder()
+                .setAttemptId(1)
+                .setFlushedTs(1)
+                .addAddedSegmentsBuilder()
+                .setName("a1-p0-0")
+                .setThroughTs(1)
+                .addFilesBuilder()
+                .setExtension("rows")
+                .setSizeBytes(100);
+        controller.submitCommand(flush.build()).join();
+        inventory = new StoreInventory(
+                cluster.createConfig("indexer", Role.INDEXER),
+                controller,
+                cluster.store,
+                new VerifiedStore(cluster.store, controller));
+    }
+
+    @AfterEach
+    void stopInventory() {
+        inventory.close();
+    }
+
+    @Test
+    void reportsATruncatedObjectBeforeItReleasesTheLog() throws IOException {
+        Files.write(directory.resolve("store/a1-p0-0.rows"), new byte[50]);
+        inventory.start();
+        assertDamagePrecedesInventory();
+    }
+
+    @Test
+    void aFailedListingDoesNotReleaseTheLog() {
+        cluster.store.isListingFailing = true;
+        assertFailedInventoryIsNotReported();
+        cluster.store.isListingFailing = false;
+        assertDamagePrecedesInventory();
+    }
+
+    @Test
+    void aFailedCheckOfAnUnlistedObjectDoesNotReleaseTheLog() {
+        cluster.store.isStreamingFailing = true;
+        assertFailedInventoryIsNotReported();
+    }
+
+    private void assertFailedInventoryIsNotReported() {
+        inventory.start();
+        AWAIT.until(inventory::hasAttemptedCheck);
+        assertThat(controller.commands).noneMatch(Command::hasReportInventory);
+    }
+
+    private void assertDamagePrecedesInventory() {
+        AWAIT.until(() -> controller.commands.stream().anyMatch(Command::hasReportInventory));
+        assertThat(controller.commands.stream().takeWhile(command -> !command.hasReportInventory()))
+                .anyMatch(Command::hasReportDamage);
+        assertThat(controller.getManifest(0).getDamageList()).hasSize(1);
+    }
+}

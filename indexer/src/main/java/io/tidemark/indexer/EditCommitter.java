@@ -94,7 +94,7 @@ final class EditCommitter {
         List<Task> tasks = List.copyOf(readyTasks);
         readyTasks.clear();
         EditManifests.Builder edits = EditManifests.newBuilder();
-        tasks.forEach(task -> edits.addEdits(task.getEdit()));
+        tasks.forEach(task -> edits.addEdits(task.getEdit().setRecordsFullLineage(true)));
         sendCommand(Command.newBuilder().setEditManifests(edits), result -> finishEdits(tasks, result));
     }
 

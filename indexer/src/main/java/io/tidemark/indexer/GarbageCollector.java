@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,7 +130,8 @@ final class GarbageCollector {
         storedKeys.removeAll(listManifestKeys());
         Garbage garbage = awaitResult(controller.getGarbage(true));
         Set<String> repairSourceKeys = garbage.getDamagedLineageList().stream()
-                .flatMap(merge -> ObjectKeys.listKeys(merge.getInputsList()).stream())
+                .flatMap(merge -> Stream.of(merge.getInputsList(), merge.getOlderSegmentsList()))
+                .flatMap(sources -> ObjectKeys.listKeys(sources).stream())
                 .collect(Collectors.toSet());
         hasRepairSources = storedKeys.stream().anyMatch(repairSourceKeys::contains);
         deleteObjects(

@@ -7,12 +7,12 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Segment objects are named {@code a<attempt id>-p<partition>-<sequence>[-history].<extension>}. */
+/** Segment objects are named {@code a<attempt id>-p<partition>-<sequence>[-<index within a repair>][-history].<extension>}. */
 public final class ObjectKeys {
     static final String PREFIX = "a";
 
     private static final Pattern KEY =
-            Pattern.compile(PREFIX + "([0-9]{1,18})-p[0-9]+-([0-9]{1,18})(-history)?\\.[^.]+");
+            Pattern.compile(PREFIX + "([0-9]{1,18})-p[0-9]+-([0-9]{1,18})(-[0-9]+)?(-history)?\\.[^.]+");
 
     private ObjectKeys() {}
 

@@ -4,6 +4,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
@@ -28,9 +29,12 @@ record PartitionRepairer(
         store.checkObjects(target.listObjects(), _ -> {});
         ClusterView view = controller.getView();
         PartitionManifest manifest = view.getManifest(target.partition());
-        SegmentRepair.Replacement replacement = isCurrent(target, manifest)
-                ? new SegmentRepair(this, outputName, manifest, target).buildReplacement()
-                : null;
+        SegmentRepair.Replacement replacement;
+        try (RepairWorkspace workspace = new RepairWorkspace(this, outputName, target.partition())) {
+            replacement = isCurrent(target, manifest)
+                    ? new SegmentRepair(this, workspace, outputName, manifest, target).buildReplacement()
+                    : null;
+        }
         if (replacement == null) {
             return ManifestEdit.getDefaultInstance();
         }
@@ -40,15 +44,20 @@ record PartitionRepairer(
             return ManifestEdit.getDefaultInstance();
         }
         LOG.info("Replacing damaged segment {} from {}", target.info().getName(), replacement.source());
-        return ManifestEdit.newBuilder()
+        ManifestEdit.Builder edit = ManifestEdit.newBuilder()
                 .addAllRemovedSegments(replacement.removed().stream()
                         .filter(segment -> !MergePolicy.isExpired(segment, view.getGcHorizonTs()))
                         .map(SegmentInfo::getName)
                         .toList())
                 .addAllAddedSegments(replacement.added())
-                .setGcHorizonTs(replacement.gcHorizonTs())
-                .setIsLoss(replacement.isLoss())
-                .build();
+                .setGcHorizonTs(replacement.gcHorizonTs());
+        if (replacement.isLoss()) {
+            edit.setIsLoss(true)
+                    .setLoss(AcceptedLoss.newBuilder()
+                            .setThroughTs(target.info().getThroughTs())
+                            .addAllCollectionIds(target.info().getCollectionIdsList()));
+        }
+        return edit.build();
     }
 
     private static boolean isCurrent(DamagedSegment target, PartitionManifest manifest) {

@@ -109,7 +109,7 @@ final class SegmentPublisher {
      * Indexes the only input of {@code original} again, from its rows file and the files of {@code components}. The input
      * may be a legacy segment.
      *
-     * @param components {@link SegmentCache#TEXT_COMPONENTS}, or none if the text file is lost
+     * @param components {@link SegmentCache#TEXT_COMPONENTS}, or none, which leaves the rows without content
      */
     List<SegmentInfo> rebuildSegment(
             String name, int partition, MergePolicy.Merge original, List<IndexComponent<?>> components)
@@ -177,7 +177,7 @@ final class SegmentPublisher {
         failedUploadConsumer.accept(ObjectKeys.listKeys(segments));
     }
 
-    private List<SegmentInfo> uploadSegments(int partition, List<SegmentInfo> segments) throws IOException {
+    List<SegmentInfo> uploadSegments(int partition, List<SegmentInfo> segments) throws IOException {
         try {
             store.uploadObjects(SegmentObject.listObjects(partition, segments), cache.getDirectory(partition));
         } catch (IOException | RuntimeException e) {

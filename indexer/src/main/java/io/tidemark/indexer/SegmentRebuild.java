@@ -1,113 +1,68 @@
 package io.tidemark.indexer;
 
-import io.tidemark.api.cluster.SegmentObject;
-import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.migration.LegacySegments;
-import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Segment;
-import io.tidemark.index.segment.SegmentWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Writes one range of a partition again. Its content is added in ascending order as parts, which are existing segments or
- * local ones of a bounded size, and then merged. Not thread-safe.
- */
-final class SegmentRebuild implements AutoCloseable {
-    private final String name;
-    private final int partition;
-    private final List<SegmentInfo> olderSegments;
-    private final SegmentPublisher builder;
-    private final long maxPartBytes;
+/** Turns the sources of one range into parts: adjacent local segments that can be merged. Not thread-safe. */
+final class SegmentRebuild {
+    private final RepairWorkspace workspace;
+    private final IOSupplier<List<SegmentInfo>> olderSegments;
+    private final IOConsumer<Mutation> mutationListener;
     private final List<SegmentInfo> parts = new ArrayList<>();
-    /** A prefix of the older segments and the parts, opened when a conditional mutation needs them. */
-    private final List<Segment> openSources = new ArrayList<>();
+    /** The older segments and the first {@link #openPartCount} parts, opened when a conditional mutation needs them. */
+    private @Nullable List<Segment> openSources;
 
-    private boolean hasConditionalMutations;
+    private int openPartCount;
 
-    /** @param olderSegments the ordinary segments before the range, oldest first */
+    /**
+     * @param olderSegments returns the ordinary segments before the range, oldest first
+     * @param mutationListener gets each mutation before it is replayed
+     */
     SegmentRebuild(
-            String name, int partition, List<SegmentInfo> olderSegments, SegmentPublisher builder, long maxPartBytes) {
-        this.name = name;
-        this.partition = partition;
+            RepairWorkspace workspace,
+            IOSupplier<List<SegmentInfo>> olderSegments,
+            IOConsumer<Mutation> mutationListener) {
+        this.workspace = workspace;
         this.olderSegments = olderSegments;
-        this.builder = builder;
-        this.maxPartBytes = maxPartBytes;
+        this.mutationListener = mutationListener;
     }
 
-    /** @param segment may be a legacy segment, if the store was restored from a copy that precedes the migration */
-    void addSegment(SegmentInfo segment) throws IOException {
-        if (LegacySegments.isLegacy(segment)) {
-            parts.addAll(builder.rebuildLocally(
-                    createPartName(),
-                    partition,
-                    new MergePolicy.Merge(List.of(segment), false),
-                    SegmentCache.TEXT_COMPONENTS));
-        } else {
-            parts.add(segment);
+    /** @param sources ordinary segments and {@linkplain RebuildPlanner#createLogRange log ranges}, oldest first */
+    List<SegmentInfo> writeParts(List<SegmentInfo> sources) throws IOException {
+        for (SegmentInfo source : sources) {
+            if (RebuildPlanner.isLogRange(source)) {
+                workspace.readLog(source.getAfterTs(), source.getThroughTs(), this::writePart);
+            } else {
+                parts.addAll(workspace.loadSegment(source, SegmentCache.COMPONENTS));
+            }
         }
+        return parts;
     }
 
-    private String createPartName() {
-        return name + "-part-" + parts.size();
-    }
-
-    void addLogRange(LogClient log, long afterTs, long throughTs) throws IOException {
-        new LogRangeReader(
-                        partition,
-                        afterTs,
-                        throughTs,
-                        maxPartBytes,
-                        slice -> writePart(
-                                slice.mutations(),
-                                slice.afterTs(),
-                                slice.throughTs(),
-                                slice.hasConditionalMutations(builder.getRetention())
-                                        ? openSources().reversed()
-                                        : List.of()))
-                .readRange(log);
-    }
-
-    /** Returns true if the result depends on the documents before the range. */
-    boolean hasConditionalMutations() {
-        return hasConditionalMutations;
-    }
-
-    /** Merges the parts, and returns the uploaded result. */
-    List<SegmentInfo> uploadSegments() throws IOException {
-        builder.getCache()
-                .verifyCopies(SegmentObject.listObjects(
-                        partition, openSources.stream().map(Segment::getInfo).toList()));
-        return parts.isEmpty()
-                ? List.of()
-                : builder.mergeSegments(name, partition, new MergePolicy.Merge(parts, olderSegments.isEmpty()));
+    private void writePart(LogBuffer.Slice slice) throws IOException {
+        for (Mutation mutation : slice.mutations()) {
+            mutationListener.accept(mutation);
+        }
+        parts.addAll(workspace.flushSlice(
+                slice,
+                slice.hasConditionalMutations(workspace.getRetention())
+                        ? openSources().reversed()
+                        : List.of()));
     }
 
     private List<Segment> openSources() throws IOException {
-        hasConditionalMutations = true;
-        for (SegmentInfo info : Stream.concat(olderSegments.stream(), parts.stream())
-                .skip(openSources.size())
-                .toList()) {
-            openSources.add(builder.getCache().openSegment(partition, info, SegmentCache.COMPONENTS));
+        if (openSources == null) {
+            openSources = new ArrayList<>(workspace.openSegments(olderSegments.get(), SegmentCache.COMPONENTS));
         }
+        openSources.addAll(workspace.openSegments(parts.subList(openPartCount, parts.size()), SegmentCache.COMPONENTS));
+        openPartCount = parts.size();
         return openSources;
-    }
-
-    private void writePart(List<Mutation> mutations, long afterTs, long throughTs, List<Segment> newestFirst)
-            throws IOException {
-        // A history segment is not adjacent to the other parts, so this writer never splits one off.
-        SegmentWriter writer = new SegmentWriter(
-                builder.getCache().getDirectory(partition), SegmentCache.COMPONENTS, Integer.MAX_VALUE);
-        parts.addAll(writer.flushMutations(
-                createPartName(), mutations, afterTs, throughTs, builder.getRetention(), newestFirst));
-    }
-
-    @Override
-    public void close() {
-        openSources.forEach(Segment::close);
     }
 }

@@ -1,28 +1,31 @@
 package io.tidemark.indexer;
 
+import com.google.common.base.Throwables;
+import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.Collection;
-import io.tidemark.api.proto.MergeRecord;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.migration.LegacySegments;
+import io.tidemark.index.segment.DocumentKey;
+import io.tidemark.index.segment.MergeFilter;
 import io.tidemark.index.segment.MergePolicy;
-import io.tidemark.index.segment.Retention;
-import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.DamagedObjectException;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,12 +35,15 @@ final class SegmentRepair {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentRepair.class);
 
     private final PartitionRepairer context;
+    private final RepairWorkspace workspace;
     private final ClusterView view;
     private final String outputName;
     private final PartitionManifest manifest;
     private final DamagedSegment target;
     private final SegmentInfo info;
-    private final Map<Long, Collection> collectionsById;
+    private final Set<Long> collectionIds;
+    /** Whether a source becomes usable once another damaged segment is resolved. */
+    private boolean isBlocked;
 
     /**
      * @param source describes where {@code added} comes from
@@ -47,31 +53,36 @@ final class SegmentRepair {
     record Replacement(
             String source, List<SegmentInfo> removed, List<SegmentInfo> added, long gcHorizonTs, boolean isLoss) {}
 
-    SegmentRepair(PartitionRepairer context, String outputName, PartitionManifest manifest, DamagedSegment target) {
+    SegmentRepair(
+            PartitionRepairer context,
+            RepairWorkspace workspace,
+            String outputName,
+            PartitionManifest manifest,
+            DamagedSegment target) {
         this.context = context;
         this.view = context.controller().getView();
         this.outputName = outputName;
         this.manifest = manifest;
         this.target = target;
         this.info = target.info();
-        this.collectionsById =
-                target.streamCollections(view).collect(Collectors.toMap(Collection::getId, collection -> collection));
+        this.workspace = workspace;
+        this.collectionIds =
+                target.streamCollections(view).map(Collection::getId).collect(Collectors.toSet());
     }
 
-    /** Returns null if the segment is lost, or a node is about to repair it from its cache. */
+    /** Returns null if the segment is lost, waits for another one, or a node is about to repair it from its cache. */
     @Nullable
     Replacement buildReplacement() throws IOException {
         if (target.hasOnlyDroppedCollections(view) || MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
             return new Replacement("nothing, because no snapshot needs it", List.of(info), List.of(), 0, false);
         }
-        Replacement replacement = rebuildFromLog();
+        Replacement replacement = trySource(this::rebuildFromLog);
         if (replacement != null || isCached()) {
             return replacement;
         }
-        if (!target.isHistory()) {
-            replacement = canDecodeWithoutLoss() ? rebuildFromIntactFiles() : rebuildFromAncestors();
-        }
-        if (replacement != null) {
+        replacement = canDecodeWithoutLoss() ? rebuildFromIntactFiles() : trySource(this::rebuildFromAncestors);
+        // A history segment never waits, so that no two segments wait for each other.
+        if (replacement != null || (isBlocked && !target.isHistory())) {
             return replacement;
         }
         if (target.damage().getState() == SegmentDamage.State.LOSS_ACCEPTED) {
@@ -79,6 +90,21 @@ final class SegmentRepair {
         }
         reportLost();
         return null;
+    }
+
+    private @Nullable Replacement trySource(IOSupplier<@Nullable Replacement> source) throws IOException {
+        try {
+            return source.get();
+        } catch (IOException e) {
+            // A read of the log wraps the failures of its consumer.
+            Throwable cause = Throwables.getRootCause(e);
+            if (!(cause instanceof DamagedObjectException || cause instanceof UnresolvableMutationException)) {
+                throw e;
+            }
+            isBlocked |= cause instanceof DamagedObjectException;
+            LOG.info("A source cannot repair segment {}: {}", info.getName(), cause.getMessage());
+            return null;
+        }
     }
 
     private boolean isCached() throws IOException {
@@ -98,55 +124,68 @@ final class SegmentRepair {
             if (afterTs < view.getLogTruncatedTs()) {
                 return null;
             }
-            List<SegmentInfo> overlapping = listOverlappingSegments(afterTs, throughTs);
+            SegmentInfo range = RebuildPlanner.createLogRange(afterTs, throughTs);
+            List<SegmentInfo> overlapping = LineageRebuild.listOverlappingSegments(manifest.getSegmentsList(), range);
             if (overlapping.size() == removed.size()) {
-                return rebuildRange(
-                        "the log", removed, 0, rebuild -> rebuild.addLogRange(context.log(), afterTs, throughTs));
+                return new Replacement("the log", removed, replayRange(range, removed), 0, false);
             }
             removed = overlapping;
         }
     }
 
-    /**
-     * Repeats the merges that led to the segment. It is unknown which ended versions the ancestors still have, so the
-     * range's history segments expire early.
-     */
-    private @Nullable Replacement rebuildFromAncestors() throws IOException {
-        Map<String, List<SegmentInfo>> inputsByOutput =
-                ControllerCalls.awaitResult(context.controller().getGarbage(true)).getDamagedLineageList().stream()
-                        .collect(Collectors.toMap(MergeRecord::getOutputName, MergeRecord::getInputsList));
-        List<IOConsumer<SegmentRebuild>> steps = new ArrayList<>();
-        List<SegmentInfo> pending = new ArrayList<>(List.of(info));
-        while (!pending.isEmpty()) {
-            SegmentInfo segment = pending.removeFirst();
-            if (segment.getAfterTs() >= view.getLogTruncatedTs()) {
-                steps.add(rebuild -> rebuild.addLogRange(context.log(), segment.getAfterTs(), segment.getThroughTs()));
-            } else if (!segment.equals(info) && segment.getFilesCount() > 0 && tryFetchSegment(segment)) {
-                steps.add(rebuild -> rebuild.addSegment(segment));
-            } else if (!pending.addAll(0, inputsByOutput.getOrDefault(segment.getName(), List.of()))) {
-                return null;
-            }
-        }
-        List<SegmentInfo> removed = listOverlappingSegments(info.getAfterTs(), info.getThroughTs());
-        long gcHorizonTs =
-                removed.stream().mapToLong(SegmentInfo::getExpiresTs).max().orElseThrow();
-        return rebuildRange("the inputs of its merges and the log", removed, gcHorizonTs, rebuild -> {
-            for (IOConsumer<SegmentRebuild> step : steps) {
-                step.accept(rebuild);
-            }
-        });
+    private List<SegmentInfo> replayRange(SegmentInfo range, List<SegmentInfo> removed) throws IOException {
+        List<SegmentInfo> olderSegments = listOlderSegments(removed);
+        List<SegmentInfo> parts =
+                new SegmentRebuild(workspace, () -> olderSegments, this::checkReplay).writeParts(List.of(range));
+        return workspace.uploadSegments(workspace.mergeSegments(
+                new MergePolicy.Merge(parts, olderSegments.isEmpty()),
+                SegmentCache.COMPONENTS,
+                MergeFilter.KEEP_ALL,
+                removed.stream().anyMatch(segment -> segment.getExpiresTs() != 0)));
     }
 
-    private boolean tryFetchSegment(SegmentInfo segment) throws IOException {
-        try {
-            return getCache().readSegments(target.partition(), List.of(segment), SegmentCache.COMPONENTS, () -> true);
-        } catch (DamagedObjectException _) {
-            return false;
+    /** Throws for a mutation whose effect depended on documents that an accepted loss has changed since its flush. */
+    private void checkReplay(Mutation mutation) throws UnresolvableMutationException {
+        long collectionId = mutation.collectionId();
+        for (AcceptedLoss loss : AcceptedLosses.listLosses(manifest)) {
+            if (mutation.commitTs() <= loss.getFlushedTs()
+                    && ResolvedMutation.isConditional(mutation.operation())
+                    && (loss.getCollectionIdsCount() == 0
+                            || loss.getCollectionIdsList().contains(collectionId))
+                    && !view.isCollectionDropped(collectionId)) {
+                throw new UnresolvableMutationException("it precedes the loss that was accepted at " + loss.getTs());
+            }
         }
+    }
+
+    private @Nullable Replacement rebuildFromAncestors() throws IOException {
+        LineageRebuild rebuild = createLineageRebuild(this::checkReplay);
+        List<RebuildPlanner.Step> steps = rebuild.planner().planSegment(info);
+        if (steps == null) {
+            return null;
+        }
+        List<SegmentInfo> added = target.isHistory()
+                ? rebuild.writeHistorySegment(steps, List.of())
+                : rebuild.writeOrdinarySegment(steps, listOlderSegments(List.of(info)));
+        return new Replacement(
+                "the inputs of its merges and the log", List.of(info), workspace.uploadSegments(added), 0, false);
+    }
+
+    private LineageRebuild createLineageRebuild(IOConsumer<Mutation> mutationListener) throws IOException {
+        RebuildPlanner planner = new RebuildPlanner(
+                workspace,
+                ControllerCalls.awaitResult(context.controller().getGarbage(true))
+                        .getDamagedLineageList(),
+                view.getLogTruncatedTs(),
+                Math.max(workspace.getRetention().gcHorizonTs(), manifest.getGcHorizonTs()));
+        List<SegmentInfo> otherSegments = manifest.getSegmentsList().stream()
+                .filter(segment -> !segment.equals(info) && !MergePolicy.isExpired(segment, manifest.getGcHorizonTs()))
+                .toList();
+        return new LineageRebuild(workspace, planner, otherSegments, mutationListener);
     }
 
     private boolean canDecode() {
-        return !target.isHistory() && !target.isFileDamaged(SegmentObject.ROWS_EXTENSION);
+        return !target.isFileDamaged(SegmentObject.ROWS_EXTENSION);
     }
 
     private boolean hasText() {
@@ -157,13 +196,9 @@ final class SegmentRepair {
         if (!canDecode() || hasText()) {
             return canDecode();
         }
-        if (LegacySegments.isLegacy(info)) {
-            return false;
-        }
-        try (Segment segment = getCache().openSegment(target.partition(), info, List.of())) {
-            return collectionsById.keySet().stream()
-                    .allMatch(id -> segment.getRows().getRange(id).getRowCount() == 0);
-        }
+        return workspace.openSegments(List.of(info), List.of()).stream()
+                .allMatch(segment -> collectionIds.stream()
+                        .allMatch(id -> segment.getRows().getRange(id).getRowCount() == 0));
     }
 
     private Replacement rebuildFromIntactFiles() throws IOException {
@@ -179,25 +214,27 @@ final class SegmentRepair {
     }
 
     private Replacement applyLoss() throws IOException {
-        List<SegmentInfo> unresolved =
-                target.damage().getKeepsOlderDocuments() ? List.of() : target.listUnresolvedSegments(manifest);
-        List<SegmentInfo> added = List.of();
-        if (canDecode()) {
-            added = rebuildFromIntactFiles().added();
-        } else if (!unresolved.isEmpty()) {
-            added = context.builder()
-                    .mergeSegments(
-                            outputName,
-                            target.partition(),
-                            new MergePolicy.Merge(
-                                    unresolved, listOlderSegments(unresolved).isEmpty()),
-                            new Retention(
-                                    view.getGcHorizonTs(),
-                                    id -> collectionsById.containsKey(id) || view.isCollectionDropped(id)));
+        String source = "what remains after the accepted loss";
+        if (target.isHistory()) {
+            return new Replacement(source, List.of(info), List.of(), info.getExpiresTs(), false);
         }
-        List<SegmentInfo> removed =
-                Stream.concat(unresolved.stream(), Stream.of(info)).toList();
-        return new Replacement("what remains after the accepted loss", removed, added, 0, true);
+        Set<DocumentKey> patchedKeys = new HashSet<>();
+        LineageRebuild replay = createLineageRebuild(mutation -> {
+            if (mutation.operation().getIsPatch()) {
+                patchedKeys.add(ResolvedMutation.createKey(mutation));
+            }
+        });
+        RebuildPlanner.Step step = replay.planner().planLiveRows(List.of(info));
+        LossRewrite rewrite = new LossRewrite(workspace, view, manifest, target, collectionIds);
+        if (step == null) {
+            rewrite.discardSegment();
+        } else {
+            step.excludedRanges.add(info);
+            rewrite.replaceSegment(
+                    replay.writeOrdinarySegment(List.of(step), listOlderSegments(List.of(info))), patchedKeys);
+        }
+        return new Replacement(
+                source, rewrite.getRemovedSegments(), workspace.uploadSegments(rewrite.getAddedSegments()), 0, true);
     }
 
     private void reportLost() throws IOException {
@@ -214,36 +251,9 @@ final class SegmentRepair {
         }
     }
 
-    private Replacement rebuildRange(
-            String source, List<SegmentInfo> removed, long gcHorizonTs, IOConsumer<SegmentRebuild> contentWriter)
-            throws IOException {
-        try (SegmentRebuild rebuild = new SegmentRebuild(
-                outputName,
-                target.partition(),
-                listOlderSegments(removed),
-                context.builder(),
-                context.maxPartBytes())) {
-            contentWriter.accept(rebuild);
-            // A patch that preceded an accepted loss may no longer find its document.
-            boolean isLoss = rebuild.hasConditionalMutations()
-                    && removed.stream().anyMatch(segment -> segment.getAfterTs() < manifest.getLossTs());
-            return new Replacement(source, removed, rebuild.uploadSegments(), gcHorizonTs, isLoss);
-        }
-    }
-
-    private List<SegmentInfo> listOverlappingSegments(long afterTs, long throughTs) {
-        return manifest.getSegmentsList().stream()
-                .filter(segment -> segment.getAfterTs() < throughTs && segment.getThroughTs() > afterTs)
-                .toList();
-    }
-
     private List<SegmentInfo> listOlderSegments(List<SegmentInfo> segments) {
         return MergePolicy.listOrdinarySegments(manifest.getSegmentsList()).stream()
                 .filter(older -> segments.stream().allMatch(segment -> older.getThroughTs() <= segment.getAfterTs()))
                 .toList();
-    }
-
-    private SegmentCache getCache() {
-        return context.builder().getCache();
     }
 }

@@ -130,12 +130,9 @@ class MigrationTest {
         List<SegmentInfo> deleted = controller.listSegments();
         IOUtils.rm(directory.resolve("indexer"));
         restoreLegacyStore();
-        // A history segment is not rebuilt from its ancestors, so it is lost until it expires.
-        controller.snapshotRetentionMicros = 0;
         startIndexer();
         AWAIT.until(() -> controller.listSegments().stream().noneMatch(deleted::contains));
-        long latestTs = cluster.log.getLatestTs();
-        assertThat(cluster.readDocuments(0, latestTs)).isEqualTo(cluster.listDocuments(latestTs));
+        cluster.verifySnapshots();
     }
 
     @Test

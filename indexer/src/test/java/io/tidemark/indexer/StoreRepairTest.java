@@ -16,7 +16,6 @@ import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
-import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
@@ -30,48 +29,24 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.lucene.util.IOUtils;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages the store under a real indexer, whose workload has deletes, patches and client versions. */
-@Timeout(120)
-class StoreRepairTest {
-    /** Small, so that a rebuild has several parts and a blocked partition would fill the buffer. */
-    private static final long BUFFER_BYTES = 400_000;
-
-    @TempDir
-    Path directory;
-
-    private final List<Indexer> indexers = new ArrayList<>();
-    private FakeCluster cluster;
-    private StateMachineController controller;
-
+class StoreRepairTest extends RepairFixture {
     @BeforeEach
     void loadDocuments() throws Exception {
-        cluster = new FakeCluster(directory, new StateMachineController(2));
-        controller = (StateMachineController) cluster.controller;
         cluster.isWorkloadConditional = true;
         cluster.writeRecords(600);
         startIndexer();
         waitUntilMerged();
-    }
-
-    @AfterEach
-    void stopIndexer() {
-        indexers.forEach(Indexer::close);
-        indexers.clear();
     }
 
     @Test
@@ -288,114 +263,5 @@ class StoreRepairTest {
                 extension.equals("text") ? unchangedDocuments : keepsOlderDocuments ? olderDocuments : List.of();
         assertThat(cluster.readDocuments(0, cluster.log.getLatestTs())).isEqualTo(expected);
         assertThat(controller.getManifest(0).getGcHorizonTs()).isGreaterThan(segment.getThroughTs());
-    }
-
-    private void startIndexer() throws IOException {
-        controller.assignPartitions(Role.INDEXER, "indexer", cluster.listPartitions());
-        indexers.add(new Indexer(
-                        cluster.createConfig("indexer", Role.INDEXER),
-                        controller,
-                        cluster.log,
-                        cluster.store,
-                        BUFFER_BYTES)
-                .startThreads());
-    }
-
-    private void wipeIndexer() throws IOException {
-        stopIndexer();
-        IOUtils.rm(directory.resolve("indexer"));
-    }
-
-    private void truncateLog() {
-        cluster.controller.truncateLog(cluster.log.getLatestTs());
-    }
-
-    /** Leaves no copy of the object, and neither the log nor an input of its merges. */
-    private void loseObject(SegmentInfo segment, String extension) throws IOException {
-        truncateLog();
-        wipeIndexer();
-        List<String> retainedKeys = ObjectKeys.listKeys(controller.listSegments());
-        cluster.store.deleteObjects(cluster.store.listKeys(ObjectKeys.PREFIX).stream()
-                .filter(key -> !retainedKeys.contains(key))
-                .toList());
-        Files.delete(getObject(segment, extension));
-        startIndexer();
-    }
-
-    private SegmentInfo writeNewerSegment() throws Exception {
-        // Merges the partition into one segment, so that the new one stays separate.
-        while (listSegments().size() > 1) {
-            cluster.writeRecords(300);
-            waitUntilMerged();
-        }
-        stopIndexer();
-        cluster.writeRecords(16);
-        startIndexer();
-        waitUntilMerged();
-        assertThat(listSegments()).hasSize(2);
-        return listSegments().getLast();
-    }
-
-    private void mergeSegment(SegmentInfo segment) throws Exception {
-        while (listSegments().contains(segment)) {
-            cluster.writeRecords(300);
-            waitUntilMerged();
-        }
-    }
-
-    private Map<Path, byte[]> copyStore() throws IOException {
-        Map<Path, byte[]> copy = new HashMap<>();
-        for (Path file : FakeCluster.listFiles(directory.resolve("store"))) {
-            copy.put(file, Files.readAllBytes(file));
-        }
-        return copy;
-    }
-
-    private void restoreStore(Map<Path, byte[]> copy) throws IOException {
-        cluster.store.deleteObjects(cluster.store.listKeys(ObjectKeys.PREFIX));
-        for (Map.Entry<Path, byte[]> file : copy.entrySet()) {
-            Files.write(file.getKey(), file.getValue());
-        }
-    }
-
-    private Path getObject(SegmentInfo segment, String extension) {
-        return directory.resolve("store").resolve(segment.getName() + "." + extension);
-    }
-
-    private List<SegmentInfo> listSegments() {
-        return MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList());
-    }
-
-    private void submitCommand(Command.Builder command) {
-        controller.submitCommand(command.build()).join();
-    }
-
-    private void waitUntilMerged() throws Exception {
-        cluster.waitUntilFlushed();
-        AWAIT.until(() -> cluster.listPartitions().stream()
-                .map(partition -> controller.getManifest(partition).getSegmentsList())
-                .allMatch(segments ->
-                        MergePolicy.selectMerge(segments, Retention.KEEP_ALL).isEmpty()));
-    }
-
-    private void waitUntilLost() throws Exception {
-        AWAIT.until(() -> DamagedSegment.listSegments(controller).stream().anyMatch(DamagedSegment::isLost));
-    }
-
-    private boolean isStoreValid() throws IOException {
-        try {
-            for (SegmentInfo segment : controller.listSegments()) {
-                SegmentFiles.verifyFiles(directory.resolve("store"), segment, SegmentCache.COMPONENTS);
-            }
-            return DamagedSegment.listSegments(controller).isEmpty();
-        } catch (CorruptSegmentException _) {
-            return false;
-        }
-    }
-
-    private void verifyRepair() throws Exception {
-        AWAIT.until(this::isStoreValid);
-        cluster.verifySnapshots();
-        assertThat(controller.getManifest(0).getLossTs()).isZero();
     }
 }

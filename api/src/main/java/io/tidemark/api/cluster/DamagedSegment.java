@@ -98,7 +98,7 @@ public record DamagedSegment(int partition, SegmentInfo info, SegmentDamage dama
                 .toList();
     }
 
-    private boolean mayShareCollection(SegmentInfo other) {
+    public boolean mayShareCollection(SegmentInfo other) {
         return info.getCollectionIdsCount() == 0
                 || other.getCollectionIdsCount() == 0
                 || other.getCollectionIdsList().stream().anyMatch(info.getCollectionIdsList()::contains);

@@ -33,6 +33,10 @@ public final class DocumentKey implements Comparable<DocumentKey> {
         this.idPrefix = Longs.fromByteArray(id.length < Long.BYTES ? Arrays.copyOf(id, Long.BYTES) : id);
     }
 
+    public long getCollectionId() {
+        return collectionId;
+    }
+
     public ByteString getId() {
         return UnsafeByteOperations.unsafeWrap(id);
     }

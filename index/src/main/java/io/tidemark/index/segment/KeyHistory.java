@@ -48,15 +48,9 @@ public final class KeyHistory {
         }
     }
 
-    /**
-     * Adds a row without content as a delete, so that no older version reappears. A live one also removes the client
-     * versions added so far, so that the client can send the document again.
-     */
+    /** Adds a row without content, for a local copy of which only the keys, timestamps and client versions are read. */
     public void addLostRow(long commitTs, long endTs) {
-        addOperation(commitTs);
-        if (endTs == RowTable.NOT_ENDED) {
-            changesByTs.values().forEach(change -> change.clientVersion = RowSource.NO_VERSION);
-        }
+        addRow(commitTs, endTs, _ -> {});
     }
 
     private Change getChange(long commitTs) {

@@ -63,6 +63,11 @@ public abstract sealed class RowSource permits HeadSource, Segment {
         return getRowTable().prefetchKeys(keys);
     }
 
+    /** Returns true if this source ends the key's live row in any older one. */
+    public final boolean hasOperation(DocumentKey key) {
+        return getRowTable().hasOperationAfter(key, getHiddenThroughTs());
+    }
+
     /** Returns false only if no key has a client version here. */
     public final boolean hasVersions() {
         return getRowTable().hasVersions();

@@ -1,0 +1,106 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.DocumentKey;
+import io.tidemark.index.segment.MergeFilter;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.indexer.RebuildPlanner.Step;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes exactly the retained rows of one segment again, from its ancestors and the log, so that no other segment changes.
+ *
+ * @param otherSegments the rest of the manifest
+ * @param mutationListener gets each mutation before it is replayed
+ */
+record LineageRebuild(
+        RepairWorkspace workspace,
+        RebuildPlanner planner,
+        List<SegmentInfo> otherSegments,
+        IOConsumer<Mutation> mutationListener) {
+    /** @param olderSegments the manifest's ordinary segments before the rebuilt one */
+    List<SegmentInfo> writeOrdinarySegment(List<Step> steps, List<SegmentInfo> olderSegments) throws IOException {
+        Step step = steps.getFirst();
+        List<SegmentInfo> parts =
+                new SegmentRebuild(workspace, () -> olderSegments, mutationListener).writeParts(step.sources);
+        // History inputs merge only into a history segment. The planner relies on that one having all ended rows.
+        List<SegmentInfo> outputs = workspace.mergeSegments(
+                new MergePolicy.Merge(parts, olderSegments.isEmpty()),
+                SegmentCache.COMPONENTS,
+                new MergeFilter(createRowPredicate(step), _ -> true),
+                steps.size() > 1);
+        List<SegmentInfo> segments = new ArrayList<>(MergePolicy.listOrdinarySegments(outputs));
+        segments.addAll(
+                writeHistorySegment(steps.subList(1, steps.size()), outputs.subList(segments.size(), outputs.size())));
+        return segments;
+    }
+
+    /** Merges the ended rows of {@code steps} and {@code localHistory}. */
+    List<SegmentInfo> writeHistorySegment(List<Step> steps, List<SegmentInfo> localHistory) throws IOException {
+        List<SegmentInfo> history = new ArrayList<>(localHistory);
+        for (Step step : steps) {
+            List<SegmentInfo> parts = new SegmentRebuild(workspace, () -> writeOlderParts(step), mutationListener)
+                    .writeParts(step.sources);
+            MergeFilter.RowPredicate rows = createRowPredicate(step);
+            history.addAll(mergeHistory(
+                    parts, (key, commitTs, endTs) -> endTs != Long.MAX_VALUE && rows.keepsRow(key, commitTs, endTs)));
+        }
+        return history.size() > 1 ? mergeHistory(history, new DistinctRowPredicate()) : history;
+    }
+
+    /** Operation timestamps and client versions stay in the ordinary segments. */
+    private List<SegmentInfo> mergeHistory(List<SegmentInfo> inputs, MergeFilter.RowPredicate rows) throws IOException {
+        return workspace.mergeSegments(
+                new MergePolicy.Merge(inputs, true), SegmentCache.COMPONENTS, new MergeFilter(rows, _ -> false), true);
+    }
+
+    /** The manifest's segments may have been merged across the start of the step, so they are rebuilt as they were. */
+    private List<SegmentInfo> writeOlderParts(Step step) throws IOException {
+        Step older = step.olderSegments == null ? null : planner.planLiveRows(step.olderSegments);
+        if (older == null) {
+            throw new UnresolvableMutationException("the segments that preceded it are gone");
+        }
+        return new SegmentRebuild(workspace, List::of, mutationListener).writeParts(older.sources);
+    }
+
+    private MergeFilter.RowPredicate createRowPredicate(Step step) throws IOException {
+        List<Segment> overlapping = workspace.openSegments(
+                step.unrecordedRanges.stream()
+                        .flatMap(range -> listOverlappingSegments(otherSegments, range).stream())
+                        .distinct()
+                        .toList(),
+                List.of());
+        return (key, commitTs, endTs) -> endTs == Long.MAX_VALUE
+                || (step.excludedRanges.stream()
+                                .noneMatch(range -> range.getAfterTs() < commitTs && endTs <= range.getThroughTs())
+                        && overlapping.stream().allMatch(segment -> segment.findVisibleRow(key, commitTs) < 0));
+    }
+
+    static List<SegmentInfo> listOverlappingSegments(List<SegmentInfo> segments, SegmentInfo range) {
+        return segments.stream()
+                .filter(segment ->
+                        segment.getAfterTs() < range.getThroughTs() && segment.getThroughTs() > range.getAfterTs())
+                .toList();
+    }
+
+    /** An unrecorded range can repeat the rows of another step. A merge passes equal rows consecutively. */
+    private static final class DistinctRowPredicate implements MergeFilter.RowPredicate {
+        private @Nullable DocumentKey previousKey;
+        private long previousCommitTs;
+
+        @Override
+        public boolean keepsRow(DocumentKey key, long commitTs, long endTs) {
+            boolean isRepeated = commitTs == previousCommitTs && Objects.equals(key, previousKey);
+            previousKey = key;
+            previousCommitTs = commitTs;
+            return !isRepeated;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.tidemark.indexer;
+
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.proto.AcceptLoss;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.indexer.fake.FakeCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An accepted loss removes the documents that were lost, with their client versions, and nothing else. */
+class AcceptedLossTest extends RepairFixture {
+    private static final int VERSION = 7;
+
+    private int nextFiller = FakeCluster.DOCUMENT_COUNT;
+
+    @Test
+    void rebuildsPatchedDocumentsFromIntactFilesWhenTheirUpsertsAreLost() throws Exception {
+        SegmentInfo upserts = flushSegment(1000, createUpsert(1));
+        SegmentInfo patches = flushSegment(0, createPatch(1));
+        loseBothSegments(upserts, getObject(patches, "vec"));
+        acceptLoss(upserts);
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(readVersions()).containsOnlyKeys(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "rows"})
+    void replaysPatchesOfLostDocumentsOnlyAfterAnotherAcceptance(String extension) throws Exception {
+        SegmentInfo upserts = flushSegment(1000, createUpsert(1).setVersion(VERSION));
+        SegmentInfo patches = flushSegment(0, createPatch(1), createUpsert(2));
+        loseBothSegments(upserts, getObject(patches, extension));
+        acceptLoss(upserts);
+        AWAIT.until(() -> isStoreValid() || listLostSegments().equals(List.of(patches)));
+        assertThat(listLostSegments()).containsExactly(patches);
+
+        acceptLoss(patches);
+        AWAIT.until(this::isStoreValid);
+        assertThat(readVersions()).containsOnlyKeys(2);
+        commitOperations(Stream.of(createUpsert(1).setVersion(VERSION)));
+        assertThat(readVersions()).containsOnlyKeys(1, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"text, 2", "rows, 3"})
+    void removesOnlyTheClientVersionsOfDeletedDocuments(String extension, int survivor) throws Exception {
+        flushSegment(9000, createUpsert(1).setVersion(VERSION), createUpsert(3).setVersion(VERSION));
+        SegmentInfo lost = flushSegment(1500, createPatch(1), createUpsert(2).setVersion(VERSION), createPatch(3));
+        flushSegment(0, createPatch(survivor));
+        loseObject(lost, extension);
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        assertThat(readVersions()).isEqualTo(Map.of(survivor, VERSION));
+
+        commitOperations(Stream.of(
+                createUpsert(1).setVersion(VERSION), createUpsert(survivor).setVersion(3)));
+        assertThat(readVersions()).isEqualTo(Map.of(1, VERSION, survivor, VERSION));
+    }
+
+    @Test
+    void keepsTheClientVersionOfADocumentThatTheUnflushedLogHasReplaced() throws Exception {
+        SegmentInfo lost = flushSegment(
+                0, createUpsert(1).setVersion(VERSION), createUpsert(2).setVersion(VERSION));
+        controller.isIndexingPaused = true;
+        loseObject(lost, "text");
+        commitOperations(Stream.of(createUpsert(1), createPatch(2)));
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        controller.isIndexingPaused = false;
+
+        commitOperations(
+                Stream.of(createUpsert(1).setVersion(3), createUpsert(2).setVersion(VERSION)));
+        assertThat(readVersions()).isEqualTo(Map.of(1, VERSION, 2, VERSION));
+    }
+
+    /** Decreasing values of {@code fillerCount} keep the segments from being merged. */
+    @CanIgnoreReturnValue
+    private SegmentInfo flushSegment(int fillerCount, Operation.Builder... operations) throws Exception {
+        int segmentCount = listSegments().size();
+        commitOperations(Stream.concat(
+                Stream.of(operations),
+                IntStream.range(nextFiller, nextFiller + fillerCount).mapToObj(RepairFixture::createUpsert)));
+        nextFiller += fillerCount;
+        flushLog();
+        assertThat(listSegments()).hasSize(segmentCount + 1);
+        return listSegments().getLast();
+    }
+
+    /** Deletes the text of {@code older}, and an object of a newer segment whose range stays in the log. */
+    private void loseBothSegments(SegmentInfo older, Path newerObject) throws IOException {
+        controller.truncateLog(older.getThroughTs());
+        deleteCopies();
+        Files.delete(getObject(older, "text"));
+        Files.delete(newerObject);
+        startIndexer();
+    }
+
+    private void acceptLoss(SegmentInfo segment) {
+        AWAIT.until(() -> listLostSegments().contains(segment));
+        submitCommand(Command.newBuilder().setAcceptLoss(AcceptLoss.newBuilder().addSegmentNames(segment.getName())));
+    }
+
+    private static Operation.Builder createPatch(int document) {
+        return createOperation(document).setIsPatch(true);
+    }
+
+    /** Returns the client version of each live document, by its number. */
+    private Map<Integer, Integer> readVersions() throws Exception {
+        waitUntilMerged();
+        return cluster.readDocuments(0, cluster.log.getLatestTs()).stream()
+                .collect(Collectors.toMap(
+                        document ->
+                                Integer.valueOf(document.getId().toStringUtf8().substring(1)),
+                        document -> (int) document.getVersion()));
+    }
+}

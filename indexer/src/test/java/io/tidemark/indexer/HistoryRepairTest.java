@@ -1,0 +1,151 @@
+package io.tidemark.indexer;
+
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.indexer.fake.FakeCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repair restores every retained snapshot, and stores no row twice. */
+class HistoryRepairTest extends RepairFixture {
+    private static final int SNAPSHOT_COUNT = 20;
+    /** Enough ended rows for a history segment. */
+    private static final int HISTORY_ROW_COUNT = 1100;
+
+    @Test
+    void rebuildsAnIndexFileOfAHistorySegment() throws Exception {
+        upsertDocuments();
+        upsertDocuments();
+        flushLog();
+        long rowCount = countRows();
+        loseObject(listHistorySegments().getFirst(), "keyword");
+
+        verifyAllSnapshots(rowCount);
+    }
+
+    @Test
+    void keepsTheHistorySegmentOfARebuiltMerge() throws Exception {
+        upsertDocuments();
+        flushLog();
+        truncateLog();
+        upsertDocuments();
+        flushLog();
+        List<SegmentInfo> history = listHistorySegments();
+        long rowCount = countRows();
+        wipeIndexer();
+        Files.delete(getObject(listSegments().getFirst(), "rows"));
+        startIndexer();
+
+        verifyAllSnapshots(rowCount);
+        assertThat(listHistorySegments()).isNotEmpty().isEqualTo(history);
+    }
+
+    @Test
+    void completesACopyAfterAMergeThatLeftOnlyHistory() throws Exception {
+        upsertDocuments();
+        flushLog();
+        truncateLog();
+        Map<Path, byte[]> copy = copyStore();
+        commitOperations(IntStream.range(0, HISTORY_ROW_COUNT)
+                .mapToObj(document -> createOperation(document).setIsDelete(true)));
+        flushLog();
+        assertThat(listSegments()).isEmpty();
+
+        verifyRestore(copy);
+    }
+
+    @Test
+    void completesACopyAfterAMergeOfHistorySegments() throws Exception {
+        startIndexer();
+        while (listHistorySegments().size() < 32) {
+            upsertDocuments();
+            waitUntilMerged();
+        }
+        stopIndexer();
+        truncateLog();
+        Map<Path, byte[]> copy = copyStore();
+        upsertDocuments();
+        flushLog();
+        assertThat(listHistorySegments()).hasSizeLessThan(32);
+
+        verifyRestore(copy);
+    }
+
+    /** The second restore repeats edits that were themselves repairs. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void completesACopyTwiceAfterMergesOfPatchesAndVersions(int seed) throws Exception {
+        Random random = new Random(seed);
+        cluster.isWorkloadConditional = true;
+        commitOperations(IntStream.range(1000, 1000 + 1000 * (seed - 1) + 1).mapToObj(RepairFixture::createUpsert));
+        cluster.writeRecords(600);
+        flushLog();
+        truncateLog();
+        Map<Path, byte[]> copy = copyStore();
+        for (int historyCount = 1; historyCount <= 2; historyCount++) {
+            while (listHistorySegments().size() < historyCount) {
+                cluster.writeRecords(1 + random.nextInt(1500));
+                flushLog();
+            }
+            cluster.writeRecords(300);
+            flushLog();
+            verifyRestore(copy);
+        }
+    }
+
+    private void upsertDocuments() {
+        commitOperations(IntStream.range(0, HISTORY_ROW_COUNT).mapToObj(RepairFixture::createUpsert));
+    }
+
+    private void verifyRestore(Map<Path, byte[]> copy) throws Exception {
+        long rowCount = countRows();
+        wipeIndexer();
+        restoreStore(copy);
+        startIndexer();
+        verifyAllSnapshots(rowCount);
+    }
+
+    private void verifyAllSnapshots(long expectedRowCount) throws Exception {
+        AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
+        stopIndexer();
+        assertThat(listLostSegments()).isEmpty();
+        assertThat(controller.getManifest(0).getGcHorizonTs()).isZero();
+        assertThat(countRows()).isEqualTo(expectedRowCount);
+        for (int index = 1; index <= SNAPSHOT_COUNT; index++) {
+            long snapshotTs = cluster.log.getLatestTs() * index / SNAPSHOT_COUNT;
+            List<StoredDocument> documents = new ArrayList<>(cluster.readDocuments(0, snapshotTs));
+            documents.addAll(cluster.readDocuments(1, snapshotTs));
+            documents.sort(Comparator.comparing(document -> document.getId().toStringUtf8()));
+            assertThat(documents)
+                    .isEqualTo(cluster.listDocuments(snapshotTs).stream()
+                            .filter(document -> Integer.parseInt(
+                                            document.getId().toStringUtf8().substring(1))
+                                    < FakeCluster.DOCUMENT_COUNT)
+                            .toList());
+        }
+    }
+
+    private long countRows() {
+        return controller.listSegments().stream()
+                .mapToLong(SegmentInfo::getRowCount)
+                .sum();
+    }
+
+    private List<SegmentInfo> listHistorySegments() {
+        return controller.getManifest(0).getSegmentsList().stream()
+                .filter(segment -> segment.getExpiresTs() != 0)
+                .toList();
+    }
+}

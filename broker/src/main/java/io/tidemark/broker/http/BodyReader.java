@@ -2,7 +2,6 @@ package io.tidemark.broker.http;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Bytes;
-import io.helidon.webserver.http.ServerRequest;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
@@ -13,7 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.OptionalLong;
 
 /** Reads the body of an HTTP request within the size limit and the memory budget. */
-record BodyReader(ServerRequest request, Reservation memory) {
+record BodyReader(RequestBody body, Reservation memory) {
     /** The body, its parsed form and its serialized record are on the heap together. */
     private static final int BODY_MEMORY_FACTOR = 4;
 
@@ -27,16 +26,15 @@ record BodyReader(ServerRequest request, Reservation memory) {
 
     /** Reserves memory before it reads, and reads nothing if the declared length is over the limit. */
     byte[] readBody() {
-        OptionalLong declaredLength = request.headers().contentLength();
+        OptionalLong declaredLength = body.getDeclaredLength();
         if (declaredLength.orElse(0) > Limits.MAX_REQUEST_BYTES) {
             throw createPayloadFailure();
         }
-        if (!request.content().hasEntity()) {
+        if (body.isConsumed()) {
             return new byte[0];
         }
         memory.reserveBytes(BODY_MEMORY_FACTOR * declaredLength.orElse(CHUNKED_PREFIX_BYTES));
-        try (InputStream input =
-                ClientConnection.CURRENT.get().monitorInput(request.content().inputStream())) {
+        try (InputStream input = ClientConnection.CURRENT.get().monitorInput(body)) {
             return declaredLength.isPresent()
                     ? readDeclaredBody(input, (int) declaredLength.getAsLong())
                     : readChunkedBody(input);
@@ -60,7 +58,6 @@ record BodyReader(ServerRequest request, Reservation memory) {
         memory.reserveBytes((long) BODY_MEMORY_FACTOR * Limits.MAX_REQUEST_BYTES);
         byte[] rest = input.readNBytes(Limits.MAX_REQUEST_BYTES - prefix.length);
         if (input.read() >= 0) {
-            ByteStreams.exhaust(input);
             throw createPayloadFailure();
         }
         return Bytes.concat(prefix, rest);

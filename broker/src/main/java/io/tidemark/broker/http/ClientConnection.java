@@ -28,9 +28,18 @@ final class ClientConnection {
         int transferBytes() throws IOException;
     }
 
+    private final RequestFramer framer;
     private final Thread thread = Thread.currentThread();
     private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
     private volatile long transferredBytes;
+
+    ClientConnection(RequestFramer framer) {
+        this.framer = framer;
+    }
+
+    RequestFramer getFramer() {
+        return framer;
+    }
 
     State getState() {
         return state.get();

@@ -3,7 +3,6 @@ package io.tidemark.broker.http;
 import io.helidon.common.buffers.BufferData;
 import io.helidon.common.concurrency.limits.Limit;
 import io.helidon.webserver.ConnectionContext;
-import io.helidon.webserver.http1.Http1Config;
 import io.helidon.webserver.http1.Http1ConnectionSelector;
 import io.helidon.webserver.spi.ServerConnection;
 import io.helidon.webserver.spi.ServerConnectionSelector;
@@ -30,8 +29,9 @@ final class ConnectionMonitor implements ServerConnectionSelector {
 
     private static final int SPARE_CONNECTION_DIVISOR = 8;
 
-    private final ServerConnectionSelector http1 =
-            Http1ConnectionSelector.builder().config(Http1Config.create()).build();
+    private final ServerConnectionSelector http1 = Http1ConnectionSelector.builder()
+            .config(RequestFramer.HTTP_CONFIGURATION)
+            .build();
     private final Set<Progress> connections = ConcurrentHashMap.newKeySet();
     private final int maxConnectionCount;
     private final BooleanSupplier contentionPoll;
@@ -57,11 +57,15 @@ final class ConnectionMonitor implements ServerConnectionSelector {
     }
 
     private static final class Progress {
-        final ClientConnection connection = new ClientConnection();
+        final ClientConnection connection;
         State state = State.PROCESSING;
         long transferredBytes;
         long silenceMs;
         long lagMs;
+
+        Progress(ClientConnection connection) {
+            this.connection = connection;
+        }
 
         void checkProgress(boolean isContended) {
             State previousState = state;
@@ -82,11 +86,12 @@ final class ConnectionMonitor implements ServerConnectionSelector {
 
     @Override
     public ServerConnection connection(ConnectionContext context) {
-        ServerConnection delegate = http1.connection(context);
+        RequestFramer framer = new RequestFramer(context);
+        ServerConnection delegate = http1.connection(framer.createContext());
         return new ServerConnection() {
             @Override
             public void handle(Limit limit) throws InterruptedException {
-                Progress progress = new Progress();
+                Progress progress = new Progress(new ClientConnection(framer));
                 connections.add(progress);
                 try {
                     ScopedValue.where(ClientConnection.CURRENT, progress.connection)

@@ -11,7 +11,6 @@ import io.helidon.webserver.WebServer;
 import io.helidon.webserver.WebServerConfig;
 import io.helidon.webserver.http.DirectHandlers;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.json.Responses;
@@ -26,7 +25,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -38,10 +36,10 @@ import org.slf4j.LoggerFactory;
 
 /** The Helidon listener. */
 public final class HttpServer implements AutoCloseable {
-    /** A refused body up to this size is discarded, so that its sender can read the 413 instead of a reset. */
-    private static final long MAX_DISCARDED_BYTES = 4L * Limits.MAX_REQUEST_BYTES;
-
     static final int MAX_CONNECTION_COUNT = 16_384;
+    /** A connection holds up to about a third of this before its API key is checked: TLS buffers and one request head. */
+    private static final long HEAP_BYTES_PER_CONNECTION = 256 << 10;
+
     private static final int ACCEPT_BACKLOG = 4_096;
     private static final int HEAP_DIVISOR = 3;
     private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(5);
@@ -104,7 +102,6 @@ public final class HttpServer implements AutoCloseable {
                 })
                 .backlog(ACCEPT_BACKLOG)
                 .maxTcpConnections(maxConnectionCount)
-                .maxPayloadSize(MAX_DISCARDED_BYTES)
                 .connectionOptions(options -> options.tcpNoDelay(true))
                 .directHandlers(protocolErrorHandlers.build())
                 .shutdownHook(false)
@@ -117,7 +114,8 @@ public final class HttpServer implements AutoCloseable {
     private static int getMaxConnectionCount() {
         long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();
-        return (int) Math.min(MAX_CONNECTION_COUNT, descriptorCount / 2);
+        long heapLimit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+        return (int) Math.min(MAX_CONNECTION_COUNT, Math.min(descriptorCount / 2, heapLimit));
     }
 
     private WebServer startListener(InetSocketAddress listenAddress) throws IOException {
@@ -186,17 +184,9 @@ public final class HttpServer implements AutoCloseable {
             Status status,
             ServerResponseHeaders headers,
             String message) {
-        TidemarkException failure;
-        if (status.code() == ErrorCode.PAYLOAD_TOO_LARGE.getHttpStatus()) {
-            failure = BodyReader.createPayloadFailure();
-        } else if (type == EventType.INTERNAL_ERROR) {
-            failure = RequestDispatcher.createInternalFailure();
-        } else {
-            failure = new TidemarkException(
-                    ErrorCode.INVALID_REQUEST,
-                    "Malformed HTTP request: "
-                            + Objects.requireNonNullElse(message, "check the URL's percent escapes"));
-        }
+        TidemarkException failure = type == EventType.INTERNAL_ERROR
+                ? RequestDispatcher.createInternalFailure()
+                : new TidemarkException(ErrorCode.INVALID_REQUEST, describeRefusal(status));
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         Responses.describeError(failure).writeObject(body);
         return TransportResponse.builder()
@@ -205,5 +195,18 @@ public final class HttpServer implements AutoCloseable {
                 .header(RequestDispatcher.JSON_CONTENT_TYPE)
                 .entity(body.toByteArray())
                 .build();
+    }
+
+    private static String describeRefusal(Status status) {
+        return switch (status.code()) {
+            case 414 ->
+                "The request line exceeds the limit of " + RequestFramer.MAX_REQUEST_LINE_BYTES
+                        + " bytes; shorten the URL";
+            case 431 ->
+                "The headers exceed the limit of " + RequestFramer.MAX_HEADER_COUNT + " lines or "
+                        + RequestFramer.MAX_HEADER_BYTES + " bytes; send fewer";
+            case 505 -> "HTTP/1.0 is not supported; use HTTP/1.1";
+            default -> "Malformed HTTP request: check the URL's percent escapes, the Host header and the line endings";
+        };
     }
 }

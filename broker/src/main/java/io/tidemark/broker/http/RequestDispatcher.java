@@ -80,21 +80,23 @@ final class RequestDispatcher implements Handler {
         ClientConnection connection = ClientConnection.CURRENT.get();
         connection.enterState(ClientConnection.State.PROCESSING);
         try {
-            dispatchRequest(request, response);
+            dispatchRequest(request, response, connection.getFramer());
         } finally {
             connection.enterState(ClientConnection.State.IDLE);
         }
     }
 
-    private void dispatchRequest(ServerRequest request, ServerResponse response) {
+    private void dispatchRequest(ServerRequest request, ServerResponse response, RequestFramer framer) {
         long arrivalNanos = System.nanoTime();
         String operation = UNROUTED_OPERATION;
         try (Reservation memory = memoryBudget.openReservation()) {
+            framer.getBody().checkFraming();
             guard.checkHeaders(request.headers());
             Method method = request.prologue().method();
             String path = request.prologue().uriPath().rawPath();
             if (isDraining) {
                 response.header(HeaderValues.CONNECTION_CLOSE).header(STOPPING);
+                framer.closeAfterResponse();
                 if (path.equals("/readyz")) {
                     throw new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is stopping; use another");
                 }
@@ -108,7 +110,7 @@ final class RequestDispatcher implements Handler {
             }
             operation = timedRoute.endpoint().operation();
             ApiKey key = authorizeRequest(request, timedRoute.policy(), match.parameter());
-            BodyReader body = new BodyReader(request, memory);
+            BodyReader body = new BodyReader(framer.getBody(), memory);
             switch (timedRoute.endpoint()) {
                 case BatchRoute _ ->
                     batchRunner.runBatch(BatchParser.parseBatch(body.readBody()), key, arrivalNanos, response);
@@ -172,9 +174,7 @@ final class RequestDispatcher implements Handler {
         } else if (error.getCode() == ErrorCode.UNAUTHORIZED) {
             response.header(BEARER_CHALLENGE);
         }
-        // Helidon discards an unread body after the response, which lets a client that is still sending read the
-        // error. A client that waits for 100 Continue will send none.
-        if (request.headers().contains(HeaderNames.EXPECT) && !request.continueSent()) {
+        if (!ClientConnection.CURRENT.get().getFramer().getBody().isDiscardable()) {
             response.header(HeaderValues.CONNECTION_CLOSE);
         }
         response.status(status);

@@ -33,6 +33,8 @@ final class JsonInput {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            // Users choose attribute names, and Jackson's table of names is shared and fails on hash collisions.
+            .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNameLength(Limits.MAX_ATTRIBUTE_NAME_BYTES)
                     .build())
@@ -40,15 +42,14 @@ final class JsonInput {
 
     private final JsonParser parser;
     private final byte[] body;
-    /** The index in {@code body} at which the parser starts. */
-    private final int start;
+    private final Utf8Offsets offsets;
     /** Reused for each vector of a request. */
     private float @Nullable [] components;
 
     private JsonInput(JsonParser parser, byte[] body, int start) {
         this.parser = parser;
         this.body = body;
-        this.start = start;
+        this.offsets = new Utf8Offsets(body, start);
     }
 
     /** Calls {@code reader} at the start of the body's object, and refuses anything after that object. */
@@ -78,7 +79,9 @@ final class JsonInput {
         } catch (JacksonException e) {
             String location = e.getLocation() == null
                     ? ""
-                    : " at byte " + (e.getLocation().getByteOffset() + start);
+                    : " at byte "
+                            + new Utf8Offsets(body, start)
+                                    .findByteIndex(e.getLocation().getCharOffset());
             throw createFailure("The request body is not valid JSON" + location + ": " + e.getOriginalMessage());
         }
     }
@@ -126,6 +129,10 @@ final class JsonInput {
     String readFieldName() {
         String name = parser.nextName();
         if (name != null) {
+            // The parser's own limit counts characters.
+            if (measureUtf8(name) > Limits.MAX_ATTRIBUTE_NAME_BYTES) {
+                throw refuseValue("is a field name over " + Limits.MAX_ATTRIBUTE_NAME_BYTES + " bytes; shorten it");
+            }
             parser.nextToken();
         }
         return name;
@@ -287,7 +294,7 @@ final class JsonInput {
         if (body.length <= Limits.MAX_TEXT_BYTES) {
             return false;
         }
-        int index = start + (int) parser.currentTokenLocation().getByteOffset() + 1;
+        int index = offsets.findByteIndex(parser.currentTokenLocation().getCharOffset()) + 1;
         for (int minBytes = 0; index < body.length && body[index] != '"'; minBytes++) {
             if (minBytes == Limits.MAX_TEXT_BYTES) {
                 return true;

@@ -1,0 +1,101 @@
+package io.tidemark.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RequestFramingTest extends BrokerFixture {
+    private static final String WRITE = "POST " + TICKETS + "/write HTTP/1.1\r\nHost: localhost\r\n";
+    private static final String REFUSED = "POST /missing HTTP/1.1\r\nHost: localhost\r\n";
+    private static final String CHUNKED = "Transfer-Encoding: chunked\r\n\r\n";
+    private static final String LAST_REQUEST = "GET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    private static final Pattern STATUS_LINE = Pattern.compile("HTTP/1.1 (\\d{3}) ");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2\r\n{}\r\n0\r\n\r\n",
+                "2;name=value\r\n{}\r\n0;last\r\n\r\n",
+                "01\r\n{\r\nA ;a\r\n         }\r\n000\r\nChecksum: 1\r\n\r\n"
+            })
+    void acceptsEveryChunkSyntaxAndKeepsTheConnection(String body) throws IOException {
+        assertThat(findStatuses(WRITE + CHUNKED + body + LAST_REQUEST)).containsExactly("200", "200");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zz\r\n", "-2\r\n", "\r\n", "2\n{}\r\n", "2\r\n{}xx\r\n", "ffffffffffffffffff\r\n"})
+    void refusesAMalformedChunkAndClosesTheConnection(String chunk) throws IOException {
+        assertThat(findStatuses(WRITE + CHUNKED + chunk + "0\r\n\r\n" + LAST_REQUEST))
+                .containsExactly("400");
+    }
+
+    @Test
+    void doesNotWaitForTheEndOfAnOversizedLine() throws IOException {
+        String line = "0".repeat(5_000);
+        assertThat(findStatuses(WRITE + CHUNKED + line)).containsExactly("400");
+        assertThat(findStatuses(WRITE + CHUNKED + "0\r\n" + line)).containsExactly("400");
+        assertThat(findStatuses(REFUSED + CHUNKED + line)).containsExactly("404");
+        assertThat(findStatuses(REFUSED + "Transfer-Encoding: ,chunked\r\n\r\n" + line))
+                .containsExactly("400");
+    }
+
+    @Test
+    void refusesAnOversizedChunkBeforeItsData() throws IOException {
+        assertThat(findStatuses(WRITE + CHUNKED + "ffffffffff\r\n")).containsExactly("413");
+    }
+
+    @Test
+    void doesNotWaitForTheEndOfTooManyHeaders() throws IOException {
+        String headers =
+                IntStream.range(0, 200).mapToObj(i -> "h" + i + ":\r\n").collect(Collectors.joining());
+        assertThat(findStatuses(WRITE + headers)).containsExactly("431");
+    }
+
+    @Test
+    void neverRunsARefusedBodyAsARequest() throws IOException {
+        String body = "Content-Length: " + LAST_REQUEST.length() + "\r\n\r\n" + LAST_REQUEST;
+        assertThat(findStatuses(REFUSED + body + LAST_REQUEST)).containsExactly("404", "200");
+        assertThat(findStatuses(REFUSED + "Connection: close\r\n" + body)).containsExactly("404");
+        assertThat(findStatuses(REFUSED + "Expect: 100-continue\r\n" + body)).containsExactly("404");
+    }
+
+    @Test
+    void refusesAnAmbiguousLength() throws IOException {
+        assertThat(findStatuses(WRITE + "Content-Length: 2\r\n" + CHUNKED)).containsExactly("400");
+        assertThat(findStatuses(WRITE + "Content-Length: 2\r\nContent-Length: 3\r\n\r\n"))
+                .containsExactly("400");
+        assertThat(findStatuses(WRITE + "Content-Length: -2\r\n\r\n")).containsExactly("400");
+    }
+
+    @Test
+    void namesTheRequiredHttpVersion() throws IOException {
+        assertThat(readUntilClosed("GET /healthz HTTP/1.0\r\n\r\n")).contains(" 505 ", "use HTTP/1.1");
+    }
+
+    private List<String> findStatuses(String requests) throws IOException {
+        return STATUS_LINE
+                .matcher(readUntilClosed(requests))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    /** Leaves its side open, so it times out unless the broker closes the connection. */
+    private String readUntilClosed(String requests) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.getHttpPort())) {
+            socket.setSoTimeout(10_000);
+            socket.getOutputStream().write(requests.getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}

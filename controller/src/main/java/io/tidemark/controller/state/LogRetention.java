@@ -49,8 +49,10 @@ final class LogRetention {
         long storedTs = restorableTs == 0 ? 0 : manifests.computeMinimumFlushedTs();
         for (DamagedSegment segment : listDamagedSegments()) {
             damagedTsBySegment.put(segment.info().getName(), ts);
-            if (cutLog.hasRecords(segment.info().getAfterTs(), segment.info().getThroughTs())) {
-                storedTs = Math.min(storedTs, segment.info().getAfterTs());
+            // The patches of a history segment's range were resolved against older versions, which a rebuild needs too.
+            long afterTs = segment.isHistory() ? 0 : segment.info().getAfterTs();
+            if (cutLog.hasRecords(afterTs, segment.info().getThroughTs())) {
+                storedTs = Math.min(storedTs, afterTs);
             }
         }
         Long cutTs = cutLog.findNextCutTs(storedTs);

@@ -91,6 +91,18 @@ class LogRetentionTest {
     }
 
     @Test
+    void aLostHistorySegmentHoldsTheRecordsBeforeItsRange() {
+        flushSegment("a1-0");
+        applyEdit(ManifestEdit.newBuilder()
+                .addAddedSegments(ControllerFixtures.createSegment(
+                                "a1-1", state.getManifest(0).getFlushedTs(), state.getLatestTs())
+                        .setExpiresTs(Long.MAX_VALUE)));
+        loseSegment("a1-1");
+        runIndexer(600);
+        assertThat(getTruncatedTs()).isZero();
+    }
+
+    @Test
     void aLostSegmentHoldsOtherRecordsForAnHourOfRunningTime() {
         flushSegment("a1-0");
         runIndexer(11);

@@ -12,9 +12,8 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.SetPin;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -47,12 +46,7 @@ public final class ControllerFixtures {
 
     /** Returns a loopback port for each of three controllers. */
     static List<Integer> findFreePorts() throws IOException {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (ServerSocket first = new ServerSocket(0, 1, loopback);
-                ServerSocket second = new ServerSocket(0, 1, loopback);
-                ServerSocket third = new ServerSocket(0, 1, loopback)) {
-            return List.of(first.getLocalPort(), second.getLocalPort(), third.getLocalPort());
-        }
+        return List.of(ReservedPorts.reservePort(), ReservedPorts.reservePort(), ReservedPorts.reservePort());
     }
 
     public static Command createCollection(String name, int partitionCount) {

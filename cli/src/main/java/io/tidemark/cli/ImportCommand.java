@@ -155,7 +155,7 @@ public final class ImportCommand implements Callable<Integer> {
                 ignoredColumns,
                 new FeedColumns(versionColumn, vectorColumn, deletedColumn));
         DocumentReader reader = new DocumentReader(mapping, charset, quoting);
-        reader.checkIgnoredColumns(inputs);
+        reader.checkColumns(inputs);
         CollectionImport.Options options = new CollectionImport.Options(
                 collection,
                 new CollectionSettings(partitionCount, analyzer, dimensionCount),

@@ -71,7 +71,19 @@ public final class Main {
                 // A query may start with '@'.
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(Main::runCommand)
                 .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** A PrintWriter and System.out only record a failed write, such as one to a full disk. */
+    private static int runCommand(CommandLine.ParseResult parseResult) {
+        int exitStatus = new CommandLine.RunLast().execute(parseResult);
+        CommandLine command = parseResult.asCommandLineList().getLast();
+        if (command.getOut().checkError() || System.out.checkError()) {
+            command.getErr().println("error: cannot write to standard output");
+            return Math.max(exitStatus, 1);
+        }
+        return exitStatus;
     }
 
     private static int reportFailure(Exception failure, CommandLine commandLine, CommandLine.ParseResult parseResult) {

@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import io.tidemark.api.Limits;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.Filter;
+import io.tidemark.client.Hit;
 import io.tidemark.client.Json;
 import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +29,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tidemark search}. */
 @Command(name = "search", description = "Searches a collection and prints one page of hits.", sortOptions = false)
@@ -92,7 +97,7 @@ public final class SearchCommand implements Callable<Integer> {
     public Integer call() {
         SearchRequest request = createRequest();
         try (TidemarkClient client = brokers.createInteractiveClient()) {
-            printResponse(client.search(collection, request));
+            printResponse(request, client.search(collection, request));
         }
         return 0;
     }
@@ -125,7 +130,9 @@ public final class SearchCommand implements Callable<Integer> {
     }
 
     private String readQuery(Path file) {
-        try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+        try (InputStream input = BOMInputStream.builder()
+                .setInputStream(file.toString().equals("-") ? System.in : Files.newInputStream(file))
+                .get()) {
             byte[] bytes = input.readNBytes(Limits.MAX_QUERY_BYTES + 1);
             if (bytes.length > Limits.MAX_QUERY_BYTES) {
                 throw new ParameterException(
@@ -144,7 +151,12 @@ public final class SearchCommand implements Callable<Integer> {
 
     private @Nullable Filter parseFilter() {
         try {
-            return filter == null ? null : Filter.parseFilter(Json.MAPPER.readTree(filter));
+            return filter == null
+                    ? null
+                    : Filter.parseFilter(Json.MAPPER
+                            .reader()
+                            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                            .readTree(filter));
         } catch (JacksonException exception) {
             throw new ParameterException(
                     spec.commandLine(), "--filter is not a valid JSON filter: " + exception.getOriginalMessage());
@@ -154,11 +166,22 @@ public final class SearchCommand implements Callable<Integer> {
         }
     }
 
-    private void printResponse(SearchResponse response) {
+    /** A {@link Hit} has an empty text and no attributes in place of those that {@code fields} omits. */
+    private static JsonNode convertResponse(SearchResponse response, @Nullable List<String> fields) {
+        JsonNode json = Json.MAPPER.valueToTree(response);
+        for (String name : List.of("text", "attributes")) {
+            if (fields != null && fields.stream().noneMatch(field -> field.startsWith(name))) {
+                json.get("hits").forEach(hit -> ((ObjectNode) hit).remove(name));
+            }
+        }
+        return json;
+    }
+
+    private void printResponse(SearchRequest request, SearchResponse response) {
         PrintWriter output = spec.commandLine().getOut();
         TerminalOutput.printUnknownFields(spec.commandLine().getErr(), response.unknownFields());
         if (isJson) {
-            TerminalOutput.printJson(output, response);
+            TerminalOutput.printJson(output, convertResponse(response, request.fields()));
             return;
         }
         TerminalOutput.printHits(output, response.hits());

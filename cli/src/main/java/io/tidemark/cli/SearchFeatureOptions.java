@@ -11,6 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 
 /** The options of {@code tidemark search} for query conditions, aggregates and the content of hits. */
 final class SearchFeatureOptions {
@@ -98,7 +99,12 @@ final class SearchFeatureOptions {
 
     private @Nullable DenseVector parseVector() {
         try {
-            return vector == null ? null : Json.MAPPER.readValue(vector, DenseVector.class);
+            return vector == null
+                    ? null
+                    : Json.MAPPER
+                            .readerFor(DenseVector.class)
+                            .with(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                            .readValue(vector);
         } catch (JacksonException exception) {
             throw new IllegalArgumentException("--vector must be a JSON array of numbers", exception);
         }

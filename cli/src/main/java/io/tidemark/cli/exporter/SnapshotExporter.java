@@ -41,6 +41,8 @@ public final class SnapshotExporter {
             LineWriter writer = new LineWriter(output, isCompressed);
             writer.writeLines(Stream.of(ExportLine.ofHeader(new ExportLine.Header(
                     ExportLine.FORMAT_VERSION, collection, pin.getSnapshotTs(), info.toSettings()))));
+            // Without the header, the output of an interrupted export would not show what it is.
+            writer.flushLines();
             writePages(pin.getSnapshotTs(), writer);
             if (client.getCollection(collection).createdTs() != info.createdTs()) {
                 throw new IllegalStateException("'" + collection + "' was dropped and created again during the export");

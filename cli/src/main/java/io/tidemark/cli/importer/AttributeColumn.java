@@ -1,10 +1,7 @@
 package io.tidemark.cli.importer;
 
-import com.google.common.base.Splitter;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -17,6 +14,8 @@ import tools.jackson.databind.JsonNode;
 public record AttributeColumn(String name, @Nullable Type type) {
     // "1.000" in a cell may mean one or one thousand.
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[0-9]+\\.[0-9]{3}");
+    private static final Pattern TRUE = Pattern.compile("(?i)true|t|yes|y|1");
+    private static final Pattern FALSE = Pattern.compile("(?i)false|f|no|n|0");
 
     public enum Type {
         STRING,
@@ -62,7 +61,7 @@ public record AttributeColumn(String name, @Nullable Type type) {
                         .orElseThrow(() -> createFailure(value, Timestamps.DESCRIPTION));
             case BOOLEAN -> parseBoolean("attribute '" + name + "'", value);
             case LIST ->
-                List.copyOf(Splitter.on(',').trimResults().omitEmptyStrings().splitToList(value.asString()));
+                ListCells.parseCell(value.asString()).orElseThrow(() -> createFailure(value, ListCells.DESCRIPTION));
         };
     }
 
@@ -81,12 +80,16 @@ public record AttributeColumn(String name, @Nullable Type type) {
         }
     }
 
+    static boolean isTrue(JsonNode value) {
+        return TRUE.matcher(value.asString("").strip()).matches();
+    }
+
     static boolean parseBoolean(String subject, JsonNode value) {
-        return switch (value.asString("").strip().toLowerCase(Locale.ROOT)) {
-            case "true", "yes", "y", "1" -> true;
-            case "false", "no", "n", "0" -> false;
-            default -> throw createFailure(subject, value, "true, false, yes, no, 1 or 0");
-        };
+        boolean isTrue = isTrue(value);
+        if (!isTrue && !FALSE.matcher(value.asString("").strip()).matches()) {
+            throw createFailure(subject, value, "true, false, yes, no, 1 or 0");
+        }
+        return isTrue;
     }
 
     private IllegalArgumentException createFailure(JsonNode value, String expected) {

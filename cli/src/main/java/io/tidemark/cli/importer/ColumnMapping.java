@@ -1,6 +1,5 @@
 package io.tidemark.cli.importer;
 
-import com.google.common.base.Utf8;
 import io.tidemark.api.Limits;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.NullNode;
 
 /**
@@ -59,7 +59,6 @@ public record ColumnMapping(
                 throw new IllegalArgumentException(
                         "'" + idColumn + "' must be a non-empty string or an integer, in one column");
             }
-            checkLimit("the id's size in bytes", Utf8.encodedLength(id.asString()), Limits.MAX_ID_BYTES);
             JsonNode versionField = feedColumns.versionColumn() == null
                     ? null
                     : takeRequiredField(row, feedColumns.versionColumn(), "--version-column", unusedFields);
@@ -68,6 +67,7 @@ public record ColumnMapping(
                     feedColumns.parseDeleted(takeOptionalField(row, feedColumns.deletedColumn(), unusedFields));
             Document document =
                     isDelete ? new Document(id.asString(), "") : mapContent(id.asString(), row, unusedFields);
+            DocumentCheck.checkDocument(document);
             return new Operation(
                     document.withVersion(version),
                     isDelete,
@@ -81,8 +81,12 @@ public record ColumnMapping(
 
     private Document mapContent(String id, Row row, Map<String, JsonNode> unusedFields) {
         List<String> texts = new ArrayList<>();
+        boolean hasText = textColumns.stream()
+                .anyMatch(column -> containsColumn(row.fields().keySet(), column));
         for (String column : textColumns) {
-            JsonNode text = takeRequiredField(row, column, "--text-column", unusedFields);
+            JsonNode text = hasText
+                    ? takeOptionalField(row, column, unusedFields)
+                    : takeRequiredField(row, column, "--text-column", unusedFields);
             if (text.isArray() && text.valueStream().allMatch(JsonNode::isString)) {
                 text.forEach(element -> texts.add(element.stringValue()));
             } else if (text.isContainer()) {
@@ -93,9 +97,8 @@ public record ColumnMapping(
         }
         DenseVector vector = feedColumns.parseVector(takeOptionalField(row, feedColumns.vectorColumn(), unusedFields));
         Document document = new Document(id, String.join("\n\n", texts), mapAttributes(unusedFields), null, vector);
-        checkLimit("the text's size in bytes", Utf8.encodedLength(document.text()), Limits.MAX_TEXT_BYTES);
-        checkLimit("the attribute count", document.attributes().size(), Limits.MAX_ATTRIBUTE_COUNT);
-        checkLimit(
+        DocumentCheck.checkLimit("the attribute count", document.attributes().size(), Limits.MAX_ATTRIBUTE_COUNT);
+        DocumentCheck.checkLimit(
                 "the count of list elements",
                 document.attributes().values().stream()
                         .mapToInt(DocumentSize::countElements)
@@ -105,7 +108,7 @@ public record ColumnMapping(
     }
 
     private JsonNode takeRequiredField(Row row, String column, String option, Map<String, JsonNode> unusedFields) {
-        JsonNode value = takeField(row, column, unusedFields);
+        JsonNode value = takeField(row.fields(), column, unusedFields);
         if (value == null) {
             throw new IllegalArgumentException(
                     "there is no field '" + column + "' among " + row.fields().keySet() + "; name one with " + option);
@@ -113,26 +116,39 @@ public record ColumnMapping(
         return value;
     }
 
+    /** Also looks among the members of {@code attributes}. Returns a null node for a missing field. */
     private JsonNode takeOptionalField(Row row, @Nullable String column, Map<String, JsonNode> unusedFields) {
-        return Objects.requireNonNullElse(
-                column == null ? null : takeField(row, column, unusedFields), NullNode.getInstance());
+        if (column == null) {
+            return NullNode.getInstance();
+        }
+        JsonNode value = takeField(row.fields(), column, unusedFields);
+        for (Map.Entry<String, JsonNode> field : unusedFields.entrySet()) {
+            if (value == null && isAttributeObject(field.getKey(), field.getValue())) {
+                Map<String, JsonNode> members = new LinkedHashMap<>();
+                field.getValue().forEachEntry(members::put);
+                value = takeField(new LinkedHashMap<>(members), column, members);
+                field.setValue(JsonNodeFactory.instance.objectNode().setAll(members));
+            }
+        }
+        return Objects.requireNonNullElse(value, NullNode.getInstance());
     }
 
     /**
      * Removes the field from {@code unusedFields}, unless it is also listed as an attribute. An exact match takes
      * precedence over another letter case.
      */
-    private @Nullable JsonNode takeField(Row row, String column, Map<String, JsonNode> unusedFields) {
-        String name = row.fields().containsKey(column)
+    private @Nullable JsonNode takeField(
+            Map<String, JsonNode> fields, String column, Map<String, JsonNode> unusedFields) {
+        String name = fields.containsKey(column)
                 ? column
-                : row.fields().keySet().stream()
+                : fields.keySet().stream()
                         .filter(column::equalsIgnoreCase)
                         .findFirst()
                         .orElse(column);
         if (findAttributeColumn(name) == null) {
             unusedFields.remove(name);
         }
-        return row.fields().get(name);
+        return fields.get(name);
     }
 
     private @Nullable AttributeColumn findAttributeColumn(String name) {
@@ -160,16 +176,9 @@ public record ColumnMapping(
         if (value.isNull() || containsColumn(ignoredColumns, name)) {
             return;
         }
-        checkLimit("an attribute name's size in bytes", Utf8.encodedLength(name), Limits.MAX_ATTRIBUTE_NAME_BYTES);
         AttributeColumn column = Objects.requireNonNullElse(findAttributeColumn(name), new AttributeColumn(name, null));
         if (attributes.put(column.name(), column.convertValue(value)) != null) {
             throw new IllegalArgumentException("attribute '" + column.name() + "' appears twice");
-        }
-    }
-
-    private static void checkLimit(String description, int value, int limit) {
-        if (value > limit) {
-            throw new IllegalArgumentException(description + " is " + value + ", above the limit of " + limit);
         }
     }
 }

@@ -5,13 +5,11 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -39,23 +37,34 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
     }
 
     /**
-     * Throws {@link ImportException} if no row has one of the ignored columns, because a misspelt name would import the
-     * column that was meant. A JSON field can first appear in any row, so this reads until it has seen them all.
+     * Throws {@link ImportException} if a named column seems to be misspelt, because the column that was meant would become an
+     * attribute. A JSON field can first appear in any row, so this reads until it has seen them all.
      */
-    public void checkIgnoredColumns(List<ImportInput> inputs) throws IOException {
-        IgnoredColumnSearch search = new IgnoredColumnSearch(mapping.ignoredColumns());
-        for (ImportInput input : inputs) {
-            if (!search.isComplete()) {
-                InputStream preview = input.openPreview();
-                search.searchRows(rowSink -> readRows(input.getName(), preview, rowSink, _ -> {}));
+    public void checkColumns(List<ImportInput> inputs) throws IOException {
+        ColumnSearch search = new ColumnSearch(mapping);
+        try {
+            for (ImportInput input : inputs) {
+                if (!search.isComplete()) {
+                    InputStream preview = input.openPreview();
+                    search.searchRows(rowSink -> readRows(input.getName(), preview, rowSink, _ -> {}));
+                }
+            }
+        } catch (ImportException badRow) {
+            // Otherwise the import writes the rows before this one, and then reports it.
+            if (search.findRefusal() != null) {
+                throw badRow;
             }
         }
-        search.checkResult();
+        ImportException refusal = search.findRefusal();
+        if (refusal != null) {
+            throw refusal;
+        }
     }
 
     private void readRows(String fileName, InputStream input, Consumer<Row> rowSink, OperationSink exportSink) {
-        try (BufferedReader reader = openReader(fileName, input)) {
-            String start = peekText(reader).stripLeading();
+        try (BufferedReader decoded = openReader(fileName, input)) {
+            String start = peekText(decoded).stripLeading();
+            BufferedReader reader = new BufferedReader(new EncodingCheckReader(fileName, decoded));
             if (ExportFileReader.HEADER_START.matcher(start).lookingAt()) {
                 if (!mapping.equals(ColumnMapping.DEFAULT)) {
                     throw new ImportException(
@@ -64,13 +73,13 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
                 ExportFileReader.readOperations(fileName, reader, exportSink);
             } else if (JSON_START.matcher(start).lookingAt()) {
                 JsonRowReader.readRows(fileName, reader, rowSink);
-            } else if (!start.isEmpty()) {
+            } else if (start.isEmpty()) {
+                throw new ImportException(
+                        fileName,
+                        "the input is empty, like the output of a failed or truncated export; to import no rows, pass []");
+            } else {
                 CsvRowReader.readRows(fileName, reader, mapping.listRequiredColumns(), quoting, rowSink);
             }
-        } catch (CharacterCodingException exception) {
-            throw new ImportException(
-                    fileName,
-                    "the text is not valid " + charset + "; pass its encoding, such as --encoding windows-1252");
         } catch (IOException exception) {
             throw new ImportException(fileName, "cannot read the file: " + exception);
         }
@@ -83,12 +92,12 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
         }
         boolean isCompressed = startsWithBytes(buffered, GZIP_MAGIC);
         BOMInputStream bytes = BOMInputStream.builder()
-                .setInputStream(isCompressed ? new GZIPInputStream(buffered, BUFFER_SIZE) : buffered)
+                .setInputStream(isCompressed ? new StrictGzipInputStream(buffered) : buffered)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         Charset actualCharset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : charset;
-        // A new decoder reports malformed input, whereas the charset itself would replace it silently.
-        return new BufferedReader(new InputStreamReader(bytes, actualCharset.newDecoder()), BUFFER_SIZE);
+        return new BufferedReader(
+                new InputStreamReader(bytes, EncodingCheckReader.createDecoder(actualCharset)), BUFFER_SIZE);
     }
 
     private static boolean startsWithBytes(InputStream input, byte[] prefix) throws IOException {

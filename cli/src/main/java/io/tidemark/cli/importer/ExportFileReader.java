@@ -70,6 +70,11 @@ final class ExportFileReader {
                 Objects.requireNonNullElse(line.attributes(), Map.of()),
                 line.version(),
                 line.vector());
+        try {
+            DocumentCheck.checkDocument(document);
+        } catch (IllegalArgumentException exception) {
+            throw new ImportException(fileName + ":" + lineNumber, "the export is damaged: " + exception.getMessage());
+        }
         return new Operation(document, isDelete, fileName, lineNumber);
     }
 }

@@ -69,9 +69,7 @@ public record FeedColumns(
         if (value.isNull()) {
             return null;
         }
-        List<JsonNode> elements = value.isString()
-                ? splitCell(value.stringValue())
-                : value.valueStream().toList();
+        List<JsonNode> elements = listElements(value);
         float[] components = new float[elements.size()];
         boolean isValid = !elements.isEmpty() && !value.isObject();
         for (int index = 0; index < components.length && isValid; index++) {
@@ -83,6 +81,18 @@ public record FeedColumns(
                     "'" + vectorColumn + "'", value, "a list of float32 numbers, such as [0.5, -1e-3]");
         }
         return DenseVector.of(components);
+    }
+
+    /** Returns whether {@code value} is a list of several numbers. */
+    static boolean isVector(JsonNode value) {
+        List<JsonNode> elements = listElements(value);
+        return elements.size() > 1 && elements.stream().allMatch(element -> Float.isFinite(parseComponent(element)));
+    }
+
+    private static List<JsonNode> listElements(JsonNode value) {
+        return value.isString()
+                ? splitCell(value.stringValue())
+                : value.valueStream().toList();
     }
 
     private static List<JsonNode> splitCell(String cell) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.io.FileBackedOutputStream;
 import com.google.common.primitives.Longs;
@@ -12,6 +13,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.lucene.internal.hppc.LongHashSet;
 
@@ -54,6 +56,10 @@ public final class ImportCounts implements Closeable {
             .toList();
     private final List<BufferedOutputStream> outputs =
             buckets.stream().map(BufferedOutputStream::new).toList();
+    /** The key is random so that nobody can choose ids that collide. */
+    private final HashFunction idHashFunction = Hashing.sipHash24(
+            ThreadLocalRandom.current().nextLong(), ThreadLocalRandom.current().nextLong());
+
     private long rowCount;
     private long deleteCount;
     private long skippedCount;
@@ -63,7 +69,7 @@ public final class ImportCounts implements Closeable {
         skippedCount += batch.listOperations().size() - appliedOperations.size();
         try {
             for (Operation operation : appliedOperations) {
-                long hash = Hashing.farmHashFingerprint64()
+                long hash = idHashFunction
                         .hashUnencodedChars(operation.document().id())
                         .asLong();
                 deleteCount += operation.isDelete() ? 1 : 0;

@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import io.tidemark.client.Json;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.LinkedHashMap;
@@ -15,7 +16,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Streams JSON objects: one on each line, pretty-printed, or the elements of an array. */
 final class JsonRowReader {
-    private static final JsonMapper MAPPER = JsonMapper.builder()
+    private static final JsonMapper MAPPER = Json.MAPPER
+            .rebuild()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)

@@ -106,7 +106,7 @@ class DocumentReaderTest {
         assertThat(readWithoutColumn("TEAM", rows + "{\"id\":1,\"text\":\"\",\"team\":1}" + rows))
                 .hasSize(40_001)
                 .allMatch(new Document("1", "")::equals);
-        assertThat(readWithoutColumn("team", "")).isEmpty();
+        assertThat(readWithoutColumn("team", "[]")).isEmpty();
     }
 
     private static List<Document> readWithoutColumn(String column, String content) throws IOException {
@@ -114,7 +114,7 @@ class DocumentReaderTest {
                 new ColumnMapping("id", List.of("text"), List.of(), List.of(column), FeedColumns.NONE), UTF_8);
         List<Document> documents = new ArrayList<>();
         try (ImportInput input = new ImportInput("-", new ByteArrayInputStream(content.getBytes(UTF_8)))) {
-            reader.checkIgnoredColumns(List.of(input));
+            reader.checkColumns(List.of(input));
             reader.readOperations("file", input.openStream(), operation -> documents.add(operation.document()));
         }
         return documents;

@@ -1,8 +1,13 @@
 package io.tidemark.client;
 
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Gives attribute values one representation, so that equal attributes compare equal after a round trip. */
@@ -23,8 +28,26 @@ final class Attributes {
         return Collections.unmodifiableMap(normalized);
     }
 
-    /** Widens integers to Long. Unsupported types pass through: the server refuses them by name. */
+    /**
+     * Widens integers to Long, and copies a collection or an array to an immutable list. Unsupported types pass through: the
+     * server refuses them by name.
+     */
     static Object normalizeValue(Object value) {
-        return value instanceof Integer number ? Long.valueOf(number.longValue()) : value;
+        if (value instanceof Integer number) {
+            return number.longValue();
+        }
+        if (value instanceof Collection<?> elements) {
+            return elements.stream().map(Attributes::normalizeValue).toList();
+        }
+        if (value instanceof Object[] elements) {
+            return normalizeValue(Arrays.asList(elements));
+        }
+        if (value instanceof AtomicInteger || value instanceof AtomicLong) {
+            return ((Number) value).longValue();
+        }
+        if (value instanceof AtomicBoolean flag) {
+            return flag.get();
+        }
+        return value instanceof CharSequence text ? text.toString() : value;
     }
 }

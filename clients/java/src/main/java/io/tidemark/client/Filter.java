@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -52,7 +53,7 @@ public sealed interface Filter {
      */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static Filter parseFilter(JsonNode node) {
-        Set<String> keys = Set.copyOf(node.propertyNames());
+        Set<String> keys = new HashSet<>(node.propertyNames());
         if (keys.equals(Set.of("and"))) {
             return new And(parseElements(node.get("and"), Filter::parseFilter));
         }

@@ -14,6 +14,7 @@ public record GetRequest(
     @JsonCreator
     public GetRequest {
         ids = List.copyOf(ids);
+        fields = fields == null ? null : List.copyOf(fields);
     }
 
     public GetRequest(List<String> ids, @Nullable Long minTs, @Nullable Long snapshotTs) {

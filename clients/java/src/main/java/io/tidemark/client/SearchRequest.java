@@ -38,6 +38,11 @@ public record SearchRequest(
         @JsonInclude(NON_DEFAULT) boolean explain) {
     public static final int DEFAULT_LIMIT = 10;
 
+    public SearchRequest {
+        facets = facets == null ? null : List.copyOf(facets);
+        fields = fields == null ? null : List.copyOf(fields);
+    }
+
     public SearchRequest(
             String query,
             SearchMode mode,

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ public record WriteRequest(
     public WriteRequest {
         upserts = List.copyOf(upserts);
         deletes = List.copyOf(deletes);
-        deleteVersions = Map.copyOf(deleteVersions);
+        // Map.copyOf takes quadratic time for ids with equal hashes.
+        deleteVersions = Collections.unmodifiableMap(new HashMap<>(deleteVersions));
         patches = List.copyOf(patches);
     }
 

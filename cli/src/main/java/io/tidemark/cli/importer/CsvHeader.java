@@ -1,0 +1,136 @@
+package io.tidemark.cli.importer;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/** The header of delimited text: the first record that has the required columns under one of the delimiters. */
+final class CsvHeader {
+    private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+    private static final int MAX_LINE_NUMBER = 50;
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    /** After a byte order mark, the parser takes a cell's quotes for text. */
+    private static final CharMatcher NAME_PADDING =
+            CharMatcher.anyOf(BYTE_ORDER_MARK + '"').or(CharMatcher.whitespace());
+
+    final long lastLineNumber;
+    final CSVFormat format;
+    final List<String> names;
+    /** Issue trackers export a list, such as labels or comments, as one column for each element. */
+    final Set<String> repeatedNames = new HashSet<>();
+    /** The leading columns without a name, in which pandas and R write row numbers. */
+    final long indexColumnCount;
+
+    private final Set<String> distinctNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final int idIndex;
+
+    private CsvHeader(long lastLineNumber, CSVFormat format, List<String> names, String idColumn) {
+        this.lastLineNumber = lastLineNumber;
+        this.format = format;
+        this.names = names;
+        Set<String> seenNames = new HashSet<>();
+        for (String name : names) {
+            if (!seenNames.add(name)) {
+                repeatedNames.add(name);
+            }
+            distinctNames.add(normalizeName(name));
+        }
+        distinctNames.remove("");
+        indexColumnCount = names.stream().takeWhile(String::isEmpty).count();
+        idIndex = (int) names.stream()
+                .takeWhile(name -> !name.equalsIgnoreCase(idColumn))
+                .count();
+    }
+
+    /** Consumes the lines through the header. The first of {@code requiredColumns} is the id. */
+    static CsvHeader readHeader(String fileName, BufferedReader reader, List<String> requiredColumns, Quoting quoting)
+            throws IOException {
+        List<String> lines = new ArrayList<>();
+        // The lines with an unpaired quote, each of which can start or end a name that has a line break.
+        List<Integer> unpairedIndexes = new ArrayList<>();
+        String line;
+        while (lines.size() < MAX_LINE_NUMBER && (line = reader.readLine()) != null) {
+            List<Integer> startIndexes = List.of(lines.size());
+            if (CharMatcher.is('"').countIn(line) % 2 == 1) {
+                unpairedIndexes.add(lines.size());
+                startIndexes = unpairedIndexes.subList(Math.max(0, unpairedIndexes.size() - 2), unpairedIndexes.size());
+            }
+            lines.add(line);
+            for (int startIndex : startIndexes) {
+                String text = String.join("\n", lines.subList(startIndex, lines.size()));
+                for (char delimiter : DELIMITERS) {
+                    CSVFormat format = quoting.createFormatBuilder()
+                            .setDelimiter(delimiter)
+                            .setIgnoreSurroundingSpaces(true)
+                            .get();
+                    List<String> names = splitRecord(text, format);
+                    if (requiredColumns.stream().allMatch(column -> ColumnMapping.containsColumn(names, column))) {
+                        return new CsvHeader(lines.size(), format, names, requiredColumns.getFirst());
+                    }
+                }
+            }
+        }
+        throw new ImportException(
+                fileName,
+                "none of the first " + MAX_LINE_NUMBER
+                        + " lines is a JSON object, or a CSV header with the columns " + requiredColumns
+                        + "; name the file's columns with --id-column, --text-column and --attribute");
+    }
+
+    /** Returns no cells unless {@code text} is exactly one record. */
+    private static List<String> splitRecord(String text, CSVFormat format) throws IOException {
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            List<CSVRecord> records = parser.getRecords();
+            return records.size() == 1
+                    ? records.getFirst().stream()
+                            .map(Strings::nullToEmpty)
+                            .map(String::strip)
+                            .toList()
+                    : List.of();
+        } catch (UncheckedIOException notInThisFormat) {
+            return List.of();
+        }
+    }
+
+    /** Concatenated files repeat their header, each with its byte order mark. */
+    boolean isRepeatedBy(List<String> cells) {
+        return IntStream.range(0, Math.max(names.size(), cells.size()))
+                .allMatch(index -> getName(names, index).equalsIgnoreCase(getName(cells, index)));
+    }
+
+    /** Returns whether {@code cells} are the first line of a concatenated file, and not a row. */
+    boolean isOtherFileStart(List<String> cells) {
+        if (idIndex == 0 && cells.getFirst().startsWith(BYTE_ORDER_MARK)) {
+            return true;
+        }
+        // One name proves nothing: "id" is also a country code.
+        String idName = getName(names, idIndex);
+        return (distinctNames.contains(getName(cells, idIndex))
+                        || cells.stream().map(NAME_PADDING::trimFrom).anyMatch(idName::equalsIgnoreCase))
+                && cells.stream()
+                                .map(CsvHeader::normalizeName)
+                                .filter(distinctNames::contains)
+                                .distinct()
+                                .count()
+                        > 1;
+    }
+
+    private static String getName(List<String> cells, int index) {
+        return index < cells.size() ? normalizeName(cells.get(index)) : "";
+    }
+
+    private static String normalizeName(String cell) {
+        return NAME_PADDING.trimFrom(cell).replace("\r\n", "\n");
+    }
+}

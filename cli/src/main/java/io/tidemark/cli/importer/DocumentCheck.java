@@ -1,0 +1,43 @@
+package io.tidemark.cli.importer;
+
+import com.google.common.base.Utf8;
+import io.tidemark.api.Limits;
+import io.tidemark.client.Document;
+import java.util.List;
+
+/** Finds the values for which a broker would refuse a whole batch, so that the import stops at their own row. */
+final class DocumentCheck {
+    private DocumentCheck() {}
+
+    /** Throws {@link IllegalArgumentException} with the cause. */
+    static void checkDocument(Document document) {
+        checkString("the id", document.id(), Limits.MAX_ID_BYTES);
+        checkString("the text", document.text(), Limits.MAX_TEXT_BYTES);
+        document.attributes().forEach((name, value) -> {
+            checkString("an attribute name", name, Limits.MAX_ATTRIBUTE_NAME_BYTES);
+            for (Object element : value instanceof List<?> elements ? elements : List.of(value)) {
+                if (element instanceof String text) {
+                    checkString("attribute '" + name + "'", text, Limits.MAX_REQUEST_BYTES);
+                }
+            }
+        });
+    }
+
+    private static void checkString(String subject, String text, int maxBytes) {
+        int sizeBytes;
+        try {
+            sizeBytes = Utf8.encodedLength(text);
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException(
+                    subject + " has half of a surrogate pair, such as a truncated emoji; complete or remove it",
+                    exception);
+        }
+        checkLimit(subject + "'s size in bytes", sizeBytes, maxBytes);
+    }
+
+    static void checkLimit(String description, int value, int limit) {
+        if (value > limit) {
+            throw new IllegalArgumentException(description + " is " + value + ", above the limit of " + limit);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.tidemark.client.Json;
+import java.io.IOException;
+import java.io.PipedWriter;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The requests, output and exit status of commands, against a broker with fixed responses. */
+class CommandOutcomeTest {
+    private static final String COLLECTION =
+            "{\"name\":\"c\",\"partitions\":1,\"analyzer\":\"standard\",\"snapshot_ts\":9}";
+    private static final String HITS = "{\"snapshot_ts\":9,\"hits\":[{\"id\":\"a\",\"commit_ts\":1,\"score\":0.1}]}";
+    private static final String REFUSAL =
+            "{\"error\":{\"code\":\"min_ts_not_reached\",\"message\":\"\",\"retryable\":false}}";
+
+    @TempDir
+    Path directory;
+
+    private final StringWriter errors = new StringWriter();
+    private Writer output = new StringWriter();
+    private HttpServer broker;
+    private volatile boolean isSearchable = true;
+    private volatile String lastRequestBody;
+
+    @BeforeEach
+    void startBroker() throws IOException {
+        broker = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        broker.createContext("/", exchange -> {
+            try (exchange) {
+                lastRequestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+                boolean isSearch = exchange.getRequestURI().getPath().endsWith("/search");
+                exchange.sendResponseHeaders(isSearch && !isSearchable ? 503 : 200, 0);
+                exchange.getResponseBody()
+                        .write((!isSearch ? COLLECTION : isSearchable ? HITS : REFUSAL).getBytes(UTF_8));
+            }
+        });
+        broker.start();
+    }
+
+    @AfterEach
+    void stopBroker() {
+        broker.stop(0);
+    }
+
+    private int runCommand(String name, String... options) {
+        List<String> arguments = new ArrayList<>(List.of(
+                name,
+                "--collection=c",
+                "--url=http://localhost:" + broker.getAddress().getPort()));
+        arguments.addAll(List.of(options));
+        return Main.createCommandLine(name)
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(errors, true))
+                .execute(arguments.toArray(String[]::new));
+    }
+
+    @Test
+    void commandFailsIfItsOutputCannotBeWritten() {
+        output = new PipedWriter();
+
+        assertThat(runCommand("search", "--json", "refund")).isOne();
+        assertThat(errors.toString()).contains("cannot write to standard output");
+    }
+
+    @Test
+    void importFailsIfTheCollectionIsNotSearchable() throws IOException {
+        isSearchable = false;
+
+        assertThat(runCommand(
+                        "import",
+                        Files.writeString(directory.resolve("rows"), "[]").toString()))
+                .isOne();
+        assertThat(errors.toString()).contains("not searchable");
+    }
+
+    @Test
+    void searchPrintsNoValueForAnOmittedField() {
+        assertThat(runCommand("search", "--json", "--field=vector", "refund")).isZero();
+        assertThat(Json.MAPPER.readTree(output.toString()).get("hits"))
+                .isEqualTo(Json.MAPPER.readTree(HITS).get("hits"));
+    }
+
+    @Test
+    void searchRefusesJsonThatItWouldChange() {
+        assertThat(runCommand("search", "--filter={\"field\":\"a\",\"eq\":1,\"eq\":2}", "refund"))
+                .isEqualTo(2);
+        assertThat(runCommand("search", "--filter={\"field\":\"a\",\"eq\":1} {\"field\":\"b\",\"eq\":1}", "refund"))
+                .isEqualTo(2);
+        assertThat(runCommand("search", "--vector=[1, null]")).isEqualTo(2);
+    }
+
+    @Test
+    void searchDropsTheByteOrderMarkOfAQueryFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("query"), "\uFEFF-kettle refund");
+
+        assertThat(runCommand("search", "--query-file=" + file)).isZero();
+        assertThat(lastRequestBody).contains("\"query\":\"-kettle refund\"");
+    }
+}

@@ -1,0 +1,248 @@
+package io.tidemark.cli.importer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import io.tidemark.client.DenseVector;
+import io.tidemark.client.Document;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files as other programs write them are read exactly, or refused with a line. */
+class InputFormatsTest {
+    private static final ColumnMapping FEED =
+            new ColumnMapping("id", List.of("text"), List.of(), List.of(), new FeedColumns(null, "vector", "deleted"));
+
+    private final List<Operation> operations = new ArrayList<>();
+    private ColumnMapping mapping = ColumnMapping.DEFAULT;
+    private Quoting quoting = Quoting.CHECKED;
+
+    private List<Document> readDocuments(byte[] content) throws IOException {
+        operations.clear();
+        DocumentReader reader = new DocumentReader(mapping, UTF_8, quoting);
+        try (ImportInput input = new ImportInput("-", new ByteArrayInputStream(content))) {
+            reader.checkColumns(List.of(input));
+            reader.readOperations("file", input.openStream(), operations::add);
+        }
+        return operations.stream().map(Operation::document).toList();
+    }
+
+    private List<Document> readDocuments(String content) throws IOException {
+        return readDocuments(content.getBytes(UTF_8));
+    }
+
+    private List<Document> readJson(String singleQuotedContent) throws IOException {
+        return readDocuments(singleQuotedContent.replace('\'', '"'));
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    @Test
+    void refusesTheEmptyOutputOfAFailedExport() {
+        assertThatThrownBy(() -> readDocuments("")).hasMessageStartingWith("file: the input is empty");
+        assertThatThrownBy(() -> readDocuments(compressText(""))).hasMessageStartingWith("file: the input is empty");
+    }
+
+    @Test
+    void readsEveryGzipMemberOrFailsAfterTheIntactOnes() throws IOException {
+        String rows = "{\"id\":1,\"text\":\"refund\"}\n".repeat(1000);
+        byte[] member = compressText(rows);
+        assertThat(readDocuments(Bytes.concat(member, compressText(""), member)))
+                .hasSize(2000);
+
+        assertThatThrownBy(() -> readDocuments(Bytes.concat(member, rows.getBytes(UTF_8))))
+                .isInstanceOf(ImportException.class);
+        for (int length = 1; length < member.length; length++) {
+            byte[] content = Bytes.concat(member, Arrays.copyOf(member, length));
+            assertThatThrownBy(() -> readDocuments(content)).isInstanceOf(ImportException.class);
+            assertThat(operations.size()).isGreaterThanOrEqualTo(1000);
+        }
+    }
+
+    @Test
+    void findsFeedColumnsAmongTheAttributes() throws IOException {
+        mapping = FEED;
+
+        assertThat(readJson("{'id':1,'text':'a','attributes':{'Deleted':false,'vector':[1],'team':'app'}}"
+                        + "{'id':2,'text':'b','attributes':{'deleted':true}}"))
+                .first()
+                .isEqualTo(new Document("1", "a", Map.of("team", "app")).withVector(DenseVector.of(1)));
+        assertThat(operations).extracting(Operation::isDelete).containsExactly(false, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'removed':true",
+                "'attributes':{'gone':1}",
+                "'deleted_at':'2026-03-04'",
+                "'embedding':'[0.5, 1]'"
+            })
+    void refusesAFeedColumnThatAnotherFieldCouldBe(String field) {
+        mapping = FEED;
+
+        assertThatThrownBy(() -> readJson("{'id':1,'text':'a'}{'id':2,'text':'b'," + field + "}"))
+                .hasMessageContaining("-column: no row has");
+        assertThat(operations).isEmpty();
+    }
+
+    @Test
+    void readsAFeedWithoutDeletesUpToItsBadRow() throws IOException {
+        mapping = FEED;
+        String row = "{'id':1,'text':'a','team':'app'}\n";
+
+        assertThat(readJson(row)).hasSize(1);
+        assertThatThrownBy(() -> readJson(row + "{")).hasMessageStartingWith("file:2:");
+        assertThat(operations).hasSize(1);
+    }
+
+    @Test
+    void readsARowThatOmitsOneOfSeveralTextFields() throws IOException {
+        mapping = new ColumnMapping("id", List.of("subject", "body"), List.of(), List.of(), FeedColumns.NONE);
+
+        assertThat(readJson("{'id':1,'subject':'a','team':'app'}{'id':2,'body':'b'}{'id':3,'subject':'c','body':'d'}"))
+                .extracting(Document::text)
+                .containsExactly("a", "b", "c\n\nd");
+        assertThatThrownBy(() -> readJson("{'id':1,'subject':'a','message':'b'}"))
+                .hasMessageContainingAll("--text-column", "'body'", "'message'");
+        assertThatThrownBy(() -> readJson("{'id':1}")).hasMessageStartingWith("file:1: there is no field");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\uFEFFid,text,team", "\uFEFF\"id\",\"text\",\"team\"", "ID,Text,Team", "id,text,team,"})
+    void skipsTheSameHeaderOfAConcatenatedFile(String header) throws IOException {
+        assertThat(readDocuments("id,text,team\nID,Indonesia,app\n" + header + "\n2,text,team\n"))
+                .extracting(Document::id)
+                .containsExactly("ID", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,team,text",
+                "text,id,team",
+                "id,text,owner",
+                "owner,id,text",
+                "\uFEFF3,c,app",
+                "April,,\nid,text,team"
+            })
+    void refusesAnotherStartOfAConcatenatedFile(String header) {
+        assertThatThrownBy(() -> readDocuments("March,,\nid,text,team\n1,a,app\n" + header + "\n2,b,web\n"))
+                .hasMessageStartingWith("file:4:");
+    }
+
+    @Test
+    void dropsRowNumbersButNoOtherUnnamedValue() throws IOException {
+        assertThat(readDocuments(",id,text\n0,a,refund\n")).containsExactly(new Document("a", "refund"));
+        assertThat(readDocuments("\tid\ttext\n0\ta\trefund\n")).containsExactly(new Document("a", "refund"));
+        assertThatThrownBy(() -> readDocuments(",id,text\nurgent,a,refund\n")).hasMessageStartingWith("file:2: cell 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,text,\"due\r\ndate\"\r\n1,a,May\r\n", "\"due\ndate\",id,text\nMay,1,a\n"})
+    void readsAHeaderWithAQuotedLineBreak(String content) throws IOException {
+        Document expected = new Document("1", "a", Map.of("due\ndate", "May"));
+
+        assertThat(readDocuments("27\" screens\n" + content + content)).containsExactly(expected, expected);
+        assertThatThrownBy(() -> readDocuments(content + "2\n")).hasMessageStartingWith("file:4:");
+    }
+
+    private Object readListCell(String cell) throws IOException {
+        mapping = new ColumnMapping(
+                "id", List.of("text"), List.of(AttributeColumn.parseOption("tags:list")), List.of(), FeedColumns.NONE);
+        return readDocuments("id,text,tags\n1,a,\"" + cell.replace("\"", "\"\"") + "\"")
+                .getFirst()
+                .attributes()
+                .get("tags");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{it's,\"b, c\"}",
+                "[\"it's\", \"b,\\u0020c\"]",
+                "[\"it's\", 'b, c']",
+                "('it\\'s', 'b, c',)",
+                "it's, \"b, c\""
+            })
+    void readsAListCell(String cell) throws IOException {
+        assertThat(readListCell(cell)).isEqualTo(List.of("it's", "b, c"));
+    }
+
+    @Test
+    void readsEmptyAndPlainListCells() throws IOException {
+        assertThat(readListCell("[]")).isEqualTo(readListCell("{}")).isEqualTo(List.of());
+        assertThat(readListCell("[UI] menu,, 27\", (none)")).isEqualTo(List.of("[UI] menu", "27\"", "(none)"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"['a' 'b']", "{a,NULL}", "{{a},{b}}", "[\"a\", null]", "{\"a\": 1}", "[a], [b]", "[\"a\", \"b"})
+    void refusesAnAmbiguousListCell(String cell) {
+        assertThatThrownBy(() -> readListCell(cell)).hasMessageStartingWith("file:2: attribute 'tags'");
+    }
+
+    @Test
+    void readsBackslashEscapesExactly() throws IOException {
+        quoting = Quoting.BACKSLASH;
+        String content = "id\ttext\n1\t\\\\N\n2\tAnn\\n\r\n3\t\\t\n4\ta\\vb\\012\n5\ta\r\\nb\n6\ta\\\tb\\\n\n7\t\\N\n";
+
+        assertThat(readDocuments(content))
+                .extracting(Document::text)
+                .containsExactly("\\N", "Ann\n", "\t", "a\013b\00012", "a\r\nb", "a\tb\n", "");
+        assertThatThrownBy(() -> readDocuments(content + "8\ta\\")).hasMessageStartingWith("file:10:");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"café\"", "\"\\ud83d\"", "[\"\\ude00\"]"})
+    void stopsExactlyAtAJsonRowWithInvalidText(String value) {
+        String rows = "{\"id\":1,\"text\":\"\"}\n".repeat(200);
+        byte[] content = (rows + "{\"id\":1,\"text\":\"\",\"a\":" + value + "}\n" + rows).getBytes(ISO_8859_1);
+
+        assertThatThrownBy(() -> readDocuments(content)).hasMessageStartingWith("file:201:");
+        assertThat(operations).hasSize(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2,café", "é,a"})
+    void stopsExactlyAtACsvRowWithAnInvalidByte(String row) {
+        byte[] content = ("id,text\r\n1,a\r\n" + row).getBytes(ISO_8859_1);
+
+        assertThatThrownBy(() -> readDocuments(content)).hasMessageStartingWith("file:3:");
+        assertThat(operations).hasSize(1);
+    }
+
+    @Test
+    void readsAttributeNamesWithEqualHashes() throws IOException {
+        String rows = IntStream.range(1024, 2048)
+                .mapToObj(index ->
+                        Integer.toBinaryString(index).replace("0", "Ab").replace("1", "BA"))
+                .map(name -> "{'id':'a','text':'','attributes':{'" + name + "':1}}\n")
+                .collect(Collectors.joining());
+
+        assertThat(readJson(rows)).hasSize(1024);
+        assertThat(readJson("{'tidemark_export':{'format':1,'settings':{}}}\n" + rows
+                        + "{'tidemark_export_end':{'document_count':1024}}"))
+                .hasSize(1024);
+    }
+}

@@ -134,16 +134,17 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         long pageBytes = 0;
         for (EntrySummary entry : entries) {
             page.setThroughIndex(entry.index());
+            Entry.Builder pageEntry = page.addEntriesBuilder()
+                    .setIndex(entry.index())
+                    .setTerm(entry.term())
+                    .setFirstSequence(entry.firstSequence())
+                    .setRecordCount(entry.recordCount());
             if (!filter.matchesEntry(entry)) {
                 continue;
             }
             IndexedRecords records = cache.getRecords(entry.index());
             ByteString selected = filter.selectRecords(entry, records);
-            page.addEntries(Entry.newBuilder()
-                    .setIndex(entry.index())
-                    .setFirstSequence(entry.firstSequence())
-                    .setCommitDeadlineTs(entry.commitDeadlineTs())
-                    .setRecords(selected));
+            pageEntry.setCommitDeadlineTs(entry.commitDeadlineTs()).setRecords(selected);
             readBytes += records.getBytes().size();
             pageBytes += selected.size();
             if (pageBytes >= PAGE_BYTES || readBytes >= MAX_PAGE_READ_BYTES) {

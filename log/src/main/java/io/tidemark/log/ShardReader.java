@@ -9,7 +9,9 @@ import io.tidemark.log.ConsumerEnvironment.PageStream;
 import io.tidemark.log.proto.Entry;
 import io.tidemark.log.proto.EntryPage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one shard's entries in order from a member that pushes them, usually before their cut arrives. It starts at a
- * random member, which may name a better one. Confined to one thread.
+ * random member, which may name a better one, and leaves a member whose entries differ from the cut. Confined to one thread.
  */
 final class ShardReader implements AutoCloseable {
     private static final long SILENCE_TIMEOUT_MS = 300;
@@ -30,12 +32,19 @@ final class ShardReader implements AutoCloseable {
     private final RecordFilter filter;
     private final ConsumerEnvironment environment;
     private final Queue<Entry> entries = new ArrayDeque<>();
+    /** Selected entries of the current range that match it. */
+    private final Queue<Entry> verifiedEntries = new ArrayDeque<>();
+
     private final Map<String, Long> failureNanos = new HashMap<>();
     private LogShard shard;
     private int memberIndex;
     private String preferredMember = "";
     private int failureCount;
-    // Every selected entry through this index was taken, is not needed or is in `entries`.
+    // Every entry through this index matches its range or is not needed.
+    private long verifiedIndex = -1;
+    // The sequence number that the entry after `verifiedIndex` must start with.
+    private long expectedSequence;
+    // Every entry above `verifiedIndex` and through this index is in `entries`.
     private long throughIndex = -1;
     private @Nullable PageStream stream;
 
@@ -59,16 +68,15 @@ final class ShardReader implements AutoCloseable {
             close();
         }
         throughIndex = Math.max(throughIndex, range.getAfterIndex());
+        if (verifiedIndex <= range.getAfterIndex()) {
+            verifiedIndex = range.getAfterIndex();
+            expectedSequence = range.getFirstSequence();
+        }
         boolean mayRedirect = true;
         while (true) {
-            Entry entry = entries.peek();
-            if (entry != null && entry.getIndex() <= range.getLastIndex()) {
-                entries.remove();
-                if (entry.getIndex() > range.getAfterIndex()) {
-                    return entry;
-                }
-            } else if (throughIndex >= range.getLastIndex()) {
-                return null;
+            verifyEntries(range);
+            if (!verifiedEntries.isEmpty() || verifiedIndex >= range.getLastIndex()) {
+                return verifiedEntries.poll();
             } else {
                 refreshMembers();
                 if (mayRedirect && redirectToPreferredMember()) {
@@ -77,6 +85,51 @@ final class ShardReader implements AutoCloseable {
                 receivePage();
             }
         }
+    }
+
+    /** Accepts all received entries of {@code range}, or none. Timestamps are derived from their sequence numbers. */
+    private void verifyEntries(ShardRange range) {
+        List<Entry> selected = new ArrayList<>();
+        long endSequence = range.getFirstSequence() + range.getRecordCount();
+        long sequence = expectedSequence;
+        long index = verifiedIndex;
+        while (!entries.isEmpty() && entries.element().getIndex() <= range.getLastIndex()) {
+            Entry entry = entries.remove();
+            if (entry.getIndex() <= index) {
+                continue;
+            }
+            boolean continuesRange = entry.getFirstSequence() == sequence;
+            index = entry.getIndex();
+            sequence += entry.getRecordCount();
+            boolean fitsRange = index == range.getLastIndex()
+                    ? entry.getTerm() == range.getLastTerm() && sequence == endSequence
+                    : entry.getTerm() <= range.getLastTerm() && sequence <= endSequence;
+            if (!continuesRange || !fitsRange) {
+                throw rejectEntries(
+                        range,
+                        "entry " + index + " of term " + entry.getTerm() + " with " + entry.getRecordCount()
+                                + " records from sequence number " + entry.getFirstSequence());
+            }
+            if (!entry.getRecords().isEmpty()) {
+                selected.add(entry);
+            }
+        }
+        if (index < range.getLastIndex() && throughIndex >= range.getLastIndex()) {
+            throw rejectEntries(range, "log without a batch at index " + range.getLastIndex());
+        }
+        verifiedEntries.addAll(selected);
+        verifiedIndex = index;
+        expectedSequence = sequence;
+    }
+
+    private TidemarkException rejectEntries(ShardRange range, String description) {
+        entries.clear();
+        throughIndex = verifiedIndex;
+        return abandonMember(
+                shard.getMembers(memberIndex),
+                "its " + description + " does not match the cut's range, which has " + range.getRecordCount()
+                        + " records from sequence number " + range.getFirstSequence() + " through entry "
+                        + range.getLastIndex() + " of term " + range.getLastTerm());
     }
 
     private void refreshMembers() {

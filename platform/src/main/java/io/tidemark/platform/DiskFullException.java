@@ -10,4 +10,8 @@ public final class DiskFullException extends IOException {
         super("Cannot write " + sizeBytes + " bytes: the disk has " + freeBytes + " free bytes, and " + keptBytes
                 + " must stay free");
     }
+
+    DiskFullException(long freeInodeCount, long keptInodeCount) {
+        super("Cannot create a file: the disk has " + freeInodeCount + " free inodes, and needs " + keptInodeCount);
+    }
 }

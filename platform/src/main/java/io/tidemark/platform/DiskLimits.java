@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class DiskLimits {
     private record Limit(DiskSpace disk, @Nullable ReserveFile reserve) {}
 
+    private static final int SMALL_FILE_COUNT = 8;
     private static final Limit NO_LIMIT = new Limit(DiskSpace.UNLIMITED, null);
     private static final Map<Path, Limit> LIMITS_BY_DIRECTORY = new ConcurrentHashMap<>();
 
@@ -35,6 +36,12 @@ public final class DiskLimits {
         } else {
             limit.reserve().claimSpace(sizeBytes);
         }
+    }
+
+    /** Call this before creating a few small files at or below {@code path}. Throws {@link DiskFullException}. */
+    public static void claimSmallFiles(Path path) throws IOException {
+        claimSpace(path, 0);
+        getDisk(path).checkFreeInodes(SMALL_FILE_COUNT);
     }
 
     private static Limit getLimit(Path path) {

@@ -9,15 +9,23 @@ import java.util.function.LongSupplier;
 /**
  * The space of one file system. Below {@code minFreeBytes} it is low, and clients' writes are refused. The last quarter
  * of that is reserved for Raft logs and readers' runs, which searches need. Flushes and merges may use the space in
- * between, because they are what frees space. See {@code journal/disk-space.md}.
+ * between, because they are what frees space. Inodes have the same two limits. See {@code journal/disk-space.md}.
  */
-public record DiskSpace(LongSupplier freeBytesReader, long totalBytes, long minFreeBytes) {
+public record DiskSpace(
+        LongSupplier freeBytesReader, long totalBytes, long minFreeBytes, LongSupplier freeInodesReader) {
     static final DiskSpace UNLIMITED = new DiskSpace(() -> Long.MAX_VALUE, Long.MAX_VALUE, 0);
 
     private static final int DEFAULT_MIN_FREE_DIVISOR = 10;
     private static final long SMALLEST_MIN_FREE_BYTES = 64 << 20;
     private static final long LARGEST_DEFAULT_MIN_FREE_BYTES = 1 << 30;
     private static final int RESERVED_DIVISOR = 4;
+    private static final int MIN_FREE_INODE_COUNT = 256;
+    private static final int RESERVED_INODE_COUNT = MIN_FREE_INODE_COUNT / RESERVED_DIVISOR;
+
+    /** Describes a file system without a limit on inodes. */
+    public DiskSpace(LongSupplier freeBytesReader, long totalBytes, long minFreeBytes) {
+        this(freeBytesReader, totalBytes, minFreeBytes, FreeInodes.UNLIMITED);
+    }
 
     /** @param minFreeBytes 0 for a default that depends on the file system's size */
     public static DiskSpace forDirectory(Path directory, long minFreeBytes) throws IOException {
@@ -31,7 +39,8 @@ public record DiskSpace(LongSupplier freeBytesReader, long totalBytes, long minF
         return new DiskSpace(
                 () -> readUsableBytes(fileSystem),
                 totalBytes,
-                Math.max(SMALLEST_MIN_FREE_BYTES, minFreeBytes == 0 ? defaultBytes : minFreeBytes));
+                Math.max(SMALLEST_MIN_FREE_BYTES, minFreeBytes == 0 ? defaultBytes : minFreeBytes),
+                FreeInodes.createReader(directory));
     }
 
     private static long readUsableBytes(FileStore fileSystem) {
@@ -47,17 +56,22 @@ public record DiskSpace(LongSupplier freeBytesReader, long totalBytes, long minF
         return freeBytesReader.getAsLong();
     }
 
+    public long readFreeInodeCount() {
+        return freeInodesReader.getAsLong();
+    }
+
     public boolean isLow() {
         return isLowAfter(0);
     }
 
     public boolean isLowAfter(long sizeBytes) {
-        return readFreeBytes() - sizeBytes < minFreeBytes;
+        return readFreeBytes() - sizeBytes < minFreeBytes || readFreeInodeCount() < MIN_FREE_INODE_COUNT;
     }
 
-    /** Returns the free bytes beyond the reserved ones; negative if some of those are in use. */
+    /** Returns the free bytes beyond the reserved ones; negative if reserved bytes or inodes are in use. */
     public long readUnreservedBytes() {
-        return readFreeBytes() - minFreeBytes / RESERVED_DIVISOR;
+        long unreservedBytes = readFreeBytes() - minFreeBytes / RESERVED_DIVISOR;
+        return readFreeInodeCount() < RESERVED_INODE_COUNT ? Math.min(-1, unreservedBytes) : unreservedBytes;
     }
 
     public boolean hasUnreservedSpace(long sizeBytes) {
@@ -66,7 +80,15 @@ public record DiskSpace(LongSupplier freeBytesReader, long totalBytes, long minF
 
     public void checkUnreservedSpace(long sizeBytes) throws DiskFullException {
         if (!hasUnreservedSpace(sizeBytes)) {
+            checkFreeInodes(RESERVED_INODE_COUNT);
             throw new DiskFullException(sizeBytes, readFreeBytes(), minFreeBytes / RESERVED_DIVISOR);
+        }
+    }
+
+    void checkFreeInodes(int minInodeCount) throws DiskFullException {
+        long inodeCount = readFreeInodeCount();
+        if (inodeCount < minInodeCount) {
+            throw new DiskFullException(inodeCount, minInodeCount);
         }
     }
 }

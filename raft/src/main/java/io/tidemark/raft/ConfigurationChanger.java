@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
@@ -94,19 +95,27 @@ final class ConfigurationChanger {
         for (RaftPeer peer : listActivePeers(membership.getLatest())) {
             if (division.getInfo().isLeader() && !peer.getId().equals(division.getId())) {
                 try {
-                    division.getRaftServer()
-                            .transferLeadership(new TransferLeadershipRequest(
-                                    clientId,
-                                    division.getId(),
-                                    division.getMemberId().getGroupId(),
-                                    CallId.getAndIncrement(),
-                                    peer.getId(),
-                                    TRANSFER_TIMEOUT.toMillis()));
+                    division.getRaftServer().transferLeadership(createTransferRequest(peer.getId()));
                 } catch (IOException failure) {
                     LOG.warn("{} could not transfer its leadership: {}", division.getMemberId(), failure.toString());
                 }
             }
         }
+    }
+
+    /** Makes a leader a follower without naming a successor. Does not wait for that. */
+    void stepDown() throws IOException {
+        var _ = division.getRaftServer().transferLeadershipAsync(createTransferRequest(null));
+    }
+
+    private TransferLeadershipRequest createTransferRequest(@Nullable RaftPeerId successorId) {
+        return new TransferLeadershipRequest(
+                clientId,
+                division.getId(),
+                division.getMemberId().getGroupId(),
+                CallId.getAndIncrement(),
+                successorId,
+                TRANSFER_TIMEOUT.toMillis());
     }
 
     private static List<RaftPeer> listActivePeers(GroupMembership target) {

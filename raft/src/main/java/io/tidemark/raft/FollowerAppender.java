@@ -35,12 +35,16 @@ final class FollowerAppender extends LogAppenderBase {
     private static final int TARGET_REQUEST_BYTES = 2 << 20;
 
     private static final long RETRY_INTERVAL_MS = 50;
+    private static final long READ_RETRY_INTERVAL_MS = 1_000;
 
     private final GuardedTransport transport;
     private final BlockingQueue<Boolean> signals = new ArrayBlockingQueue<>(1);
     private volatile long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean isReachable = true;
+    private volatile boolean isLeaderUnreachable;
+    private volatile @Nullable IOException readFailure;
+    private Timestamp readFailureTime = Timestamp.currentTime();
 
     FollowerAppender(
             GuardedTransport transport, RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
@@ -61,7 +65,7 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     @Override
-    public void run() throws InterruptedException, RaftLogIOException {
+    public void run() throws InterruptedException {
         while (isRunning()) {
             if (shouldSendAppendEntries() || sentCommitIndex < announcedCommitIndex) {
                 replicateOnce();
@@ -82,7 +86,18 @@ final class FollowerAppender extends LogAppenderBase {
         notifyLogAppender();
     }
 
-    private void replicateOnce() throws InterruptedException, RaftLogIOException {
+    /** Returns true if the follower's latest reply says that its own calls do not reach this leader. */
+    boolean isLeaderUnreachable() {
+        return isLeaderUnreachable;
+    }
+
+    /** Returns why this leader cannot read the entry or snapshot that the follower needs next, or null. */
+    @Nullable
+    IOException findReadFailure() {
+        return readFailure;
+    }
+
+    private void replicateOnce() throws InterruptedException {
         sentCommitIndex = getRaftLog().getLastCommittedIndex();
         long nextIndex = getFollower().getNextIndex();
         TermIndex previous = getPrevious(nextIndex);
@@ -90,9 +105,11 @@ final class FollowerAppender extends LogAppenderBase {
                 || (previous == null && nextIndex > RaftLog.LEAST_VALID_LOG_INDEX);
         SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
         // An unreachable follower is probed with heartbeats, which cost no log reads.
-        List<LogEntryProto> entries = isReachable && !isCompacted ? readEntries(nextIndex) : List.of();
+        boolean shouldRead =
+                isReachable && (readFailure == null || readFailureTime.elapsedTimeMs() >= READ_RETRY_INTERVAL_MS);
+        List<LogEntryProto> entries = shouldRead && !isCompacted ? readEntries(nextIndex) : List.of();
         try {
-            if (isReachable && isCompacted && snapshot != null) {
+            if (shouldRead && isCompacted && snapshot != null && verifySnapshot(snapshot)) {
                 sendSnapshot(snapshot);
             } else {
                 sendEntries(previous, entries);
@@ -103,6 +120,9 @@ final class FollowerAppender extends LogAppenderBase {
                 LOG.warn("{}: {}", this, exception.getMessage());
             }
             isReachable = false;
+            isLeaderUnreachable = false;
+        }
+        if (!isReachable || readFailure != null) {
             Thread.sleep(RETRY_INTERVAL_MS);
         }
         if (getLeaderState().isFollowerBootstrapping(getFollower())) {
@@ -112,18 +132,45 @@ final class FollowerAppender extends LogAppenderBase {
         }
     }
 
-    private List<LogEntryProto> readEntries(long firstIndex) throws RaftLogIOException {
+    /** Stops at an entry that is unreadable. */
+    private List<LogEntryProto> readEntries(long firstIndex) {
         List<LogEntryProto> entries = new ArrayList<>();
         long byteCount = 0;
-        while (byteCount < TARGET_REQUEST_BYTES) {
-            LogEntryProto entry = getRaftLog().get(firstIndex + entries.size());
-            if (entry == null) {
-                break;
+        try {
+            while (byteCount < TARGET_REQUEST_BYTES) {
+                LogEntryProto entry = getRaftLog().get(firstIndex + entries.size());
+                if (entry == null) {
+                    break;
+                }
+                entries.add(entry);
+                byteCount += entry.getSerializedSize();
             }
-            entries.add(entry);
-            byteCount += entry.getSerializedSize();
+            readFailure = null;
+        } catch (RaftLogIOException failure) {
+            recordReadFailure(failure, firstIndex < getRaftLog().getStartIndex());
         }
         return entries;
+    }
+
+    /** Ratis sends the file with a digest of whatever it reads. */
+    private boolean verifySnapshot(SnapshotInfo snapshot) {
+        try {
+            ChecksummedFiles.readFile(snapshot.getFiles().getFirst().getPath());
+            readFailure = null;
+            return true;
+        } catch (IOException failure) {
+            recordReadFailure(
+                    failure,
+                    snapshot.getIndex()
+                            < getServer().getStateMachine().getLatestSnapshot().getIndex());
+            return false;
+        }
+    }
+
+    /** @param isCompacted true if a compaction has deleted the file meanwhile, which is no failure */
+    private void recordReadFailure(IOException failure, boolean isCompacted) {
+        readFailure = isCompacted ? null : failure;
+        readFailureTime = Timestamp.currentTime();
     }
 
     private void sendEntries(@Nullable TermIndex previous, List<LogEntryProto> entries) throws IOException {
@@ -144,7 +191,9 @@ final class FollowerAppender extends LogAppenderBase {
         Timestamp sendTime = Timestamp.currentTime();
         follower.updateLastRpcSendTime(entries.isEmpty());
         // No heartbeat runs beside the request, so a slow fsync would otherwise make the leader step down.
-        AppendEntriesReplyProto reply = transport.appendEntries(request, follower::updateLastRpcResponseTime);
+        GuardedTransport.AppendOutcome outcome = transport.appendEntries(request, follower::updateLastRpcResponseTime);
+        AppendEntriesReplyProto reply = outcome.reply();
+        isLeaderUnreachable = outcome.isLeaderUnreachable();
         follower.updateLastRpcResponseTime();
         follower.updateLastRespondedAppendEntriesSendTime(sendTime);
         switch (reply.getResult()) {

@@ -48,7 +48,7 @@ final class FullDiskRecovery {
 
     /** Call this after the previous member is closed. */
     void prepareStart() throws IOException {
-        DiskLimits.claimSpace(directory, 0);
+        DiskLimits.claimSmallFiles(directory);
         needsRestart = false;
     }
 

@@ -88,6 +88,7 @@ final class GroupSupervisor implements RaftMember {
         if (running != null
                 && (running.getMemberId() != memberId
                         || running.hasLeftConfiguration()
+                        || running.hasFailedElection()
                         || diskRecovery.needsRestart())) {
             closeMember();
             running = null;

@@ -6,7 +6,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMember;
+import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.node.NodeContext;
+import io.tidemark.raft.proto.MemberStatus;
 import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import io.tidemark.raft.proto.RaftServiceGrpc.RaftServiceBlockingStub;
@@ -24,7 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -43,11 +45,13 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedRunnable;
 
 /** Sends one member's Raft messages over the node's own channels. Each request carries the membership. */
 final class GuardedTransport implements RaftServerRpc {
     private static final Duration CONTROL_TIMEOUT = Duration.ofMillis(500);
     private static final Duration DATA_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(100);
 
     private final NodeContext context;
@@ -55,22 +59,24 @@ final class GuardedTransport implements RaftServerRpc {
     private final KnownMembership membership;
     private final RecoveryGuard guard;
     private final StorageSync storageSync;
-    private final BooleanSupplier knowsConfiguration;
+    private final CheckedRunnable<IOException> candidacyCheck;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
+
+    record AppendOutcome(AppendEntriesReplyProto reply, boolean isLeaderUnreachable) {}
 
     GuardedTransport(
             NodeContext context,
             KnownMembership membership,
             RecoveryGuard guard,
             StorageSync storageSync,
-            BooleanSupplier knowsConfiguration) {
+            CheckedRunnable<IOException> candidacyCheck) {
         this.context = context;
         this.groupName = membership.getLatest().getGroupName();
         this.membership = membership;
         this.guard = guard;
         this.storageSync = storageSync;
-        this.knowsConfiguration = knowsConfiguration;
+        this.candidacyCheck = candidacyCheck;
         this.appendStreams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), context::getChannel);
     }
 
@@ -111,9 +117,7 @@ final class GuardedTransport implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkVote(request);
-        if (!knowsConfiguration.getAsBoolean()) {
-            throw new IOException("A member of " + groupName + " without a configuration cannot count votes");
-        }
+        candidacyCheck.run();
         if (!request.getPreVote()) {
             storageSync.syncTerm(request.getCandidateTerm());
         }
@@ -129,25 +133,25 @@ final class GuardedTransport implements RaftServerRpc {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        return appendEntries(request, () -> {});
+        return appendEntries(request, () -> {}).reply();
     }
 
     /**
      * @param livenessListener called on an event loop whenever the follower proves to be in the request's term while the
      *     request is still running
      */
-    AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request, Runnable livenessListener)
-            throws IOException {
+    AppendOutcome appendEntries(AppendEntriesRequestProto request, Runnable livenessListener) throws IOException {
         Duration timeout = request.getEntriesCount() == 0 ? CONTROL_TIMEOUT : DATA_TIMEOUT;
         String address = getRecipient(request.getServerRequest());
         CompletableFuture<RatisMessage> reply = appendStreams.sendRequest(address, wrapRequest(request));
         try {
             for (long waitCount = timeout.dividedBy(LIVENESS_INTERVAL); ; ) {
                 try {
-                    return AppendEntriesReplyProto.parseFrom(
-                            reply.get(LIVENESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
-                                    .getPayload()
-                                    .toByteArray());
+                    RatisMessage message = reply.get(LIVENESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+                    return new AppendOutcome(
+                            AppendEntriesReplyProto.parseFrom(
+                                    message.getPayload().toByteArray()),
+                            message.getIsLeaderUnreachable());
                 } catch (TimeoutException exception) {
                     if (--waitCount == 0) {
                         throw exception;
@@ -166,15 +170,35 @@ final class GuardedTransport implements RaftServerRpc {
     }
 
     private void checkLiveness(String address, long term, Runnable listener) {
+        requestStatus(address, membership.getLatest(), CONTROL_TIMEOUT, status -> {
+            if (status.getTerm() == term) {
+                listener.run();
+            }
+        });
+    }
+
+    /** Calls {@code listener} on an event loop if the member's node replies. */
+    void probeMember(RaftPeerId peerId, Runnable listener) {
+        GroupMember member = membership.findMember(peerId);
+        if (member != null) {
+            // A request without a membership is outdated, so the node replies without waiting for its Raft member.
+            requestStatus(
+                    member.getAddress(), GroupMembership.getDefaultInstance(), PROBE_TIMEOUT, _ -> listener.run());
+        }
+    }
+
+    private void requestStatus(
+            String address, GroupMembership known, Duration timeout, Consumer<MemberStatus> listener) {
         var status = RaftServiceGrpc.newFutureStub(context.getChannel(address))
-                .withDeadlineAfter(CONTROL_TIMEOUT)
-                .getMemberStatus(
-                        MemberStatusRequest.newBuilder().setGroupName(groupName).build());
+                .withDeadlineAfter(timeout)
+                .getMemberStatus(MemberStatusRequest.newBuilder()
+                        .setGroupName(groupName)
+                        .setMembership(known)
+                        .build());
         status.addListener(
                 () -> {
-                    if (status.state() == Future.State.SUCCESS
-                            && status.resultNow().getTerm() == term) {
-                        listener.run();
+                    if (status.state() == Future.State.SUCCESS) {
+                        listener.accept(status.resultNow());
                     }
                 },
                 Runnable::run);

@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import com.google.common.collect.Sets;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
@@ -9,14 +10,17 @@ import io.tidemark.raft.proto.MemberStatusRequest;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Collects the statuses that open a member's {@link RecoveryGuard}. Afterwards it asks for the membership while the
- * member is not live, which is how a replaced member learns of its removal. Runs until it is interrupted.
+ * member is not live, which is how a replaced member learns of its removal. It applies the operator's exclusion to a
+ * peer that does not reply, and ends the exclusion of one that does. Runs until it is interrupted.
  */
 final class PeerPoller implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerPoller.class);
@@ -24,13 +28,25 @@ final class PeerPoller implements Runnable {
     private static final Duration RECOVERY_INTERVAL = Duration.ofMillis(100);
     private static final Duration MEMBERSHIP_INTERVAL = Duration.ofSeconds(1);
     private static final int ATTEMPTS_PER_WARNING = 100;
+    private static final int MEMBERSHIP_POLLS_PER_WARNING = 10;
 
     private final NodeContext context;
     private final KnownMembership membership;
     private final RecoveryGuard guard;
     private final BooleanSupplier isLive;
+    private final Supplier<MemberStatus> ownStatus;
+    private final Set<String> excludedAddresses;
 
-    PeerPoller(NodeContext context, KnownMembership membership, RecoveryGuard guard, BooleanSupplier isLive) {
+    /** @param excludedAddresses the thread-safe set of the addresses that the operator has declared gone */
+    PeerPoller(
+            NodeContext context,
+            KnownMembership membership,
+            RecoveryGuard guard,
+            BooleanSupplier isLive,
+            Supplier<MemberStatus> ownStatus,
+            Set<String> excludedAddresses) {
+        this.ownStatus = ownStatus;
+        this.excludedAddresses = excludedAddresses;
         this.context = context;
         this.membership = membership;
         this.guard = guard;
@@ -49,15 +65,33 @@ final class PeerPoller implements Runnable {
                         .setVersion(Memberships.INITIAL_VERSION)
                         .build());
             }
-            while (true) {
+            for (long pollCount = 1; ; pollCount++) {
                 Thread.sleep(MEMBERSHIP_INTERVAL);
-                if (!isLive.getAsBoolean()) {
-                    GroupMembership latest = membership.getLatest();
-                    listPeers(latest).forEach(address -> pollPeer(address, latest));
-                }
+                pollPeersAgain(pollCount % MEMBERSHIP_POLLS_PER_WARNING == 0);
             }
         } catch (InterruptedException exception) {
             LOG.debug("{} closed", membership.getLatest().getGroupName());
+        }
+    }
+
+    private void pollPeersAgain(boolean shouldWarn) {
+        GroupMembership latest = membership.getLatest();
+        if (isLive.getAsBoolean()) {
+            listPeers(latest).stream()
+                    .filter(excludedAddresses::contains)
+                    .forEach(address -> pollPeer(address, latest));
+            return;
+        }
+        Set<String> peersAhead = guard.listMembersAhead(ownStatus.get());
+        for (String address : Sets.union(peersAhead, Set.copyOf(listPeers(latest)))) {
+            String failure = pollPeer(address, latest);
+            if (failure != null && shouldWarn && peersAhead.contains(address)) {
+                LOG.warn(
+                        "{} lacks entries of {}, and may have no leader until that node {}",
+                        latest.getGroupName(),
+                        address,
+                        failure);
+            }
         }
     }
 
@@ -86,6 +120,14 @@ final class PeerPoller implements Runnable {
 
     /** Returns what the peer has yet to do, or null if its status was recorded or it has a newer membership. */
     private @Nullable String pollPeer(String address, GroupMembership polled) {
+        String failure = requestStatus(address, polled);
+        if (failure != null && excludedAddresses.contains(address)) {
+            guard.excludeMember(address);
+        }
+        return failure;
+    }
+
+    private @Nullable String requestStatus(String address, GroupMembership polled) {
         MemberStatus status;
         try {
             status = RaftServiceGrpc.newBlockingStub(context.getChannel(address))
@@ -107,6 +149,7 @@ final class PeerPoller implements Runnable {
                     + Memberships.listAddresses(polled, Memberships.ACTIVE);
         }
         guard.recordStatus(address, status);
+        excludedAddresses.remove(address);
         return null;
     }
 

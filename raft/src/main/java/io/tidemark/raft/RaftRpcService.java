@@ -28,8 +28,8 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     private final Set<String> excludedAddresses = ConcurrentHashMap.newKeySet();
 
     /** A log shard starts only once the controller group is back, so an exclusion also covers later groups. */
-    RecoveryGuard createGuard() {
-        return new RecoveryGuard(excludedAddresses);
+    Set<String> getExcludedAddresses() {
+        return excludedAddresses;
     }
 
     void addGroup(GroupSupervisor group) {
@@ -62,7 +62,9 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                 request.getMembership(),
                 member -> member.handleAppend(AppendEntriesRequestProto.parseFrom(
                                 request.getPayload().toByteArray()))
-                        .thenApply(RaftRpcService::wrapReply));
+                        .thenApply(reply -> wrapReply(reply).toBuilder()
+                                .setIsLeaderUnreachable(member.isLeaderUnreachable())
+                                .build()));
     }
 
     @Override
@@ -109,10 +111,12 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void excludeMember(ExcludeMemberRequest request, StreamObserver<ExcludeMemberResponse> observer) {
         ExcludeMemberResponse.Builder response = ExcludeMemberResponse.newBuilder();
-        listMembers().stream()
-                .map(RatisMember::buildReport)
-                .filter(report -> report.getAwaitedAddressesList().contains(request.getAddress()))
-                .forEach(report -> response.addGroupNames(report.getMembership().getGroupName()));
+        groups.forEach((groupName, group) -> {
+            RatisMember member = group.findMember();
+            if (member != null && member.acceptExclusion(request.getAddress())) {
+                response.addGroupNames(groupName);
+            }
+        });
         if (response.getGroupNamesCount() > 0) {
             excludedAddresses.add(request.getAddress());
         }
@@ -141,7 +145,12 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
             return CompletableFuture.failedFuture(new IOException(groupName + " is not running"));
         }
         return CompletableFuture.completedFuture(member)
-                .thenComposeAsync(handler::handleSafely, member.getInboundExecutor());
+                .thenComposeAsync(handler::handleSafely, member.getInboundExecutor())
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        member.handleCallFailure(failure);
+                    }
+                });
     }
 
     private interface Handler<T> {

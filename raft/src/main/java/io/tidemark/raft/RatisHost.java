@@ -5,6 +5,7 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.node.NodeContext;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Runs each group as a Ratis server in {@code raft/<group name>} of the node's data directory. */
@@ -55,17 +56,17 @@ public final class RatisHost implements RaftHost {
             FullDiskRecovery recovery)
             throws IOException {
         recovery.prepareStart();
-        RecoveryGuard guard = service.createGuard();
+        Set<String> excluded = service.getExcludedAddresses();
         try {
             return new RatisMember(
-                    context, membership, memberId, guard, directory, stateMachine, recovery::handleFailure);
+                    context, membership, memberId, excluded, directory, stateMachine, recovery::handleFailure);
         } catch (IOException | RuntimeException failure) {
             if (!StorageRepair.isCorruption(failure)) {
                 throw failure;
             }
             StorageRepair.quarantineDirectory(directory, failure);
             return new RatisMember(
-                    context, membership, memberId, guard, directory, stateMachine, recovery::handleFailure);
+                    context, membership, memberId, excluded, directory, stateMachine, recovery::handleFailure);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.raft;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -51,6 +52,21 @@ final class RatisInternals {
                 .orElse(-1);
         ((RaftLogIndex) readField(readField(log, "fileLogWorker"), "safeCacheEvictIndex"))
                 .updateToMax(throughIndex, _ -> {});
+    }
+
+    /** Ratis ends an election whose term it cannot store, reports nothing, and leaves the member a candidate. */
+    static boolean hasFailedElection(RaftServer.Division division) {
+        if (!division.getInfo().isCandidate()) {
+            return false;
+        }
+        // Ratis changes the role and starts the thread under this monitor.
+        synchronized (division) {
+            ThreadGroup group = division.getThreadGroup();
+            Thread[] threads = new Thread[2 * group.activeCount() + 1];
+            return division.getInfo().isCandidate()
+                    && Arrays.stream(threads, 0, group.enumerate(threads))
+                            .noneMatch(thread -> thread.getName().contains("LeaderElection"));
+        }
     }
 
     private static Object readField(Object target, String name) {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -78,7 +79,7 @@ final class RatisMember implements AutoCloseable {
     private final RaftGroupId groupId;
     private final int memberId;
     private final KnownMembership membership;
-    private final RecoveryGuard guard;
+    private final RecoveryGuard guard = new RecoveryGuard();
     private final Path directory;
     private final StorageSync storageSync;
     private final GuardedTransport transport;
@@ -92,6 +93,8 @@ final class RatisMember implements AutoCloseable {
     /** An installation discards the queued tasks of the log, which would include a purge. */
     private final Object snapshotLock = new Object();
 
+    private final LeadershipMonitor leadershipMonitor;
+    private final Thread monitorThread;
     private final Thread pollerThread;
     private volatile boolean isRunning;
     private volatile boolean hasLeftConfiguration;
@@ -101,7 +104,7 @@ final class RatisMember implements AutoCloseable {
             NodeContext context,
             KnownMembership membership,
             int memberId,
-            RecoveryGuard guard,
+            Set<String> excludedAddresses,
             Path directory,
             ReplicatedStateMachine delegate,
             Consumer<Throwable> failureHandler)
@@ -110,14 +113,13 @@ final class RatisMember implements AutoCloseable {
         this.membership = membership;
         this.memberId = memberId;
         this.directory = directory;
-        this.guard = guard;
         groupName = membership.getLatest().getGroupName();
         groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(groupName.getBytes(UTF_8)));
         Path logDirectory = directory.resolve(groupId.getUuid().toString(), RaftStorageDirectory.CURRENT_DIR_NAME);
         StorageRepair.repairFiles(logDirectory);
         storageSync = new StorageSync(logDirectory);
         ConfigurationFile configurationFile = new ConfigurationFile(logDirectory);
-        transport = new GuardedTransport(context, membership, guard, storageSync, this::knowsConfiguration);
+        transport = new GuardedTransport(context, membership, guard, storageSync, this::checkCandidacy);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
@@ -162,9 +164,13 @@ final class RatisMember implements AutoCloseable {
         inboundExecutor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name(groupName + "-inbound").factory());
         configurationChanger = new ConfigurationChanger(division, membership);
+        leadershipMonitor = new LeadershipMonitor(groupName, division, transport, configurationChanger);
         isRunning = true;
+        monitorThread =
+                Thread.ofPlatform().daemon().name(groupName + "-leadership").start(leadershipMonitor);
         // Nothing commits before the guard opens, so no entry is applied before the snapshot.
-        pollerThread = Thread.ofVirtual().start(new PeerPoller(context, membership, guard, this::isLive));
+        pollerThread = Thread.ofVirtual()
+                .start(new PeerPoller(context, membership, guard, this::isLive, this::getStatus, excludedAddresses));
     }
 
     /**
@@ -200,6 +206,34 @@ final class RatisMember implements AutoCloseable {
         return hasLeftConfiguration;
     }
 
+    /** Returns true if the member could not store its term as a candidate, so that it must be opened again. */
+    boolean hasFailedElection() {
+        return RatisInternals.hasFailedElection(division);
+    }
+
+    /** Ratis reports a term or vote that it cannot store only to the caller, and goes on as if it were stored. */
+    void handleCallFailure(Throwable failure) {
+        if (StorageRepair.isFileSystemFailure(failure)) {
+            stateMachine.notifyLogFailed(new IOException("Cannot write to " + directory, failure), null);
+        }
+    }
+
+    /**
+     * Returns false if this member needs neither a reply nor entries from {@code address}. The {@link PeerPoller} gives up
+     * those entries only after another request for them has failed.
+     */
+    boolean acceptExclusion(String address) {
+        if (guard.listPendingMembers().contains(address)) {
+            guard.excludeMember(address);
+            return true;
+        }
+        return guard.listMembersAhead(getStatus()).contains(address);
+    }
+
+    boolean isLeaderUnreachable() {
+        return leadershipMonitor.isLeaderUnreachable(division.getInfo().getCurrentTerm());
+    }
+
     MemberReport buildReport() {
         GroupMembership latest = membership.getLatest();
         return MemberReport.newBuilder()
@@ -211,9 +245,13 @@ final class RatisMember implements AutoCloseable {
                 .build();
     }
 
-    private boolean knowsConfiguration() {
-        return division.getRaftConf().getLogEntryIndex() >= snapshotInstaller.getMinConfigurationIndex()
-                || getStatus().getLastEntryIndex() < 0;
+    private void checkCandidacy() throws IOException {
+        if (division.getRaftConf().getLogEntryIndex() < snapshotInstaller.getMinConfigurationIndex()
+                && getStatus().getLastEntryIndex() >= 0) {
+            throw new IOException("A member of " + groupName + " without a configuration cannot count votes");
+        }
+        leadershipMonitor.checkCandidacy();
+        DiskLimits.claimSmallFiles(directory);
     }
 
     private boolean isLive() {
@@ -236,9 +274,9 @@ final class RatisMember implements AutoCloseable {
     RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException {
         checkRecipient(request.getServerRequest());
         transport.checkVote(request);
-        // A candidate that wins the pre-vote but cannot store its term never starts another election.
-        DiskLimits.claimSpace(directory, 0);
-        RequestVoteReplyProto reply = server.requestVote(request);
+        // A member that cannot store its vote must be opened again, and then needs a reply from every other member.
+        DiskLimits.claimSmallFiles(directory);
+        RequestVoteReplyProto reply = VoteHandler.decideVote(division, guard, request);
         if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
             storageSync.syncDirectory();
         }
@@ -324,6 +362,7 @@ final class RatisMember implements AutoCloseable {
 
     /** The election that this starts sends ordinary vote requests, which pass the guard like any others. */
     StartLeaderElectionReplyProto handleTransfer(StartLeaderElectionRequestProto request) throws IOException {
+        checkCandidacy();
         return server.startLeaderElection(request);
     }
 
@@ -367,7 +406,7 @@ final class RatisMember implements AutoCloseable {
     }
 
     boolean isLeader() {
-        return division.getInfo().isLeaderReady();
+        return division.getInfo().isLeaderReady() && !leadershipMonitor.hasAbandonedTerm();
     }
 
     @Nullable
@@ -423,6 +462,7 @@ final class RatisMember implements AutoCloseable {
     public void close() throws IOException {
         isRunning = false;
         pollerThread.interrupt();
+        monitorThread.interrupt();
         inboundExecutor.shutdown();
         server.close();
         // If Ratis was already stopping the member, that call returned while another thread still held the directory's

@@ -1,9 +1,12 @@
 package io.tidemark.raft;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.tidemark.raft.proto.MemberStatus;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 
@@ -17,17 +20,11 @@ import org.apache.ratis.server.protocol.TermIndex;
  * <p>During a replacement, the other members include both the new and the old one, unless the old one is lost.
  */
 final class RecoveryGuard {
-    private final Set<String> excludedMembers;
     private final Set<String> pendingMembers = new HashSet<>();
+    private final Map<String, TermIndex> lastEntriesByMember = new HashMap<>();
     private boolean areMembersKnown;
     private long decidedVoteCount;
     private long termBound = -1;
-    private TermIndex entryBound = TermIndex.valueOf(-1, -1);
-
-    /** @param excludedMembers a live, thread-safe view of the addresses that the operator has declared gone */
-    RecoveryGuard(Set<String> excludedMembers) {
-        this.excludedMembers = excludedMembers;
-    }
 
     /** Closes the guard until each of {@code otherMembers} has replied, whether or not it replied before. */
     synchronized void expectMembers(Collection<String> otherMembers) {
@@ -37,27 +34,50 @@ final class RecoveryGuard {
     }
 
     synchronized Set<String> listPendingMembers() {
-        return Set.copyOf(Sets.difference(pendingMembers, excludedMembers));
+        return Set.copyOf(pendingMembers);
     }
 
     synchronized void recordStatus(String member, MemberStatus status) {
         if (pendingMembers.remove(member)) {
             termBound = Math.max(termBound, status.getTerm());
-            TermIndex lastEntry = TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex());
-            if (lastEntry.compareTo(entryBound) > 0) {
-                entryBound = lastEntry;
-            }
+            lastEntriesByMember.merge(member, getLastEntry(status), Comparators::max);
         }
     }
 
+    /** Returns the members that replied with a later entry than {@code ownStatus} has. An election may need them. */
+    synchronized Set<String> listMembersAhead(MemberStatus ownStatus) {
+        return listMembersAhead(getLastEntry(ownStatus));
+    }
+
+    private Set<String> listMembersAhead(TermIndex lastEntry) {
+        return Set.copyOf(Maps.filterValues(lastEntriesByMember, bound -> bound.compareTo(lastEntry) > 0)
+                .keySet());
+    }
+
+    private static TermIndex getLastEntry(MemberStatus status) {
+        return TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex());
+    }
+
+    /** Goes on without the entries of a member that the operator has declared gone, whether or not it has replied. */
+    synchronized void excludeMember(String member) {
+        pendingMembers.remove(member);
+        lastEntriesByMember.remove(member);
+    }
+
+    synchronized void refuseVotesThrough(long term) {
+        termBound = Math.max(termBound, term);
+    }
+
     private boolean isOpen() {
-        return areMembersKnown && excludedMembers.containsAll(pendingMembers);
+        return areMembersKnown && pendingMembers.isEmpty();
     }
 
     /** Applies both to a vote for another member and to this member's own candidacy. */
     synchronized boolean isVoteAllowed(boolean isPreVote, long term, TermIndex lastEntry) {
         decidedVoteCount++;
-        return isOpen() && (isPreVote || term > termBound) && lastEntry.compareTo(entryBound) >= 0;
+        return isOpen()
+                && (isPreVote || term > termBound)
+                && listMembersAhead(lastEntry).isEmpty();
     }
 
     synchronized long getDecidedVoteCount() {

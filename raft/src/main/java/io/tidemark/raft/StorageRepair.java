@@ -84,10 +84,15 @@ final class StorageRepair {
         if (cause instanceof CorruptedFileException || cause instanceof EOFException) {
             return true;
         }
-        StackTraceElement[] frames = cause.getStackTrace();
-        boolean isSystemFailure = cause instanceof Error
-                || (cause instanceof IOException && frames.length > 0 && "java.base".equals(frames[0].getModuleName()));
+        boolean isSystemFailure = cause instanceof Error || isFileSystemFailure(cause);
         return !isSystemFailure && FILE_PARSERS.stream().anyMatch(Throwables.getStackTraceAsString(failure)::contains);
+    }
+
+    /** Returns true if the root cause is an I/O error of the operating system. */
+    static boolean isFileSystemFailure(Throwable failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        StackTraceElement[] frames = cause.getStackTrace();
+        return cause instanceof IOException && frames.length > 0 && "java.base".equals(frames[0].getModuleName());
     }
 
     private static Path getQuarantine(Path directory) {

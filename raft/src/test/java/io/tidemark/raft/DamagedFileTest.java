@@ -69,4 +69,41 @@ class DamagedFileTest {
                 .alias("the committed configuration")
                 .until(() -> group.getRatisMember(0).buildReport().getIsConfigured());
     }
+
+    @Test
+    void followerCatchesUpDespiteADamagedSegmentOfTheRunningLeader() throws IOException {
+        int follower = (group.waitForLeader() + 1) % 3;
+        group.stopNode(follower);
+        // More segments than the leader caches.
+        for (int count = 0; count < 6; count++) {
+            values.add("large-" + count);
+            group.appendValue(values.getLast() + " ".repeat(RaftMember.LOG_SEGMENT_BYTES / 2));
+        }
+        for (Path path : group.listFiles(group.waitForLeader(), "log_\\d+-\\d+")) {
+            flipLastBit(path);
+        }
+        group.startNode(follower);
+        group.checkReplication(values);
+    }
+
+    @Test
+    void emptyMemberRebuildsDespiteADamagedSnapshotOfTheRunningLeader() throws IOException {
+        // A new term closes the first segment, so that the compaction deletes it.
+        int rebuilt = group.waitForLeader();
+        group.stopNode(rebuilt);
+        group.deleteDisk(rebuilt);
+        group.checkReplication(values);
+        for (int index : group.listRunningNodes()) {
+            group.compactLog(index);
+        }
+        flipLastBit(group.listFiles(group.waitForLeader(), "snapshot\\..*").getFirst());
+        group.startNode(rebuilt);
+        group.checkReplication(values);
+    }
+
+    private static void flipLastBit(Path path) throws IOException {
+        byte[] content = Files.readAllBytes(path);
+        content[content.length - 1] ^= 1;
+        Files.write(path, content);
+    }
 }

@@ -8,11 +8,15 @@ import io.tidemark.platform.ReserveFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskRecoveryTest {
     @Test
@@ -57,6 +61,62 @@ class FullDiskRecoveryTest {
             group.appendValue("last");
 
             group.waitForValues(follower, "first", largeValue, "last");
+            assertThat(group.failures).isEmpty();
+        }
+    }
+
+    /** With {@code hasElection}, the first write that fails is that of the term, not that of an entry. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberRestartsIfItCannotCreateAnyFile(boolean hasElection, @TempDir Path directory) throws Exception {
+        try (RaftGroupFixture group = new RaftGroupFixture(directory)) {
+            List<String> values = new ArrayList<>();
+            group.checkReplication(values);
+            int follower = (group.waitForLeader() + 1) % 3;
+            Path followerDirectory = group.getDirectory(follower);
+            DiskSpace disk = new DiskSpace(() -> 1L << 30, 1L << 40, 1L << 33);
+            DiskLimits.registerDirectory(
+                    followerDirectory, disk, new ReserveFile(followerDirectory.resolve("reserve"), disk));
+            Files.move(followerDirectory, directory.resolve("removed"));
+            if (hasElection) {
+                group.moveLeadership((follower + 1) % 3);
+            }
+            values.add("large");
+            group.appendValue("large" + " ".repeat(8 << 20));
+
+            group.checkReplication(values);
+            assertThat(followerDirectory).isNotEmptyDirectory();
+            assertThat(group.failures).isEmpty();
+        }
+    }
+
+    @Test
+    void candidateThatCannotStoreItsTermIsOpenedAgain(@TempDir Path directory) throws Exception {
+        AtomicLong freeInodeCount = new AtomicLong(1_000);
+        DiskSpace disk = new DiskSpace(() -> 1L << 30, 1L << 30, 64 << 20, freeInodeCount::get);
+        DiskLimits.registerDirectory(directory, disk, new ReserveFile(directory.resolve("reserve"), disk));
+        try (RaftGroupFixture group = new RaftGroupFixture(directory)) {
+            List<String> values = new ArrayList<>();
+            group.checkReplication(values);
+            int leader = group.waitForLeader();
+            freeInodeCount.set(0);
+            group.stopNode(leader);
+            // Without inodes there is no candidate, so nothing writes the term file meanwhile.
+            Awaitility.await().during(Duration.ofSeconds(2)).until(() -> group.findLeader() < 0);
+            List<RatisMember> members =
+                    group.listRunningNodes().stream().map(group::getRatisMember).toList();
+            for (int index : group.listRunningNodes()) {
+                Files.createDirectory(
+                        Path.of(group.listFiles(index, "raft-meta").getFirst() + ".tmp"));
+            }
+
+            freeInodeCount.set(10);
+            RaftGroupFixture.AWAIT
+                    .alias("the restart of a candidate")
+                    .until(() -> members.stream()
+                            .anyMatch(member -> member.getInboundExecutor().isShutdown()));
+            group.startNode(leader);
+            group.checkReplication(values);
             assertThat(group.failures).isEmpty();
         }
     }

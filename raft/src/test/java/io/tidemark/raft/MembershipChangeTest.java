@@ -9,10 +9,14 @@ import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.MemberReport;
 import io.tidemark.api.proto.NodeReport;
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DiskSpace;
+import io.tidemark.platform.ReserveFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +108,24 @@ class MembershipChangeTest {
         group.startNode(4);
         completeReplacement();
         checkReplication(1, 3, 4);
+    }
+
+    @Test
+    void memberWhoseLogPredatesAReplacementVotesForTheNewMember() throws Exception {
+        group.moveLeadership(0);
+        checkReplication(0, 1, 2);
+        // On a full disk, node 1 answers every request but accepts no entry.
+        AtomicLong freeBytes = new AtomicLong();
+        DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 30, 64 << 20);
+        DiskLimits.registerDirectory(group.getDirectory(1), disk, new ReserveFile(root.resolve("reserve"), disk));
+        group.startNode(3);
+        publishChange(replaceMember(2, 3));
+        AWAIT.alias("the new configuration").until(() -> buildReport(3).getIsConfigured());
+        group.stopNode(0);
+        group.stopNode(2);
+
+        freeBytes.set(1L << 30);
+        checkReplication(1, 3);
     }
 
     @Test

@@ -235,25 +235,28 @@ final class RaftGroupFixture implements AutoCloseable {
 
     /** Sends the request of a leadership transfer on behalf of the leader. */
     void moveLeadership(int target) {
-        AWAIT.alias("the leadership of node " + target).until(() -> {
-            int leader = findLeader();
-            if (leader >= 0 && leader != target) {
-                MemberStatus status = getRatisMember(leader).getStatus();
-                getRatisMember(target)
-                        .handleTransfer(StartLeaderElectionRequestProto.newBuilder()
-                                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                                        .setRequestorId(KnownMembership.toPeer(leader)
-                                                .getId()
-                                                .toByteString())
-                                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(
-                                                UUID.nameUUIDFromBytes("test".getBytes(StandardCharsets.UTF_8))))))
-                                .setLeaderLastEntry(
-                                        TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex())
-                                                .toProto())
-                                .build());
-            }
-            return leader == target;
-        });
+        AWAIT.alias("the leadership of node " + target)
+                .ignoreException(IOException.class)
+                .until(() -> {
+                    int leader = findLeader();
+                    if (leader >= 0 && leader != target) {
+                        MemberStatus status = getRatisMember(leader).getStatus();
+                        getRatisMember(target)
+                                .handleTransfer(StartLeaderElectionRequestProto.newBuilder()
+                                        .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                                .setRequestorId(KnownMembership.toPeer(leader)
+                                                        .getId()
+                                                        .toByteString())
+                                                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
+                                                        RaftGroupId.valueOf(UUID.nameUUIDFromBytes(
+                                                                "test".getBytes(StandardCharsets.UTF_8))))))
+                                        .setLeaderLastEntry(
+                                                TermIndex.valueOf(status.getLastEntryTerm(), status.getLastEntryIndex())
+                                                        .toProto())
+                                        .build());
+                    }
+                    return leader == target;
+                });
     }
 
     int waitForLeader() {

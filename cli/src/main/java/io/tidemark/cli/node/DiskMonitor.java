@@ -95,12 +95,13 @@ final class DiskMonitor {
 
     private DiskReport checkDisk(Path directory, DiskSpace disk) {
         long freeBytes = Math.min(disk.readFreeBytes(), disk.totalBytes());
-        boolean isLow = freeBytes < disk.minFreeBytes();
+        boolean isLow = disk.isLow();
         if (isLow && lowDirectories.add(directory)) {
             LOG.warn(
-                    "The disk of {} is low: {} MiB are free, and min_free_disk_mib is {}",
+                    "The disk of {} is low: {} MiB and {} inodes are free, and min_free_disk_mib is {}",
                     directory,
                     freeBytes >> 20,
+                    disk.readFreeInodeCount() == Long.MAX_VALUE ? "unlimited" : disk.readFreeInodeCount(),
                     disk.minFreeBytes() >> 20);
         } else if (!isLow && lowDirectories.remove(directory)) {
             LOG.info("The disk of {} has {} MiB free again", directory, freeBytes >> 20);

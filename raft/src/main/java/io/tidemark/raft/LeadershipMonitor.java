@@ -1,0 +1,161 @@
+package io.tidemark.raft;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a leader step down if it sends heartbeats but cannot serve its group. Each condition compares the leader with its
+ * followers, so load that slows all members causes no election. Time is counted in checks, so a pause of this process
+ * does not count. Never waits for the disk, and runs until it is interrupted.
+ */
+final class LeadershipMonitor implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(LeadershipMonitor.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_UNANSWERED_PROBE_COUNT = 7;
+    private static final int MAX_STALLED_FLUSH_CHECK_COUNT = 9;
+    private static final int MAX_STALLED_APPLY_CHECK_COUNT = 100;
+    /** Covers several elections among the other members. */
+    private static final Duration CANDIDACY_DELAY = Duration.ofSeconds(2);
+
+    private final String groupName;
+    private final RaftServer.Division division;
+    private final GuardedTransport transport;
+    private final ConfigurationChanger configurationChanger;
+    private final StallCounter flushStall = new StallCounter();
+    private final StallCounter applyStall = new StallCounter();
+    /** Two members with unreadable files would otherwise pass the leadership back and forth without a pause. */
+    private final RateLimiter readFailureRate = RateLimiter.create(0.1);
+
+    private final AtomicInteger unansweredProbeCount = new AtomicInteger();
+    private volatile long probedTerm = -1;
+    private volatile long abandonedTerm = -1;
+    private volatile long nextCandidacyNanos = System.nanoTime();
+
+    /** Counts the checks in a row at which a majority of followers was ahead of one unchanged index. */
+    private final class StallCounter {
+        private long stalledIndex;
+        private int checkCount;
+
+        int countChecks(long index) {
+            boolean isBehind = hasMajority(appender -> appender.getFollower().getMatchIndex() > index);
+            checkCount = isBehind && index == stalledIndex ? checkCount + 1 : 0;
+            stalledIndex = index;
+            return checkCount;
+        }
+    }
+
+    LeadershipMonitor(
+            String groupName,
+            RaftServer.Division division,
+            GuardedTransport transport,
+            ConfigurationChanger configurationChanger) {
+        this.groupName = groupName;
+        this.division = division;
+        this.transport = transport;
+        this.configurationChanger = configurationChanger;
+    }
+
+    /** Returns true if this follower's own calls do not reach the leader of {@code term}, as those of clients would not. */
+    boolean isLeaderUnreachable(long term) {
+        return term == probedTerm && unansweredProbeCount.get() > MAX_UNANSWERED_PROBE_COUNT;
+    }
+
+    /** Ratis steps down later, on a thread that a stalled disk can block. */
+    boolean hasAbandonedTerm() {
+        return abandonedTerm == division.getInfo().getCurrentTerm();
+    }
+
+    void checkCandidacy() throws IOException {
+        if (nextCandidacyNanos - System.nanoTime() > 0) {
+            throw new IOException("This member has just given up the leadership of " + groupName);
+        }
+    }
+
+    @Override
+    public void run() {
+        try {
+            while (true) {
+                Thread.sleep(CHECK_INTERVAL);
+                try {
+                    runCheck();
+                } catch (IOException | RuntimeException failure) {
+                    LOG.warn("Cannot check the leadership of {}: {}", groupName, failure.toString());
+                }
+            }
+        } catch (InterruptedException _) {
+            LOG.debug("{} closed", groupName);
+        }
+    }
+
+    private void runCheck() throws IOException {
+        long term = division.getInfo().getCurrentTerm();
+        probeLeader(term);
+        String reason = findStepDownReason();
+        if (reason != null && term != abandonedTerm) {
+            abandonedTerm = term;
+            nextCandidacyNanos = System.nanoTime() + CANDIDACY_DELAY.toNanos();
+            configurationChanger.stepDown();
+            // Last, because the process's output may be on the stalled disk.
+            LOG.warn("Giving up the leadership of {} in term {}, because {}", groupName, term, reason);
+        }
+    }
+
+    private void probeLeader(long term) {
+        RaftPeerId leaderId = division.getInfo().getLeaderId();
+        if (term != probedTerm) {
+            unansweredProbeCount.set(0);
+            probedTerm = term;
+        }
+        if (leaderId != null && !leaderId.equals(division.getId())) {
+            unansweredProbeCount.incrementAndGet();
+            transport.probeMember(leaderId, () -> unansweredProbeCount.set(0));
+        }
+    }
+
+    private @Nullable String findStepDownReason() {
+        long flushIndex = division.getRaftLog().getFlushIndex();
+        long appliedIndex = division.getInfo().getLastAppliedIndex();
+        // Ratis commits no entry before the leader has flushed it, even if all followers have.
+        if (flushStall.countChecks(flushIndex) > MAX_STALLED_FLUSH_CHECK_COUNT) {
+            return "the followers have written entry " + (flushIndex + 1) + " and this node's disk has not";
+        }
+        if (applyStall.countChecks(appliedIndex) > MAX_STALLED_APPLY_CHECK_COUNT) {
+            return "entry " + (appliedIndex + 1) + " is replicated but not applied";
+        }
+        if (hasMajority(FollowerAppender::isLeaderUnreachable)) {
+            return "the followers' calls do not reach this node's RPC port";
+        }
+        for (FollowerAppender appender : listRunningAppenders()) {
+            IOException failure = appender.findReadFailure();
+            if (failure != null && readFailureRate.tryAcquire()) {
+                return "it cannot read a file that a follower needs: " + Throwables.getRootCause(failure);
+            }
+        }
+        return null;
+    }
+
+    /** Returns true if the followers that meet {@code condition} could elect a leader without this member. */
+    private boolean hasMajority(Predicate<FollowerAppender> condition) {
+        long followerCount = listRunningAppenders().stream()
+                .filter(appender -> !appender.getLeaderState().isFollowerBootstrapping(appender.getFollower()))
+                .filter(condition)
+                .count();
+        return followerCount > division.getRaftConf().getCurrentPeers().size() / 2;
+    }
+
+    private List<FollowerAppender> listRunningAppenders() {
+        return transport.listAppenders().stream()
+                .filter(FollowerAppender::isRunning)
+                .toList();
+    }
+}

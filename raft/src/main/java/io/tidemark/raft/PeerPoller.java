@@ -45,12 +45,14 @@ final class PeerPoller implements Runnable {
             BooleanSupplier isLive,
             Supplier<MemberStatus> ownStatus,
             Set<String> excludedAddresses) {
-        this.ownStatus = ownStatus;
-        this.excludedAddresses = excludedAddresses;
         this.context = context;
         this.membership = membership;
         this.guard = guard;
         this.isLive = isLive;
+        this.ownStatus = ownStatus;
+        this.excludedAddresses = excludedAddresses;
+        // An exclusion can arrive before this poller's thread runs.
+        guard.expectMembers(listPeers(membership.getLatest()));
     }
 
     @Override

@@ -4,6 +4,9 @@ import io.helidon.webserver.CloseConnectionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Tells {@link ConnectionMonitor} whether the thread of one connection waits for its client, and how much it transfers. */
@@ -13,6 +16,9 @@ final class ClientConnection {
 
     /** Bounds one socket write, so that the progress of a large one is visible. */
     private static final int MAX_WRITE_BYTES = 64 << 10;
+
+    /** Lets a client finish a request that it has begun, because a reset would discard the refusal. */
+    private static final Duration REFUSAL_LINGER = Duration.ofMillis(500);
 
     enum State {
         /** Waits for the headers of a request. */
@@ -61,6 +67,15 @@ final class ClientConnection {
     void closeInState(State expected) {
         if (state.compareAndSet(expected, State.CLOSED)) {
             thread.interrupt();
+        }
+    }
+
+    /** A request may already be on its way, so its refusal precedes the close. Does not block. */
+    void closeIfAwaitingRequest() {
+        if (framer.cancelNextRequest()) {
+            Thread.startVirtualThread(framer::sendStopRefusal);
+            CompletableFuture.delayedExecutor(REFUSAL_LINGER.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(thread::interrupt);
         }
     }
 

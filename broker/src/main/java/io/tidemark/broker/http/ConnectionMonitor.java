@@ -1,16 +1,19 @@
 package io.tidemark.broker.http;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.common.buffers.BufferData;
 import io.helidon.common.concurrency.limits.Limit;
 import io.helidon.webserver.ConnectionContext;
 import io.helidon.webserver.http1.Http1ConnectionSelector;
 import io.helidon.webserver.spi.ServerConnection;
 import io.helidon.webserver.spi.ServerConnectionSelector;
+import io.tidemark.api.Limits;
 import io.tidemark.broker.http.ClientConnection.State;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -29,12 +32,16 @@ final class ConnectionMonitor implements ServerConnectionSelector {
 
     private static final int SPARE_CONNECTION_DIVISOR = 8;
 
+    private static final long STOP_TIMEOUT_MS = Limits.MAX_TIMEOUT_MS + 5_000;
+    private static final long STOP_POLL_INTERVAL_MS = 10;
+
     private final ServerConnectionSelector http1 = Http1ConnectionSelector.builder()
             .config(RequestFramer.HTTP_CONFIGURATION)
             .build();
     private final Set<Progress> connections = ConcurrentHashMap.newKeySet();
     private final int maxConnectionCount;
     private final BooleanSupplier contentionPoll;
+    private final AtomicBoolean isStopPending = new AtomicBoolean();
 
     /** @param contentionPoll tells whether a request has lacked memory since its last call */
     ConnectionMonitor(int maxConnectionCount, BooleanSupplier contentionPoll) {
@@ -53,6 +60,20 @@ final class ConnectionMonitor implements ServerConnectionSelector {
                     .sorted(Comparator.comparingLong(progress -> -progress.silenceMs))
                     .limit(excessCount)
                     .forEach(progress -> progress.connection.closeInState(progress.state));
+        }
+    }
+
+    /** Makes the listener's next stop wait for the requests in flight. It also stops by itself, after a failed accept. */
+    void prepareStop() {
+        isStopPending.set(true);
+    }
+
+    private void finishConnections() {
+        for (long waitedMs = 0;
+                waitedMs < STOP_TIMEOUT_MS && !connections.isEmpty();
+                waitedMs += STOP_POLL_INTERVAL_MS) {
+            connections.forEach(progress -> progress.connection.closeIfAwaitingRequest());
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(STOP_POLL_INTERVAL_MS));
         }
     }
 
@@ -112,6 +133,10 @@ final class ConnectionMonitor implements ServerConnectionSelector {
 
             @Override
             public void close(boolean interrupt) {
+                // This is Helidon's only callback after it has closed the port.
+                if (isStopPending.getAndSet(false)) {
+                    finishConnections();
+                }
                 delegate.close(interrupt);
             }
         };

@@ -50,6 +50,7 @@ public final class HttpServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
 
     private final RequestDispatcher dispatcher;
+    private final ConnectionMonitor monitor;
     private final Supplier<WebServerConfig.Builder> configuration;
     private final InetSocketAddress address;
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
@@ -64,6 +65,7 @@ public final class HttpServer implements AutoCloseable {
             ConnectionMonitor monitor)
             throws IOException {
         this.dispatcher = dispatcher;
+        this.monitor = monitor;
         this.configuration = configuration;
         server = startListener(requestedAddress);
         address = new InetSocketAddress(requestedAddress.getAddress(), server.port());
@@ -172,6 +174,8 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     public void close() {
+        dispatcher.startRefusing();
+        monitor.prepareStop();
         scheduler.close();
         server.stop();
     }

@@ -51,6 +51,7 @@ final class RequestDispatcher implements Handler {
     private final MemoryBudget memoryBudget;
     private final BrokerMetrics metrics;
     private volatile boolean isDraining;
+    private volatile boolean isRefusing;
 
     RequestDispatcher(
             List<Endpoint> endpoints,
@@ -69,6 +70,16 @@ final class RequestDispatcher implements Handler {
 
     static TidemarkException createInternalFailure() {
         return new TidemarkException(ErrorCode.INTERNAL, "The broker failed unexpectedly; see its log");
+    }
+
+    static TidemarkException createStopFailure() {
+        return new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is stopping; use another");
+    }
+
+    /** A write's timeout starts after its upload, so one whose body arrives from now on could outlast the stop. */
+    void startRefusing() {
+        isDraining = true;
+        isRefusing = true;
     }
 
     void startDraining() {
@@ -98,7 +109,7 @@ final class RequestDispatcher implements Handler {
                 response.header(HeaderValues.CONNECTION_CLOSE).header(STOPPING);
                 framer.closeAfterResponse();
                 if (path.equals("/readyz")) {
-                    throw new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is stopping; use another");
+                    throw createStopFailure();
                 }
             }
             RouteTable.Match match = routeTable.matchPath(path);
@@ -113,11 +124,11 @@ final class RequestDispatcher implements Handler {
             BodyReader body = new BodyReader(framer.getBody(), memory);
             switch (timedRoute.endpoint()) {
                 case BatchRoute _ ->
-                    batchRunner.runBatch(BatchParser.parseBatch(body.readBody()), key, arrivalNanos, response);
+                    batchRunner.runBatch(BatchParser.parseBatch(readBody(body)), key, arrivalNanos, response);
                 case JsonRoute route -> {
                     checkParameters(request, route);
-                    Exchange exchange =
-                            new Exchange(request.query(), body::readBody, match.parameter(), key, arrivalNanos, memory);
+                    Exchange exchange = new Exchange(
+                            request.query(), () -> readBody(body), match.parameter(), key, arrivalNanos, memory);
                     sendJson(request, response, route.handler().apply(exchange));
                 }
                 case ContentRoute route -> sendContent(request, response, route);
@@ -136,6 +147,14 @@ final class RequestDispatcher implements Handler {
             }
             sendError(request, response, operation, Status.INTERNAL_SERVER_ERROR_500, createInternalFailure());
         }
+    }
+
+    private byte[] readBody(BodyReader body) {
+        byte[] content = body.readBody();
+        if (isRefusing) {
+            throw createStopFailure();
+        }
+        return content;
     }
 
     private ApiKey authorizeRequest(ServerRequest request, AccessPolicy policy, String pathParameter) {

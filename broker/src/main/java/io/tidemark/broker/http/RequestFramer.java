@@ -1,7 +1,10 @@
 package io.tidemark.broker.http;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Bytes;
+import io.helidon.common.buffers.BufferData;
 import io.helidon.common.buffers.DataReader;
+import io.helidon.common.socket.SocketWriterException;
 import io.helidon.http.DirectHandler.EventType;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.HeaderValues;
@@ -13,10 +16,15 @@ import io.helidon.webserver.ConnectionContext;
 import io.helidon.webserver.http1.Http1Config;
 import io.helidon.webserver.http1.Http1ConnectionListener;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.broker.json.Responses;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +53,7 @@ final class RequestFramer {
 
     private final ConnectionContext socketContext;
     private final InputStream input;
+    private final AtomicBoolean isAwaitingHead = new AtomicBoolean();
     private @Nullable RequestBody body;
     private boolean isLastRequest;
 
@@ -67,6 +76,27 @@ final class RequestFramer {
         isLastRequest = true;
     }
 
+    /** Returns true if every response has been sent, and no further request will be executed. Any thread may call it. */
+    boolean cancelNextRequest() {
+        return isAwaitingHead.getAndSet(false);
+    }
+
+    /** Answers the request that {@link #cancelNextRequest} has cancelled, whether or not it has arrived. May block. */
+    void sendStopRefusal() {
+        ByteArrayOutputStream error = new ByteArrayOutputStream();
+        Responses.describeError(RequestDispatcher.createStopFailure()).writeObject(error);
+        String head = "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nTidemark-Stopping: true\r\n"
+                + "Content-Type: application/json\r\nContent-Length: " + error.size() + "\r\n\r\n";
+        try {
+            socketContext
+                    .dataWriter()
+                    .writeNow(BufferData.create(
+                            Bytes.concat(head.getBytes(StandardCharsets.US_ASCII), error.toByteArray())));
+        } catch (UncheckedIOException | SocketWriterException _) {
+            // The client has closed the connection, so it waits for no response.
+        }
+    }
+
     private void startBody(WritableHeaders<?> headers) {
         body = new RequestBody(headers, input, socketContext.dataWriter());
         isLastRequest = headers.containsToken(HeaderValues.CONNECTION_CLOSE);
@@ -85,7 +115,16 @@ final class RequestFramer {
                 ByteStreams.exhaust(connection.monitorInput(body));
                 connection.enterState(ClientConnection.State.IDLE);
             }
-            return isLastRequest ? null : readHead();
+            if (isLastRequest) {
+                return null;
+            }
+            isAwaitingHead.set(true);
+            byte[] head = readHead();
+            if (isAwaitingHead.getAndSet(false)) {
+                return head;
+            }
+            ByteStreams.exhaust(input);
+            return null;
         } catch (IOException | TidemarkException _) {
             // The discarded body was truncated or malformed, and its request has had its response.
             return null;

@@ -30,14 +30,15 @@ final class ColumnSearch {
         }
     }
 
-    private final List<String> namedColumns;
+    private final List<String> usedColumns;
+    private final List<String> ignoredColumns;
     private final List<String> missingIgnoredColumns;
     private final List<MissingColumn> missingColumns = new ArrayList<>();
     private List<String> firstRowColumns = List.of();
 
     ColumnSearch(ColumnMapping mapping) {
-        namedColumns = new ArrayList<>(mapping.listRequiredColumns());
-        namedColumns.addAll(mapping.ignoredColumns());
+        usedColumns = mapping.listRequiredColumns();
+        ignoredColumns = mapping.ignoredColumns();
         missingIgnoredColumns = new ArrayList<>(mapping.ignoredColumns());
         addColumn(
                 "--deleted-column", mapping.feedColumns().deletedColumn(), (_, value) -> AttributeColumn.isTrue(value));
@@ -118,7 +119,9 @@ final class ColumnSearch {
     }
 
     private boolean isCandidate(MissingColumn column, Row row, String name, JsonNode value) {
-        return name.toLowerCase(Locale.ROOT).contains(column.name.toLowerCase(Locale.ROOT))
-                || (!ColumnMapping.containsColumn(namedColumns, name) && column.acceptsValue.test(row, value));
+        return !ColumnMapping.containsColumn(usedColumns, name)
+                && (name.toLowerCase(Locale.ROOT).contains(column.name.toLowerCase(Locale.ROOT))
+                        || (!ColumnMapping.containsColumn(ignoredColumns, name)
+                                && column.acceptsValue.test(row, value)));
     }
 }

@@ -109,21 +109,30 @@ final class CsvHeader {
                 .allMatch(index -> getName(names, index).equalsIgnoreCase(getName(cells, index)));
     }
 
-    /** Returns whether {@code cells} are the first line of a concatenated file, and not a row. */
-    boolean isOtherFileStart(List<String> cells) {
+    boolean hasDigitInId(List<String> cells) {
+        return getName(cells, idIndex).chars().anyMatch(Character::isDigit);
+    }
+
+    /**
+     * Returns whether {@code cells} are the first line of a concatenated file, and not a row. One column name in a row proves
+     * little, since "id" is also a country and a language code.
+     */
+    boolean isOtherFileStart(List<String> cells, boolean previousIdHasDigit) {
         if (idIndex == 0 && cells.getFirst().startsWith(BYTE_ORDER_MARK)) {
             return true;
         }
-        // One name proves nothing: "id" is also a country code.
-        String idName = getName(names, idIndex);
-        return (distinctNames.contains(getName(cells, idIndex))
-                        || cells.stream().map(NAME_PADDING::trimFrom).anyMatch(idName::equalsIgnoreCase))
-                && cells.stream()
-                                .map(CsvHeader::normalizeName)
-                                .filter(distinctNames::contains)
-                                .distinct()
-                                .count()
-                        > 1;
+        if (hasDigitInId(cells)) {
+            return false;
+        }
+        Set<String> foundNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        cells.stream()
+                .map(CsvHeader::normalizeName)
+                .filter(distinctNames::contains)
+                .forEach(foundNames::add);
+        boolean isIdAName = foundNames.contains(getName(cells, idIndex));
+        return foundNames.size() > 1
+                ? isIdAName || foundNames.contains(getName(names, idIndex))
+                : isIdAName && previousIdHasDigit && foundNames.contains(getName(names, idIndex));
     }
 
     private static String getName(List<String> cells, int index) {

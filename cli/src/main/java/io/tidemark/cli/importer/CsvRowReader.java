@@ -33,6 +33,8 @@ final class CsvRowReader {
     /** The line of the previous row if it has only its first cell, in a file with a title; otherwise 0. */
     private long titleLineNumber;
 
+    private boolean previousIdHasDigit;
+
     private CsvRowReader(String fileName, CsvHeader header, Consumer<Row> sink) {
         this.fileName = fileName;
         this.header = header;
@@ -126,13 +128,14 @@ final class CsvRowReader {
             }
             return;
         }
-        if (header.isOtherFileStart(cells)) {
+        if (header.isOtherFileStart(cells, previousIdHasDigit)) {
             throw new ImportException(
                     fileName + ":" + lineNumber,
                     "another file seems to start here, whose header differs from " + header.names
                             + "; pass each file as its own argument");
         }
         sink.accept(buildRow(lineNumber, cells));
+        previousIdHasDigit = header.hasDigitInId(cells);
         titleLineNumber =
                 header.lastLineNumber > 1 && cells.stream().skip(1).allMatch(String::isEmpty) ? lineNumber : 0;
     }

@@ -152,6 +152,13 @@ class InputFormatsTest {
     }
 
     @Test
+    void tellsColumnNamesInARowFromAHeader() throws IOException {
+        assertThat(readDocuments("id,text,language,type\nID,Indonesia,id,\n1,Halo,id,text\n"))
+                .hasSize(2);
+        assertThatThrownBy(() -> readDocuments("id,text\n1,a\nid,body\n")).hasMessageStartingWith("file:3:");
+    }
+
+    @Test
     void dropsRowNumbersButNoOtherUnnamedValue() throws IOException {
         assertThat(readDocuments(",id,text\n0,a,refund\n")).containsExactly(new Document("a", "refund"));
         assertThat(readDocuments("\tid\ttext\n0\ta\trefund\n")).containsExactly(new Document("a", "refund"));

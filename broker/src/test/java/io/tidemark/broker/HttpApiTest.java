@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.Limits;
+import io.tidemark.api.proto.AcceptedLoss;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -147,6 +148,22 @@ class HttpApiTest extends BrokerFixture {
                         .requireSuccess()
                         .get("changes"))
                 .isEmpty();
+    }
+
+    @Test
+    void refusesTheChangesBeforeAnAcceptedLossInTheCollection() {
+        loadDocuments(20, 1);
+        long collectionId = controller.findCollection("tickets").getId();
+        long lossTs = controller.advanceTimestamp(1);
+        long otherLossTs = controller.advanceTimestamp(1);
+        controller.setManifest(controller.getManifest(0).toBuilder()
+                .addLosses(AcceptedLoss.newBuilder().setTs(lossTs).addCollectionIds(collectionId))
+                .addLosses(AcceptedLoss.newBuilder().setTs(otherLossTs).addCollectionIds(collectionId + 1)));
+
+        assertThat(sendRequest("GET", TICKETS + "/changes?after_ts=" + (lossTs - 1), null)
+                        .requireError(410, "snapshot_expired"))
+                .contains("accepted at " + lossTs);
+        sendRequest("GET", TICKETS + "/changes?after_ts=" + lossTs, null).requireSuccess();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import com.google.common.collect.Sets;
+import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
@@ -97,7 +98,7 @@ public final class RecoverCommand implements Callable<Integer> {
             for (PartitionManifest manifest : backup.getManifestsList()) {
                 copyPartition(store, manifest, points, client);
             }
-            points.forEach(this::printResult);
+            points.forEach(point -> printResult(point, backup));
         }
         return damagedPartitions.isEmpty() && isSearchable ? 0 : 1;
     }
@@ -172,7 +173,12 @@ public final class RecoverCommand implements Callable<Integer> {
         rowCountsByCollection.merge(name, counts.getRowCount() - earlierRowCount, Long::sum);
     }
 
-    private void printResult(RecoveryPoint point) {
+    private void printResult(RecoveryPoint point, CatalogBackup backup) {
+        List<Integer> lossPartitions = point.tsByPartition().keySet().stream()
+                .filter(partition -> AcceptedLosses.findLatestLoss(backup.getManifests(partition), point.collection())
+                        .isPresent())
+                .sorted()
+                .toList();
         String name = point.collection().getName();
         Set<Integer> missingPartitions =
                 Sets.intersection(damagedPartitions, point.tsByPartition().keySet());
@@ -180,7 +186,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 .getOut()
                 .printf(
                         Locale.ROOT,
-                        "Recovered %,d rows of '%s': every write through commit_ts %d (%s), %s%s%n",
+                        "Recovered %,d rows of '%s': every write through commit_ts %d (%s), %s%s%s%n",
                         rowCountsByCollection.getOrDefault(name, 0L),
                         name,
                         point.getCompleteThroughTs(),
@@ -190,7 +196,10 @@ public final class RecoverCommand implements Callable<Integer> {
                                 : "and parts of those through " + point.getLostAfterTs(),
                         missingPartitions.isEmpty()
                                 ? ""
-                                : "; EXCEPT all documents of the damaged partitions " + missingPartitions);
+                                : "; EXCEPT all documents of the damaged partitions " + missingPartitions,
+                        lossPartitions.isEmpty()
+                                ? ""
+                                : "; EXCEPT what accept-loss had removed from partitions " + lossPartitions);
     }
 
     private void printMessage(String message) {

@@ -40,7 +40,7 @@ final class CatalogBackupWriter {
         if (releasedKeys.isEmpty()) {
             return releasedKeys;
         }
-        CatalogBackup newest = written == null ? CatalogBackups.readNewest(store, _ -> {}) : written;
+        CatalogBackup newest = readNewestBackup();
         Set<String> neededKeys = newest == null ? Set.of() : Set.copyOf(ObjectKeys.listKeys(listSegments(newest)));
         return releasedKeys.stream().filter(key -> !neededKeys.contains(key)).toList();
     }
@@ -49,7 +49,7 @@ final class CatalogBackupWriter {
     void updateBackup() throws IOException {
         long ts = view.getLatestCut().getTs();
         // The view is live. In this order, the horizon and the drops are at least those that the segments have applied.
-        CatalogBackup backup = CatalogBackup.newBuilder()
+        CatalogBackup current = CatalogBackup.newBuilder()
                 .setFormatVersion(CatalogBackups.FORMAT_VERSION)
                 .addAllManifests(IntStream.range(0, view.getPartitionCount())
                         .mapToObj(view::getManifest)
@@ -57,9 +57,13 @@ final class CatalogBackupWriter {
                 .setGcHorizonTs(view.getGcHorizonTs())
                 .addAllCollections(view.listCollections(""))
                 .build();
-        if (written != null && ts - writtenTs < REWRITE_INTERVAL_MICROS && recoversSameDocuments(written, backup)) {
+        if (written != null
+                && ts - writtenTs < REWRITE_INTERVAL_MICROS
+                && written.getCollectionsList().equals(current.getCollectionsList())
+                && written.getManifestsList().equals(current.getManifestsList())) {
             return;
         }
+        CatalogBackup backup = addOldestSnapshots(current, findPreviousBackup());
         // After a failure, either backup can be the newest.
         written = null;
         CatalogBackups.writeBackup(store, ts, backup, scratchDirectory);
@@ -74,17 +78,32 @@ final class CatalogBackupWriter {
         }
     }
 
-    /** An idle partition's {@code flushed_ts} matters only until it has passed the segments of all others. */
-    private static boolean recoversSameDocuments(CatalogBackup earlier, CatalogBackup later) {
-        long flushedTs = earlier.getManifestsList().stream()
-                .mapToLong(PartitionManifest::getFlushedTs)
-                .min()
-                .orElse(0);
-        List<SegmentInfo> segments = listSegments(later);
-        return earlier.getCollectionsList().equals(later.getCollectionsList())
-                && listSegments(earlier).equals(segments)
-                && (earlier.getManifestsList().equals(later.getManifestsList())
-                        || segments.stream().allMatch(segment -> segment.getThroughTs() <= flushedTs));
+    private @Nullable CatalogBackup readNewestBackup() throws IOException {
+        return written == null ? CatalogBackups.readNewest(store, _ -> {}) : written;
+    }
+
+    /** An unreadable backup must not prevent its own replacement. */
+    private @Nullable CatalogBackup findPreviousBackup() {
+        try {
+            return readNewestBackup();
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    /** Segments that have not changed since {@code previous} have lost no snapshot, whatever the GC horizon has passed. */
+    private static CatalogBackup addOldestSnapshots(CatalogBackup current, @Nullable CatalogBackup previous) {
+        CatalogBackup.Builder backup = current.toBuilder();
+        for (PartitionManifest manifest : current.getManifestsList()) {
+            int partition = manifest.getPartition();
+            CatalogBackup source = previous != null
+                            && partition < previous.getManifestsCount()
+                            && previous.getManifests(partition).getVersion() == manifest.getVersion()
+                    ? previous
+                    : current;
+            backup.addOldestSnapshotTimestamps(CatalogBackups.getOldestSnapshotTs(source, partition));
+        }
+        return backup.build();
     }
 
     private static List<SegmentInfo> listSegments(CatalogBackup backup) {

@@ -3,6 +3,7 @@ package io.tidemark.indexer;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.tidemark.api.proto.CatalogBackup;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +40,14 @@ public final class CatalogBackups {
             return backup;
         }
         return null;
+    }
+
+    /** Returns the oldest snapshot that the partition's segments are known to have. They always have that of their flush. */
+    public static long getOldestSnapshotTs(CatalogBackup backup, int partition) {
+        PartitionManifest manifest = backup.getManifests(partition);
+        return backup.getOldestSnapshotTimestampsCount() > 0
+                ? backup.getOldestSnapshotTimestamps(partition)
+                : Math.min(Math.max(backup.getGcHorizonTs(), manifest.getGcHorizonTs()), manifest.getFlushedTs());
     }
 
     static void writeBackup(ObjectStore store, long ts, CatalogBackup backup, Path scratchDirectory)

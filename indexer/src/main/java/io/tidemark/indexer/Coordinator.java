@@ -292,12 +292,19 @@ final class Coordinator {
         if (isConditional && LegacySegments.hasLegacySegment(manifest)) {
             return;
         }
-        if (isConditional && hasDamagedOrdinarySegment(manifest)) {
+        List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest);
+        if (damaged.stream()
+                .anyMatch(segment -> !segment.isHistory()
+                        && slice.hasConditionalMutations(
+                                id -> segment.mayHaveCollection(id) && !view.isCollectionDropped(id)))) {
             blockedPartitions.set(slice.partition());
             return;
         }
         List<SegmentInfo> olderSegments = isConditional
-                ? MergePolicy.listOrdinarySegments(manifest.getSegmentsList()).reversed()
+                ? MergePolicy.listOrdinarySegments(manifest.getSegmentsList()).reversed().stream()
+                        .filter(older ->
+                                damaged.stream().map(DamagedSegment::info).noneMatch(older::equals))
+                        .toList()
                 : List.of();
         schedule.setDue(slice.partition(), false);
         loadingPartitions.set(slice.partition(), slice.isBulkLoad(manifest.getSegmentsList()));

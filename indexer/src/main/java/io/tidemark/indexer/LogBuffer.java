@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,12 @@ final class LogBuffer implements LogClient.LogConsumer {
 
         /** Ignores dropped collections, whose rows are not written. */
         boolean hasConditionalMutations(Retention retention) {
+            return hasConditionalMutations(retention.isCollectionDropped().negate());
+        }
+
+        boolean hasConditionalMutations(LongPredicate isCollectionSelected) {
             return mutations.stream()
-                    .filter(mutation -> !retention.isCollectionDropped().test(mutation.collectionId()))
+                    .filter(mutation -> isCollectionSelected.test(mutation.collectionId()))
                     .map(Mutation::operation)
                     .anyMatch(ResolvedMutation::isConditional);
         }

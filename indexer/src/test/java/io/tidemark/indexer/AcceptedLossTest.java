@@ -8,6 +8,7 @@ import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.indexer.fake.FakeCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +87,19 @@ class AcceptedLossTest extends RepairFixture {
         commitOperations(
                 Stream.of(createUpsert(1).setVersion(3), createUpsert(2).setVersion(VERSION)));
         assertThat(readVersions()).isEqualTo(Map.of(1, VERSION, 2, VERSION));
+    }
+
+    @Test
+    void flushesTheVersionsOfOtherCollectionsWhileASegmentIsLost() throws Exception {
+        loseObject(flushSegment(0, createUpsert(1)), "rows");
+        waitUntilLost();
+        cluster.log.commitRecord(WriteRecord.newBuilder()
+                .setCollectionId(FakeCluster.COLLECTION_ID + 1)
+                .addOperations(createUpsert(1).setVersion(VERSION))
+                .build());
+
+        cluster.waitUntilFlushed();
+        assertThat(listSegments()).hasSize(2);
     }
 
     /** Decreasing values of {@code fillerCount} keep the segments from being merged. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.proto.BeginAttempt;
+import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.ManifestEdit;
@@ -33,12 +34,31 @@ class CatalogBackupWriterTest {
     }
 
     @Test
-    void anIdleClusterWritesBackupsOnlyUntilEveryPartitionHasPassedTheLastWrite() throws IOException {
+    void theBackupOfAnIdleClusterFollowsEachFlush() throws IOException {
         for (int round = 0; round < 3; round++) {
             flushPartition(1);
             writer.updateBackup();
-            assertThat(CatalogBackups.listKeys(cluster.store)).hasSize(2);
+            assertThat(readBackup().getManifests(1)).isEqualTo(cluster.controller.getManifest(1));
         }
+    }
+
+    @Test
+    void writesNoBackupWhileNoManifestChanges() throws IOException {
+        cluster.controller.gcHorizonTs = cluster.writeRecords(1);
+        writer.updateBackup();
+
+        assertThat(CatalogBackups.listKeys(cluster.store)).hasSize(1);
+    }
+
+    @Test
+    void aPartitionKeepsItsOldestSnapshotUntilItsSegmentsChange() throws IOException {
+        flushPartition(0);
+        flushPartition(1, "second");
+        cluster.controller.gcHorizonTs = cluster.writeRecords(1);
+        new CatalogBackupWriter(cluster.controller, cluster.store, directory.resolve("scratch")).updateBackup();
+
+        assertThat(readBackup().getOldestSnapshotTimestampsList())
+                .containsExactly(0L, cluster.controller.getManifest(1).getFlushedTs());
     }
 
     @Test
@@ -70,6 +90,10 @@ class CatalogBackupWriterTest {
                         .getSegmentsCount())
                 .isEqualTo(1);
         assertThat(damagedKeys).containsExactly(newestKey);
+    }
+
+    private CatalogBackup readBackup() throws IOException {
+        return CatalogBackups.readNewest(cluster.store, _ -> {});
     }
 
     private void flushPartition(int partition, String... segmentNames) {

@@ -4,6 +4,7 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.index.partition.PartitionIndex;
@@ -74,6 +75,14 @@ final class SnapshotScope implements AutoCloseable {
         PartitionIndex index = indexFinder.apply(key.partition());
         if (index == null) {
             throw refuseSnapshot(key, "is not loaded on this reader");
+        }
+        for (DamagedSegment omitted : index.getOmittedSegments()) {
+            if (omitted.affectsSnapshot(key.collectionId(), key.snapshotTs())) {
+                throw refuseSnapshot(
+                        key,
+                        "lacks the damaged segment " + omitted.info().getName()
+                                + "; see damaged_objects in GET /v1/status");
+            }
         }
         long appliedTs = index.getAppliedTs(key.collectionId());
         if (appliedTs < key.snapshotTs()) {

@@ -156,6 +156,10 @@ public class FakeController implements ControllerClient, ClusterView {
         assignments = Collections.nCopies(subscriberCount, Assignment.getDefaultInstance());
     }
 
+    public void setManifest(PartitionManifest.Builder manifest) {
+        manifests.setManifest(manifest.build());
+    }
+
     public void abortAttempts() {
         manifests.abortAttempts();
     }

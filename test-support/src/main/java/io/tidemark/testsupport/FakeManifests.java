@@ -33,6 +33,10 @@ final class FakeManifests {
         return manifests.get(partition);
     }
 
+    synchronized void setManifest(PartitionManifest manifest) {
+        manifests.set(manifest.getPartition(), manifest);
+    }
+
     synchronized void abortAttempts() {
         attemptIdByNode.clear();
     }

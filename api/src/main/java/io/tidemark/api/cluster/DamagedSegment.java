@@ -98,6 +98,18 @@ public record DamagedSegment(int partition, SegmentInfo info, SegmentDamage dama
                 .toList();
     }
 
+    /** As {@link #streamCollections}, without the catalog: true for every id if the manifest lists none. */
+    public boolean mayHaveCollection(long collectionId) {
+        return info.getCollectionIdsCount() == 0 || info.getCollectionIdsList().contains(collectionId);
+    }
+
+    /** Returns false if the collection's snapshot is the same without this segment. */
+    public boolean affectsSnapshot(long collectionId, long snapshotTs) {
+        return mayHaveCollection(collectionId)
+                && snapshotTs > info.getAfterTs()
+                && (!isHistory() || snapshotTs < info.getExpiresTs());
+    }
+
     public boolean mayShareCollection(SegmentInfo other) {
         return info.getCollectionIdsCount() == 0
                 || other.getCollectionIdsCount() == 0

@@ -3,10 +3,12 @@ package io.tidemark.broker.write;
 import com.google.common.base.Ticker;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.LogClient.ChangePage;
+import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.Operation;
@@ -72,7 +74,24 @@ public final class WriteService {
             ChangePage page = log.readChanges(collection.getId(), Math.max(afterTs, collection.getCreatedTs()), limit);
             // After a drop, through_ts could pass the first changes of a new collection of this name.
             if (!view.isCollectionDropped(collection.getId())) {
+                checkNoLoss(collection, afterTs);
                 return page;
+            }
+        }
+    }
+
+    /** An accepted loss changes documents without a record in the log. Must follow the read, to cover its last cut. */
+    private void checkNoLoss(Collection collection, long afterTs) {
+        for (int partition : Partitioning.listPartitions(collection, view.getPartitionCount())) {
+            long lossTs = AcceptedLosses.findLatestLoss(view.getManifest(partition), collection)
+                    .map(AcceptedLoss::getTs)
+                    .orElse(0L);
+            if (lossTs > afterTs) {
+                throw new TidemarkException(
+                        ErrorCode.SNAPSHOT_EXPIRED,
+                        "The changes after after_ts " + afterTs + " do not show the loss in partition " + partition
+                                + " that was accepted at " + lossTs
+                                + "; scan the collection again, and follow the changes after that snapshot");
             }
         }
     }

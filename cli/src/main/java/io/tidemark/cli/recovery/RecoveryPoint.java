@@ -1,22 +1,33 @@
 package io.tidemark.cli.recovery;
 
+import com.google.common.collect.Maps;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.indexer.CatalogBackups;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The timestamp at which each partition of a collection is read. If they are equal, the result is a snapshot. */
 public record RecoveryPoint(Collection collection, Map<Integer, Long> tsByPartition) {
-    /** Returns the newest snapshot that all partitions have flushed, as far as merges have kept its versions. */
+    /** Returns the newest snapshot that all partitions have flushed, or throws if one no longer has its versions. */
     public static RecoveryPoint findSnapshot(CatalogBackup backup, Collection collection) {
         RecoveryPoint latest = findLatest(backup, collection);
         long snapshotTs = latest.getCompleteThroughTs();
-        Map<Integer, Long> tsByPartition = new HashMap<>(latest.tsByPartition());
-        tsByPartition.replaceAll(
-                (_, flushedTs) -> Math.clamp(backup.getGcHorizonTs(), snapshotTs, flushedTs.longValue()));
-        return new RecoveryPoint(collection, tsByPartition);
+        List<Integer> expiredPartitions = latest.tsByPartition().keySet().stream()
+                .filter(partition -> CatalogBackups.getOldestSnapshotTs(backup, partition) > snapshotTs)
+                .sorted()
+                .toList();
+        if (!expiredPartitions.isEmpty()) {
+            throw new IllegalArgumentException("Nothing was recovered, because the store has no snapshot of '"
+                    + collection.getName() + "': one partition is flushed only through commit_ts " + snapshotTs
+                    + ", which partitions " + expiredPartitions
+                    + " no longer retain. Pass --latest to recover the requests through "
+                    + latest.getLostAfterTs() + " in part, or select other collections with --collection");
+        }
+        return new RecoveryPoint(collection, Maps.toMap(latest.tsByPartition().keySet(), _ -> snapshotTs));
     }
 
     /** Returns everything that each partition has flushed. */

@@ -1,9 +1,11 @@
 package io.tidemark.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Collection;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -18,12 +20,28 @@ class RecoveryPointTest {
     }
 
     @Test
-    void noPartitionIsReadWhereMergesMayHaveDroppedVersions() {
-        RecoveryPoint point = RecoveryPoint.findSnapshot(createBackup(35), COLLECTION);
+    void refusesASnapshotWhoseVersionsMergesMayHaveDropped() {
+        assertThatThrownBy(() -> RecoveryPoint.findSnapshot(createBackup(35), COLLECTION))
+                .hasMessageContainingAll("commit_ts 20", "[2, 3]", "--latest");
+    }
 
-        assertThat(point.tsByPartition()).isEqualTo(Map.of(1, 20L, 2, 30L, 3, 35L));
-        assertThat(point.getCompleteThroughTs()).isEqualTo(20);
-        assertThat(point.getLostAfterTs()).isEqualTo(35);
+    @Test
+    void refusesASnapshotThatAnAcceptedLossHasEnded() {
+        CatalogBackup.Builder backup = createBackup(5).toBuilder();
+        backup.getManifestsBuilder(3).setGcHorizonTs(45);
+
+        assertThatThrownBy(() -> RecoveryPoint.findSnapshot(backup.build(), COLLECTION))
+                .hasMessageContaining("[3]");
+    }
+
+    @Test
+    void readsSegmentsThatHaveNotChangedSinceTheHorizonPassedThem() {
+        CatalogBackup backup = createBackup(35).toBuilder()
+                .addAllOldestSnapshotTimestamps(List.of(0L, 20L, 20L, 5L))
+                .build();
+
+        assertThat(RecoveryPoint.findSnapshot(backup, COLLECTION).tsByPartition())
+                .isEqualTo(Map.of(1, 20L, 2, 20L, 3, 20L));
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
@@ -45,6 +46,7 @@ public final class PartitionIndex implements AutoCloseable {
     /** The operations in runs that a deferred manifest covers. */
     private volatile long deferredOperationCount;
 
+    private volatile List<DamagedSegment> omittedSegments = List.of();
     private volatile long maxHeadHeapBytes = HeadSource.MAX_HEAP_BYTES;
 
     /**
@@ -169,6 +171,16 @@ public final class PartitionIndex implements AutoCloseable {
             }
             return isDeferred;
         }
+    }
+
+    /** Records that no installed manifest has {@code segments}. Call it before the first installation. */
+    public void setOmittedSegments(List<DamagedSegment> segments) {
+        omittedSegments = List.copyOf(segments);
+    }
+
+    /** A snapshot is invalid for a collection if one of these {@linkplain DamagedSegment#affectsSnapshot affects} it. */
+    public List<DamagedSegment> getOmittedSegments() {
+        return omittedSegments;
     }
 
     /** Lets a head exceed the options' limit, up to {@code operationLimit}, where that saves CPU time. */

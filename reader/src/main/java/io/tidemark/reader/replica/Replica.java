@@ -1,10 +1,10 @@
 package io.tidemark.reader.replica;
 
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
-import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.partition.PartitionIndex;
@@ -12,20 +12,21 @@ import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.integrity.DamagedObjectException;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.platform.BackgroundBudget;
 import io.tidemark.platform.DiskFullException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,8 +87,20 @@ final class Replica {
                 segmentDirectory,
                 runDirectory,
                 this.options,
-                (flushedTs, runs) -> checkpoint.writeRuns(runDirectory, flushedTs, runs));
+                (flushedTs, runs) -> writeCheckpoint(runDirectory, flushedTs, runs));
         this.catchUpTs = view.getLatestCut().getTs();
+    }
+
+    /** Without all segments, the runs' patches and versions may be wrong, so no later replica may restore them. */
+    private void writeCheckpoint(Path runDirectory, long flushedTs, List<SegmentInfo> runs) throws IOException {
+        if (isComplete()) {
+            checkpoint.writeRuns(runDirectory, flushedTs, runs);
+        }
+    }
+
+    /** Returns false if the replica was loaded without some damaged segments. */
+    boolean isComplete() {
+        return index.getOmittedSegments().isEmpty();
     }
 
     int getPartition() {
@@ -157,6 +170,13 @@ final class Replica {
             return;
         }
         PartitionManifest manifest = view.getManifest(partition);
+        if (!isComplete()
+                && !listInfos(DamagedSegment.listSegments(manifest))
+                        .containsAll(listInfos(index.getOmittedSegments()))) {
+            LOG.info("Reloading partition {}, because a segment that it lacks is no longer damaged", partition);
+            retire();
+            return;
+        }
         if (LegacySegments.hasLegacySegment(manifest)) {
             // The cached legacy files stay until then, because they can repair the object store.
             if (!isMigrationLogged) {
@@ -234,28 +254,33 @@ final class Replica {
     }
 
     private void installManifest(PartitionManifest manifest) throws IOException {
-        Map<String, SegmentObject> objectsByKey = new LinkedHashMap<>();
-        for (SegmentInfo segment : manifest.getSegmentsList()) {
-            for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, options.components())) {
-                objectsByKey.put(
-                        SegmentFiles.getFileName(segment, file), new SegmentObject(partition, segment.getName(), file));
-            }
-        }
+        Set<String> keys = listRequiredObjects(manifest.getSegmentsList()).stream()
+                .map(SegmentObject::getKey)
+                .collect(Collectors.toSet());
         // Deleting first frees a full disk of abandoned downloads. Installed segments stay mapped.
-        store.getCache(segmentDirectory).retainObjects(objectsByKey::containsKey);
+        store.getCache(segmentDirectory).retainObjects(keys::contains);
+        if (installedVersion == NOT_LOADED) {
+            index.setOmittedSegments(listUnavailableSegments(manifest));
+        }
+        List<SegmentInfo> segments = new ArrayList<>(manifest.getSegmentsList());
+        segments.removeAll(listInfos(index.getOmittedSegments()));
+        List<SegmentObject> objects = listRequiredObjects(segments);
         Set<Path> corruptFiles = new HashSet<>();
         while (!isRetired) {
             // A replica that does not serve yet may be the only one. The installation holds locks, so it never pauses.
             if (isServing()) {
                 var _ = budget.callTask(() -> {
-                    fetchObjects(objectsByKey.values());
+                    fetchObjects(objects);
                     return true;
                 });
             } else {
-                fetchObjects(objectsByKey.values());
+                fetchObjects(objects);
             }
             try {
-                index.installManifest(manifest);
+                index.installManifest(manifest.toBuilder()
+                        .clearSegments()
+                        .addAllSegments(segments)
+                        .build());
                 installedVersion = manifest.getVersion();
                 return;
             } catch (CorruptSegmentException e) {
@@ -266,6 +291,33 @@ final class Replica {
                 LOG.warn("{}; downloading it again", e.getMessage());
             }
         }
+    }
+
+    /** Returns none unless a segment is lost, because a repair ends soon, and an incomplete replica is loaded twice. */
+    private List<DamagedSegment> listUnavailableSegments(PartitionManifest manifest) throws IOException {
+        List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest);
+        List<DamagedSegment> unavailable = new ArrayList<>();
+        if (damaged.stream().anyMatch(DamagedSegment::isLost)) {
+            for (DamagedSegment segment : damaged) {
+                try {
+                    fetchObjects(listRequiredObjects(List.of(segment.info())));
+                } catch (DamagedObjectException _) {
+                    unavailable.add(segment);
+                }
+            }
+        }
+        return unavailable;
+    }
+
+    private static List<SegmentInfo> listInfos(List<DamagedSegment> segments) {
+        return segments.stream().map(DamagedSegment::info).toList();
+    }
+
+    private List<SegmentObject> listRequiredObjects(List<SegmentInfo> segments) {
+        return segments.stream()
+                .flatMap(segment -> SegmentFiles.listRequiredFiles(segment, options.components()).stream()
+                        .map(file -> new SegmentObject(partition, segment.getName(), file)))
+                .toList();
     }
 
     private void fetchObjects(Iterable<SegmentObject> objects) throws IOException {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +65,7 @@ public final class ReplicaSet {
     public ReaderProgress getProgress() {
         return ReaderProgress.newBuilder()
                 .addAllOverloadedPartitions(overloadedPartitions)
-                .addAllPartitions(groupPartitions(PartitionIndex::getAppliedTs))
+                .addAllPartitions(groupPartitions(_ -> true, PartitionIndex::getAppliedTs))
                 .addAllCollectionLags(listCollectionLags())
                 .setFirstUncreditedTs(firstUncreditedTs.getAsLong())
                 .build();
@@ -74,6 +75,12 @@ public final class ReplicaSet {
     private List<CollectionLag> listCollectionLags() {
         List<CollectionLag> lags = new ArrayList<>();
         for (Replica replica : replicas.values()) {
+            if (!replica.isComplete()) {
+                // A lag without a collection affects no read, but makes the status and the metrics list the partition.
+                lags.add(CollectionLag.newBuilder()
+                        .setPartition(replica.getPartition())
+                        .build());
+            }
             for (CollectionBacklog backlog : replica.getIndex().getBacklogs()) {
                 lags.add(CollectionLag.newBuilder()
                         .setPartition(replica.getPartition())
@@ -85,11 +92,12 @@ public final class ReplicaSet {
         return lags;
     }
 
-    private List<PartitionProgress> groupPartitions(ToLongFunction<PartitionIndex> appliedTs) {
+    private List<PartitionProgress> groupPartitions(
+            Predicate<Replica> isIncluded, ToLongFunction<PartitionIndex> appliedTs) {
         Map<Long, PartitionProgress.Builder> groupByAppliedTs = new TreeMap<>();
         for (Replica replica : replicas.values()) {
             PartitionIndex index = replica.getIndex();
-            if (isAdvertising && replica.isServing()) {
+            if (isAdvertising && replica.isServing() && isIncluded.test(replica)) {
                 groupByAppliedTs
                         .computeIfAbsent(
                                 appliedTs.applyAsLong(index),
@@ -105,7 +113,8 @@ public final class ReplicaSet {
     }
 
     public void fillReport(NodeReport.Builder report) {
-        report.addAllProgress(groupPartitions(PartitionIndex::getMinAppliedTs));
+        // The controller must not release a replica, which may have the last copy, for an incomplete one.
+        report.addAllProgress(groupPartitions(Replica::isComplete, PartitionIndex::getMinAppliedTs));
         for (Replica replica : replicas.values()) {
             if (replica.isServing()) {
                 report.addBacklog(PartitionBacklog.newBuilder()

@@ -1,0 +1,102 @@
+package io.tidemark.reader;
+
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.query.batch.BatchScope;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A reader that lacks a lost segment serves exactly the reads that do not need it. */
+class LostSegmentTest extends ReaderFixture {
+    @Test
+    void servesOtherCollectionsUntilTheSegmentReturns() throws Exception {
+        cluster.isWorkloadConditional = true;
+        cluster.writeRecords(600);
+        Path object = loseSegment(_ -> true);
+        cluster.log.commitRecord(WriteRecord.newBuilder()
+                .setCollectionId(FakeCluster.COLLECTION_ID + 1)
+                .addOperations(Operation.newBuilder().setId(FakeCluster.getId(0)))
+                .build());
+        // Enough patches and versions for a run, which must not outlive the incomplete replica.
+        long snapshotTs = cluster.writeRecords(14_000);
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+
+        TestQuery count = createCountRequest(snapshotTs);
+        BatchScope otherScope = new BatchScope(
+                count.scope().lane(),
+                FakeCluster.COLLECTION_ID + 1,
+                snapshotTs,
+                count.scope().partitions());
+        assertThat(reader.sendRequest(new TestQuery(otherScope, count.request(), 30_000))
+                        .join()
+                        .getStatistics()
+                        .getDocumentCount())
+                .isOne();
+        verifyRefusal(reader, snapshotTs);
+        assertThat(cluster.controller.buildReport().getProgressList())
+                .noneMatch(progress -> progress.getPartitionsList().contains(0));
+
+        stopNodes();
+        restoreObject(object);
+        reader = startReader(Role.KEYWORD_READER);
+        verifyKeywordLane(reader, snapshotTs / 20);
+        verifyKeywordLane(reader, snapshotTs);
+    }
+
+    @Test
+    void servesTheSnapshotsAfterALostHistorySegment() throws Exception {
+        long snapshotTs = cluster.writeRecords(3000);
+        Path object = loseSegment(segment -> segment.getExpiresTs() != 0);
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        verifyKeywordLane(reader, snapshotTs);
+        verifyRefusal(reader, snapshotTs / 2);
+
+        restoreObject(object);
+        AWAIT.untilAsserted(() -> verifyKeywordLane(reader, snapshotTs / 2));
+    }
+
+    /** Flushes the log, and moves the rows file of a segment of partition 0 out of the store. */
+    private Path loseSegment(Predicate<SegmentInfo> isSelected) throws Exception {
+        startIndexer();
+        cluster.waitUntilFlushed();
+        AWAIT.until(
+                () -> MergePolicy.selectMerge(cluster.controller.getManifest(0).getSegmentsList(), Retention.KEEP_ALL)
+                        .isEmpty());
+        stopNodes();
+        String name = cluster.controller.getManifest(0).getSegmentsList().stream()
+                .filter(isSelected)
+                .findFirst()
+                .orElseThrow()
+                .getName();
+        Path object = directory.resolve("store").resolve(name + ".rows");
+        Files.move(object, directory.resolve("backup"));
+        cluster.controller.setManifest(cluster.controller.getManifest(0).toBuilder()
+                .addDamage(SegmentDamage.newBuilder().setSegmentName(name).setState(SegmentDamage.State.LOST)));
+        return object;
+    }
+
+    private void restoreObject(Path object) throws Exception {
+        Files.move(directory.resolve("backup"), object);
+        cluster.controller.setManifest(
+                cluster.controller.getManifest(0).toBuilder().clearDamage());
+    }
+
+    private void verifyRefusal(ReaderConnection reader, long snapshotTs) {
+        assertThat(reader.sendRequest(createCountRequest(snapshotTs))
+                        .join()
+                        .getFailure()
+                        .getMessage())
+                .contains("lacks the damaged segment");
+    }
+}

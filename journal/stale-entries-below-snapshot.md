@@ -35,11 +35,27 @@ Reading the same path in Ratis showed more, all closed in `SnapshotInstaller` or
 We considered never sending an entry at or below the leader's snapshot. The controller's snapshot is at its latest entry, so a
 follower that lags by one entry would have received the whole state.
 
+## The second defence
+
+A page now lists every entry with its term and record count, also those that the filter rejects. `ShardReader` checks that the entries of
+a range start at its first sequence number, follow each other, and end at its last index, term and count. It checks all that it has
+received of a range before it passes any on, and otherwise moves to another member. If no member matches, the consumer stops.
+
+Refusal alone would be dangerous for a member that has already diverged under 0.4.0. Its wrong count is in its snapshot, and every member
+reports to the sequencer, so one report would make a cut that no member matches. The view therefore has the sequencer's count at its
+last index, and a member adopts it before it applies an entry or reports, and logs an error. That is exact for this bug, because the stale
+entries were below a snapshot: no consumer needs them, and all later entries are the same on every member. A member that differs inside
+a range still fails the consumer's check at one end of it.
+
+We did not let such a member delete its directory. If 0.4.0 had taken the latest report from the diverged member, the two valid ones would have deleted theirs.
+
 ## Tests
+
+`DivergedMemberTest` has both parts of the second defence.
 
 `SnapshotContinuityTest` has the installation and three states of a 0.4.0 disk. On 0.4.0, three cases end with `uncommitted` among
 the rebuilt member's values. `ReplicaAgreementTest` is the seeded mix of uncommitted entries, snapshots, empty and old disks and
 elections; `-Dtidemark.raftRounds=N` makes it longer. Its first version compacted as often before a rebuild as before the former
 leader's return, which deleted the stale segment in time, and two of three seeds passed on 0.4.0.
 
-**Cost.** A start reads one more segment. An installation has three more fsyncs.
+**Cost.** A start reads one more segment. An installation has more fsyncs. A page has four more numbers for each entry that the filter rejects.

@@ -29,6 +29,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's replica of one log shard. Thread-safe. */
 final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
@@ -38,6 +40,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     /** Subscribers that a lagging member sends to the leader never return, so one pause must not count as lag. */
     private static final int MAX_LAGGING_CHECK_COUNT = 10;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardMember.class);
     private static final int PAGE_BYTES = 512 << 10;
     private static final int MAX_PAGE_READ_BYTES = 4 << 20;
     private static final int MAX_PAGE_ENTRY_COUNT = 4096;
@@ -77,6 +80,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     @Override
     public ByteString applyEntry(long term, long index, ByteString command) {
         Batch batch = LogFormat.parseAliased(Batch.parser(), command);
+        adoptNumbering();
         AppendReply reply = state.applyBatch(term, index, batch);
         eraser.recordEntry(index, batch);
         if (isLeader()) {
@@ -222,9 +226,22 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
 
     /** Reports the applied position to the sequencer, unless a cut already covers it. */
     void reportPosition() {
+        adoptNumbering();
         ShardReport report = state.buildReport(shardId, getSequencedIndex());
         if (report != null && reportCondition.getAsBoolean()) {
             controller.reportShard(report);
+        }
+    }
+
+    /** A report or an acknowledgment with another numbering than that of the cuts would give records wrong timestamps. */
+    private void adoptNumbering() {
+        long offset = state.adoptNumbering(LogFormat.getShard(controller.getView(), shardId));
+        if (offset != 0) {
+            LOGGER.error(
+                    "This member of log shard {} had diverged, and its record count is now corrected by {}."
+                            + " Writes that were acknowledged while it was diverged may be missing",
+                    shardId,
+                    offset);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.log;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.Batch;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,21 @@ final class ShardState {
             long[] collectionIds) {
         long getNextSequence() {
             return firstSequence + recordCount;
+        }
+
+        EntrySummary shiftSequence(long offset) {
+            return new EntrySummary(
+                    term,
+                    index,
+                    firstSequence + offset,
+                    recordCount,
+                    sizeBytes,
+                    writerId,
+                    batchNumber,
+                    commitDeadlineTs,
+                    maxDeadlineTs,
+                    partitions,
+                    collectionIds);
         }
 
         AcceptedBatch toAcceptedBatch() {
@@ -100,6 +117,38 @@ final class ShardState {
                         .setOutcome(AppendReply.Outcome.EXPIRED)
                         .build()
                 : findBatch(batch.getId());
+    }
+
+    /**
+     * Makes the record numbering agree with the cuts, and returns the correction. It is 0 unless this member, or the one
+     * whose snapshot it has, applied entries that never committed; see {@code journal/stale-entries-below-snapshot.md}.
+     */
+    synchronized long adoptNumbering(LogShard shard) {
+        int entryCount = countEntriesThrough(shard.getSequencedIndex());
+        long lastIndex =
+                entryCount == 0 ? base.index() : entries.get(entryCount - 1).index();
+        long offset = shard.getNextSequence()
+                - (entryCount < entries.size() ? entries.get(entryCount).firstSequence() : nextSequence);
+        if (lastIndex != shard.getSequencedIndex() || offset == 0) {
+            return 0;
+        }
+        UnaryOperator<AcceptedBatch> shift = batch -> batch.toBuilder()
+                .setFirstSequence(batch.getFirstSequence() + offset)
+                .build();
+        nextSequence += offset;
+        entries.replaceAll(entry -> entry.shiftSequence(offset));
+        acceptedBatches.replaceAll((_, batch) -> shift.apply(batch));
+        base = new Checkpoint(
+                base.term(),
+                base.index(),
+                base.snapshot().toBuilder()
+                        .setNextSequence(base.snapshot().getNextSequence() + offset)
+                        .clearBatches()
+                        .addAllBatches(base.snapshot().getBatchesList().stream()
+                                .map(shift)
+                                .toList())
+                        .build());
+        return offset;
     }
 
     synchronized AppendReply findBatch(BatchId id) {

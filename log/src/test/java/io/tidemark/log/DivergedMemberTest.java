@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of two members has applied another first entry than the one that the cut describes. */
 class DivergedMemberTest implements ConsumerEnvironment {
@@ -56,8 +57,9 @@ class DivergedMemberTest implements ConsumerEnvironment {
         WriteRecord second = TestRecords.buildRecord(1, "second", 0, 0);
         appendBatch("valid", 1, first, 2);
         appendBatch("diverged", 1, TestRecords.buildRecord(staleCollectionId, "stale", 0, 0), staleRecordCount);
+        appendBatch("diverged", 2, second, 1);
         long firstTs = commitRange().getFirstCommitTs();
-        ADDRESSES.forEach(address -> appendBatch(address, 2, second, 1));
+        appendBatch("valid", 2, second, 1);
         long secondTs = commitRange().getFirstCommitTs();
 
         Map<Long, WriteRecord> commits = new HashMap<>();
@@ -75,6 +77,19 @@ class DivergedMemberTest implements ConsumerEnvironment {
                         startsAfterStaleEntry
                                 ? Map.of(secondTs, second)
                                 : Map.of(firstTs, first, firstTs + 1, first, secondTs, second));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void divergedMemberAcknowledgesAndReportsWithTheNumberingOfTheCuts(int staleRecordCount) {
+        WriteRecord record = TestRecords.buildRecord(1, "id", 0, 0);
+        appendBatch("valid", 1, record, 2);
+        appendBatch("diverged", 1, record, staleRecordCount);
+        commitRange();
+
+        members.get("diverged").setReportCondition(() -> true);
+        assertThat(appendBatch("diverged", 2, record, 3).getFirstSequence()).isEqualTo(2);
+        assertThat(commitRange()).returns(2L, ShardRange::getFirstSequence).returns(3L, ShardRange::getRecordCount);
     }
 
     private AppendReply appendBatch(String address, long batchNumber, WriteRecord record, int recordCount) {

@@ -65,7 +65,7 @@ class FullDiskRecoveryTest {
         }
     }
 
-    /** With {@code hasElection}, the first write that fails is that of the term, not that of an entry. */
+    /** With {@code hasElection}, the write of a new term fails before any entry reaches the log. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void memberRestartsIfItCannotCreateAnyFile(boolean hasElection, @TempDir Path directory) throws Exception {
@@ -74,12 +74,16 @@ class FullDiskRecoveryTest {
             group.checkReplication(values);
             int follower = (group.waitForLeader() + 1) % 3;
             Path followerDirectory = group.getDirectory(follower);
-            DiskSpace disk = new DiskSpace(() -> 1L << 30, 1L << 40, 1L << 33);
+            AtomicLong freeBytes = new AtomicLong(1L << 30);
+            DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 40, 1L << 33);
             DiskLimits.registerDirectory(
                     followerDirectory, disk, new ReserveFile(followerDirectory.resolve("reserve"), disk));
             Files.move(followerDirectory, directory.resolve("removed"));
             if (hasElection) {
+                freeBytes.set(0);
                 group.moveLeadership((follower + 1) % 3);
+                group.appendValue(values.getLast());
+                freeBytes.set(1L << 30);
             }
             values.add("large");
             group.appendValue("large" + " ".repeat(8 << 20));

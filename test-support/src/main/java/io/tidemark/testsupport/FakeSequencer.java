@@ -8,7 +8,6 @@ import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.api.proto.ShardReport;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +19,6 @@ final class FakeSequencer {
 
     private final List<LogShard> shards = new ArrayList<>();
     private final Map<Integer, ShardReport> reports = new TreeMap<>();
-    private final Map<Integer, Long> nextSequences = new HashMap<>();
     private final List<Cut> cuts = new ArrayList<>();
     private Cut latestCut;
     private long truncatedTs;
@@ -60,7 +58,7 @@ final class FakeSequencer {
         for (ShardReport report : reports.values()) {
             LogShard shard = shards.get(report.getShardId());
             if (report.getLastIndex() > shard.getSequencedIndex()) {
-                long firstSequence = nextSequences.getOrDefault(shard.getId(), 0L);
+                long firstSequence = shard.getNextSequence();
                 cut.addRanges(ShardRange.newBuilder()
                         .setShardId(shard.getId())
                         .setAfterIndex(shard.getSequencedIndex())
@@ -71,11 +69,11 @@ final class FakeSequencer {
                         .setFirstCommitTs(nextTs)
                         .setPartitions(report.getPartitions()));
                 nextTs += report.getNextSequence() - firstSequence;
-                nextSequences.put(shard.getId(), report.getNextSequence());
                 shards.set(
                         shard.getId(),
                         shard.toBuilder()
                                 .setSequencedIndex(report.getLastIndex())
+                                .setNextSequence(report.getNextSequence())
                                 .build());
             }
         }

@@ -25,7 +25,6 @@ final class CutLog {
 
     private final ByteString allPartitions;
     private final List<LogShard> shards;
-    private final List<Long> nextSequences;
     /** Serialized, because the history grows for as long as indexing is paused. */
     private final NavigableMap<Long, ByteString> cutsByTs = new TreeMap<>();
 
@@ -40,7 +39,13 @@ final class CutLog {
         partitions.set(0, snapshot.getView().getGenesis().getPartitionCount());
         allPartitions = ByteString.copyFrom(partitions.toByteArray());
         shards = new ArrayList<>(snapshot.getView().getLogShardsList());
-        nextSequences = new ArrayList<>(snapshot.getNextSequencesList());
+        for (int shardId = 0; shardId < snapshot.getNextSequencesCount(); shardId++) {
+            shards.set(
+                    shardId,
+                    shards.get(shardId).toBuilder()
+                            .setNextSequence(snapshot.getNextSequences(shardId))
+                            .build());
+        }
         snapshot.getCutsList()
                 .forEach(cut -> cutsByTs.put(StoredFormat.parseCut(cut).getTs(), cut));
         truncatedTs = snapshot.getView().getLogTruncatedTs();
@@ -60,7 +65,6 @@ final class CutLog {
         for (LogShard shard : newShards) {
             if (shard.getId() == shards.size()) {
                 shards.add(shard);
-                nextSequences.add(0L);
             }
         }
     }
@@ -74,7 +78,7 @@ final class CutLog {
         return shardId >= 0
                 && shardId < shards.size()
                 && report.getLastIndex() > shards.get(shardId).getSequencedIndex()
-                && report.getNextSequence() >= nextSequences.get(shardId);
+                && report.getNextSequence() >= shards.get(shardId).getNextSequence();
     }
 
     /** Sequences the new records directly below the cut's own timestamp, which commands take. */
@@ -175,7 +179,8 @@ final class CutLog {
     }
 
     void writeSnapshot(StateSnapshot.Builder snapshot) {
-        snapshot.addAllNextSequences(nextSequences)
+        snapshot.addAllNextSequences(
+                        shards.stream().map(LogShard::getNextSequence).toList())
                 .addAllCuts(cutsByTs.values())
                 .setLogSizeBytes(logSizeBytes);
     }
@@ -183,10 +188,13 @@ final class CutLog {
     private ShardRange.Builder advanceShard(ShardReport report) {
         int shardId = report.getShardId();
         LogShard shard = shards.get(shardId);
-        long firstSequence = nextSequences.set(shardId, report.getNextSequence());
+        long firstSequence = shard.getNextSequence();
         shards.set(
                 shardId,
-                shard.toBuilder().setSequencedIndex(report.getLastIndex()).build());
+                shard.toBuilder()
+                        .setSequencedIndex(report.getLastIndex())
+                        .setNextSequence(report.getNextSequence())
+                        .build());
         return ShardRange.newBuilder()
                 .setShardId(shardId)
                 .setAfterIndex(shard.getSequencedIndex())

@@ -10,6 +10,7 @@ import io.tidemark.cli.importer.CollectionImport;
 import io.tidemark.cli.importer.ColumnMapping;
 import io.tidemark.cli.importer.DocumentReader;
 import io.tidemark.cli.importer.FeedColumns;
+import io.tidemark.cli.importer.FencedWriter;
 import io.tidemark.cli.importer.ImportCounts;
 import io.tidemark.cli.importer.ImportException;
 import io.tidemark.cli.importer.ImportInput;
@@ -195,9 +196,10 @@ public final class ImportCommand implements Callable<Integer> {
             ImportCounts counts,
             int batchSize,
             int concurrency) {
+        StoredCollection stored = new StoredCollection.Remote(versionClient, collection);
         return new BatchWriter(
-                request -> client.write(collection, request),
-                new StoredCollection.Remote(versionClient, collection),
+                new FencedWriter(request -> client.write(collection, request), stored::getLatestTs)::commitWrite,
+                stored,
                 Uninterruptibles::sleepUninterruptibly,
                 counts,
                 batchSize,

@@ -1,5 +1,6 @@
 package io.tidemark.cli.importer;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import io.tidemark.cli.exporter.AtomicFile;
 import io.tidemark.client.Json;
 import java.io.IOException;
@@ -12,9 +13,13 @@ import tools.jackson.databind.DeserializationFeature;
 /**
  * The content of a checkpoint file: the rows that an import has committed to one collection.
  *
- * @param quietEpochMs the time by which every write that the import may have had in flight has committed or expired
+ * @param hasPendingWrites whether a write of the import may still commit. Release 0.4.0 stored a time, or 0 for false.
  */
-record Checkpoint(String collection, long createdTs, InputPosition position, long quietEpochMs) {
+record Checkpoint(
+        String collection,
+        long createdTs,
+        InputPosition position,
+        @JsonAlias("quiet_epoch_ms") boolean hasPendingWrites) {
     /** Returns null if there is no file. */
     static @Nullable Checkpoint readFile(Path file) {
         if (!Files.exists(file)) {

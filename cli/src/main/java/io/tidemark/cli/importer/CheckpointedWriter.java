@@ -4,13 +4,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Saves an import's committed position every second, and skips the rows that an earlier run saved. Rows after that
@@ -18,22 +18,29 @@ import java.util.function.Consumer;
  */
 final class CheckpointedWriter implements AutoCloseable {
     private static final long SAVE_INTERVAL_MS = 1000;
-    private static final long QUIET_DELAY_MS = BatchWriter.WRITE_TIMEOUT_MS + 2 * SAVE_INTERVAL_MS;
 
     private final Path file;
     private final BatchWriter writer;
+    private final LongSupplier latestTsReader;
     private final Checkpoint start;
     private final Consumer<String> messages;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private long skippedRowCount;
     private boolean isWriting;
 
-    CheckpointedWriter(Path file, String collection, long createdTs, BatchWriter writer, Consumer<String> messages) {
+    CheckpointedWriter(
+            Path file,
+            String collection,
+            long createdTs,
+            BatchWriter writer,
+            LongSupplier latestTsReader,
+            Consumer<String> messages) {
         this.file = file;
         this.writer = writer;
+        this.latestTsReader = latestTsReader;
         this.messages = messages;
         start = Objects.requireNonNullElse(
-                Checkpoint.readFile(file), new Checkpoint(collection, createdTs, InputPosition.START, 0));
+                Checkpoint.readFile(file), new Checkpoint(collection, createdTs, InputPosition.START, false));
         if (!start.collection().equals(collection) || start.createdTs() != createdTs) {
             throw createMismatch(
                     "it belongs to another collection, or to a dropped one named '" + start.collection() + "'");
@@ -70,10 +77,10 @@ final class CheckpointedWriter implements AutoCloseable {
             messages.accept(String.format(Locale.ROOT, "Resuming after %,d rows", skippedRowCount));
         }
         // A late commit of the earlier run would overwrite a later row with the same id.
-        long delayMs = Math.min(QUIET_DELAY_MS, start.quietEpochMs() - System.currentTimeMillis());
-        if (delayMs > 0) {
-            messages.accept("Waiting " + Math.ceilDiv(delayMs, 1000) + " s for the interrupted import's writes to end");
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delayMs));
+        if (start.hasPendingWrites()) {
+            messages.accept("Waiting " + FencedWriter.COMMIT_WINDOW_MICROS / 1_000_000
+                    + " s for the interrupted import's writes to end");
+            FencedWriter.waitForEarlierDeadlines(latestTsReader, Uninterruptibles::sleepUninterruptibly);
         }
         saveCheckpoint();
         isWriting = true;
@@ -82,10 +89,9 @@ final class CheckpointedWriter implements AutoCloseable {
     }
 
     private void saveCheckpoint() {
-        long quietEpochMs =
-                timer.isShutdown() && !writer.hasPendingBatch() ? 0 : System.currentTimeMillis() + QUIET_DELAY_MS;
+        boolean hasPendingWrites = !timer.isShutdown() || writer.hasPendingBatch();
         try {
-            new Checkpoint(start.collection(), start.createdTs(), writer.getCommittedPosition(), quietEpochMs)
+            new Checkpoint(start.collection(), start.createdTs(), writer.getCommittedPosition(), hasPendingWrites)
                     .writeFile(file);
         } catch (IOException exception) {
             throw new ImportException(file.toString(), "cannot save the checkpoint: " + exception);

@@ -97,9 +97,7 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         components[0] = 1;
         try {
             // A resumed import may have written nothing itself, but still answers for the rows of the earlier run.
-            long minTs = writer.getLastCommitTs() > 0
-                    ? writer.getLastCommitTs()
-                    : client.getCollection(options.collection()).snapshotTs();
+            long minTs = getOpenedCollection().snapshotTs();
             client.search(
                     options.collection(),
                     SearchRequest.of("import")
@@ -114,6 +112,18 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         }
     }
 
+    /** Writes name only the collection, so those after a drop and a new creation succeed. */
+    private CollectionInfo getOpenedCollection() {
+        CollectionInfo current = findCollection(client, options.collection());
+        if (current == null
+                || current.createdTs() != Objects.requireNonNull(info).createdTs()) {
+            throw new ImportException(
+                    options.collection(),
+                    "the collection was dropped during the import, with the rows before that; import all rows again");
+        }
+        return current;
+    }
+
     private CollectionInfo openCollection(CollectionSettings settingsIfNew) {
         if (info != null) {
             return info;
@@ -122,7 +132,12 @@ public final class CollectionImport implements OperationSink, AutoCloseable {
         checkSettings(options.settings(), opened);
         if (options.checkpointFile() != null) {
             checkpointedWriter = new CheckpointedWriter(
-                    options.checkpointFile(), options.collection(), opened.createdTs(), writer, messages);
+                    options.checkpointFile(),
+                    options.collection(),
+                    opened.createdTs(),
+                    writer,
+                    () -> getOpenedCollection().snapshotTs(),
+                    messages);
         }
         info = opened;
         return opened;

@@ -6,8 +6,8 @@ search `too_stale`, and no failover followed.
 **Cause.** Ratis commits only what the leader itself has flushed, while heartbeats need no disk.
 
 **Fix.** `LeadershipMonitor` has a thread of its own, which takes no lock that a disk write holds. The leader steps down if, for 1 s, its flush index has not
-moved while a majority of followers is ahead of it. The same rule with 10 s covers a blocked apply thread. The member then stands
-in no election for 2 s.
+moved while a majority of followers is ahead of it. The same rule with 10 s covers a blocked apply thread. The member asks the follower with
+the longest log to start an election, and stands in none itself for 2 s.
 
 A plain timeout on the flush would cause elections whenever all disks are slow, as on one busy machine, and no successor would do better.
 Comparing with the followers fires only if two members have just shown that they can do what the leader cannot. For the same reason a leader

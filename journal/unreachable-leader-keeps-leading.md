@@ -5,7 +5,7 @@ succeeded for the whole fault.
 
 **Cause.** Heartbeats and their replies use the leader's connections, and every client uses one in the other direction.
 
-**Fix.** Each follower calls the leader's node ten times a second over its own connection. After 0.8 s without any reply, it says so in its replies
+**Fix.** Each follower calls the leader's node ten times a second over its own connection. After 0.6 s without any reply, it says so in its replies
 to appends. If a majority does, the leader [steps down](stalled-leader-disk.md). The probe is answered on the network thread, and a reply counts
 for up to 5 s, so a leader that is busy with its log still answers.
 

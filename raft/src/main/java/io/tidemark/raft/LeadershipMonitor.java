@@ -4,11 +4,18 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.ratis.client.impl.ClientProtoUtils;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class LeadershipMonitor implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipMonitor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-    private static final int MAX_UNANSWERED_PROBE_COUNT = 7;
+    private static final int MAX_UNANSWERED_PROBE_COUNT = 5;
     private static final int MAX_STALLED_FLUSH_CHECK_COUNT = 9;
     private static final int MAX_STALLED_APPLY_CHECK_COUNT = 100;
     /** Covers several elections among the other members. */
@@ -104,9 +111,27 @@ final class LeadershipMonitor implements Runnable {
         if (reason != null && term != abandonedTerm) {
             abandonedTerm = term;
             nextCandidacyNanos = System.nanoTime() + CANDIDACY_DELAY.toNanos();
+            Optional<FollowerInfo> successor = streamVoterAppenders()
+                    .map(FollowerAppender::getFollower)
+                    .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
             configurationChanger.stepDown();
+            successor.ifPresent(follower -> requestElection(follower, term));
             // Last, because the process's output may be on the stalled disk.
             LOG.warn("Giving up the leadership of {} in term {}, because {}", groupName, term, reason);
+        }
+    }
+
+    /** Saves the election timeout. A transfer by Ratis would need a lock that a stalled disk can hold. */
+    private void requestElection(FollowerInfo follower, long term) {
+        try {
+            transport.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(
+                            ClientProtoUtils.toRaftRpcRequestProtoBuilder(division.getMemberId(), follower.getId()))
+                    .setLeaderLastEntry(
+                            TermIndex.valueOf(term, follower.getMatchIndex()).toProto())
+                    .build());
+        } catch (IOException failure) {
+            LOG.debug("{} starts an election only after its timeout", follower, failure);
         }
     }
 
@@ -146,11 +171,13 @@ final class LeadershipMonitor implements Runnable {
 
     /** Returns true if the followers that meet {@code condition} could elect a leader without this member. */
     private boolean hasMajority(Predicate<FollowerAppender> condition) {
-        long followerCount = listRunningAppenders().stream()
-                .filter(appender -> !appender.getLeaderState().isFollowerBootstrapping(appender.getFollower()))
-                .filter(condition)
-                .count();
+        long followerCount = streamVoterAppenders().filter(condition).count();
         return followerCount > division.getRaftConf().getCurrentPeers().size() / 2;
+    }
+
+    private Stream<FollowerAppender> streamVoterAppenders() {
+        return listRunningAppenders().stream()
+                .filter(appender -> !appender.getLeaderState().isFollowerBootstrapping(appender.getFollower()));
     }
 
     private List<FollowerAppender> listRunningAppenders() {

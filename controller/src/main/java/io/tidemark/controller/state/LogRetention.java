@@ -29,6 +29,7 @@ final class LogRetention {
     /** The last timestamp at which each segment was damaged. */
     private final Map<String, Long> damagedTsBySegment;
 
+    private boolean hasStoreHistory;
     private long restorableTs;
     private long releasedDamageTs;
 
@@ -39,14 +40,16 @@ final class LogRetention {
         LogRetentionSnapshot stored = snapshot.getLogRetention();
         unstoredTsByCutTs = new TreeMap<>(stored.getUnstoredTsByCutTsMap());
         damagedTsBySegment = new TreeMap<>(stored.getDamagedTsBySegmentMap());
+        hasStoreHistory = stored.getHasStoreHistory();
         restorableTs = stored.getRestorableTs();
         releasedDamageTs = stored.getReleasedDamageTs();
     }
 
     /** Records what the store has lacked until {@code ts}. Must precede the commands of each cut. */
     void recordStoreState(long ts) {
-        // Before the first inventory, as after an upgrade, it is unknown when a cut was flushed.
-        long storedTs = restorableTs == 0 ? 0 : manifests.computeMinimumFlushedTs();
+        // After an upgrade, it is unknown when the retained cuts were flushed.
+        long storedTs = hasStoreHistory ? manifests.computeMinimumFlushedTs() : 0;
+        hasStoreHistory = true;
         for (DamagedSegment segment : listDamagedSegments()) {
             damagedTsBySegment.put(segment.info().getName(), ts);
             // The patches of a history segment's range were resolved against older versions, which a rebuild needs too.
@@ -105,6 +108,7 @@ final class LogRetention {
         snapshot.setLogRetention(LogRetentionSnapshot.newBuilder()
                 .putAllUnstoredTsByCutTs(unstoredTsByCutTs)
                 .putAllDamagedTsBySegment(damagedTsBySegment)
+                .setHasStoreHistory(hasStoreHistory)
                 .setRestorableTs(restorableTs)
                 .setReleasedDamageTs(releasedDamageTs));
     }

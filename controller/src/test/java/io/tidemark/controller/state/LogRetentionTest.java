@@ -22,19 +22,19 @@ import org.junit.jupiter.api.Test;
 class LogRetentionTest {
     private static final long MINUTE_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-    private ControllerState state = ControllerState.createCluster(
-            Genesis.newBuilder().setPartitionCount(1).build());
+    private ControllerState state;
     private int formatVersion = StoredFormat.VERSION;
     private long nextRequestId;
     private long recordCount;
 
     @BeforeEach
     void createCluster() {
+        state = ControllerState.createCluster(
+                Genesis.newBuilder().setPartitionCount(1).build());
         applyEntry(Entry.newBuilder()
                 .setClockTs(1_800_000_000_000_000L)
                 .addNewLogShards(LogShard.newBuilder().setSequencedIndex(-1)));
         executeCommand(ControllerFixtures.beginAttempt("indexer"));
-        runIndexer(1);
         appendRecord();
     }
 
@@ -137,6 +137,24 @@ class LogRetentionTest {
         assertThat(getTruncatedTs()).isZero();
         advanceClock(1);
         assertThat(getTruncatedTs()).isPositive();
+    }
+
+    @Test
+    void retentionCountsFromAnUpgrade() {
+        formatVersion = 1;
+        createCluster();
+        flushSegment("a1-0");
+        advanceClock(5);
+        formatVersion = StoredFormat.VERSION;
+        advanceClock(0);
+        assertTruncationAfter(10);
+    }
+
+    @Test
+    void retentionCountsFromAFlushThatPrecedesTheFirstInventory() {
+        flushSegment("a1-0");
+        advanceClock(5);
+        assertTruncationAfter(5);
     }
 
     private void assertTruncationAfter(int minuteCount) {

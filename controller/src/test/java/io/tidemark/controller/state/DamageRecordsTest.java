@@ -2,12 +2,14 @@ package io.tidemark.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.ShardReport;
@@ -18,6 +20,7 @@ import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +30,7 @@ class DamageRecordsTest {
     private static final long LOG_RETENTION_MICROS = TimeUnit.MINUTES.toMicros(10);
 
     private ControllerState state = ControllerState.createCluster(
-            Genesis.newBuilder().setPartitionCount(1).build());
+            Genesis.newBuilder().setPartitionCount(2).build());
     private long clockTs = 1_800_000_000_000_000L;
     private long nextRequestId;
 
@@ -59,6 +62,24 @@ class DamageRecordsTest {
         runForMinutes(12);
         assertThat(isLogTruncated()).isTrue();
         assertThat(state.buildSnapshot().getMergeRecordsList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/k35_lost_segment_delays_erasure", message = "the log that an erasure waits for")
+    void aLostSegmentHoldsNoRecordOfAnotherPartition() {
+        reportDamagedObject("a1-output.rows");
+        submitReport(ReportDamage.newBuilder().addLostSegments("a1-output"));
+        applyEntry(Entry.newBuilder()
+                .addShardReports(ShardReport.newBuilder()
+                        .setLastIndex(1)
+                        .setNextSequence(2)
+                        .setPartitions(ByteString.copyFrom(new byte[] {0b10}))));
+        long commitTs = state.getLatestTs();
+        runForMinutes(120);
+
+        assertThat(state.buildFullView(0).getLogTruncatedTs())
+                .as("the log that an erasure waits for")
+                .isGreaterThanOrEqualTo(commitTs);
     }
 
     @Test
@@ -95,9 +116,12 @@ class DamageRecordsTest {
     private void runForMinutes(int minuteCount) {
         for (int minute = 0; minute < minuteCount; minute++) {
             clockTs += TimeUnit.MINUTES.toMicros(1);
-            applyEdit(ManifestEdit.newBuilder()
-                    .setExpectedFlushedTs(state.getManifest(0).getFlushedTs())
-                    .setFlushedTs(clockTs - 1));
+            for (PartitionManifest manifest : state.listManifests()) {
+                applyEdit(ManifestEdit.newBuilder()
+                        .setPartition(manifest.getPartition())
+                        .setExpectedFlushedTs(manifest.getFlushedTs())
+                        .setFlushedTs(clockTs - 1));
+            }
             executeCommand(ControllerFixtures.reportInventory(state.getLatestTs()));
         }
     }

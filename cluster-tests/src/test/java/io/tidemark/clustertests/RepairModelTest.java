@@ -1,0 +1,328 @@
+package io.tidemark.clustertests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.client.Document;
+import io.tidemark.client.Patch;
+import io.tidemark.client.ScanRequest;
+import io.tidemark.client.ScanResponse;
+import io.tidemark.client.SearchMode;
+import io.tidemark.client.SearchRequest;
+import io.tidemark.client.SegmentLoss;
+import io.tidemark.client.StoredDocument;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkClientException;
+import io.tidemark.client.VersionedDelete;
+import io.tidemark.client.WriteRequest;
+import io.tidemark.indexer.CatalogBackups;
+import io.tidemark.storage.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Mixes patches, versions, pins and merges with store copies, lost objects, restores, an accepted loss and {@code recover},
+ * and compares every retained snapshot with a model. The system property {@code repair.seed} selects another history.
+ */
+class RepairModelTest {
+    private static final String COLLECTION = "tickets";
+    private static final int PARTITION_COUNT = 2;
+    /** Enough for history segments in each partition. */
+    private static final int ID_COUNT = 5000;
+
+    private static final String SHORT_LOG_RETENTION = "500ms";
+
+    private enum Event {
+        PIN,
+        COPY_STORE,
+        RESTORE_STORE,
+        LOSE_INDEX_FILES,
+        LOSE_OBJECTS
+    }
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final Random random = new Random(Long.getLong("repair.seed", 1));
+    private final RepairModel model = new RepairModel();
+    private final Map<Long, Set<Object>> contentByPinnedTs = new HashMap<>();
+    private ManagedCluster cluster;
+    private TidemarkClient client;
+    private long commitTs;
+    private int requestCount;
+
+    @AfterEach
+    void stopCluster() {
+        client.close();
+        cluster.close();
+    }
+
+    /** The cluster restarts with another log_retention instead of waiting, so that no step races the truncation. */
+    @Test
+    void repairsAndLossesMatchTheModel() throws IOException {
+        startCluster(SHORT_LOG_RETENTION);
+        client.createCollection(COLLECTION);
+        writeOperations(ID_COUNT);
+        applyEvent(Event.PIN);
+        waitUntilTruncated();
+        stopCluster();
+
+        startCluster("1h");
+        applyEvent(Event.COPY_STORE);
+        List<Event> events = new ArrayList<>(List.of(Event.values()));
+        events.addAll(List.of(Event.PIN, Event.RESTORE_STORE));
+        Collections.shuffle(events, random);
+        for (Event event : events) {
+            applyEvent(event);
+        }
+        assertThat(listNames(getStore())).anyMatch(name -> name.contains("-history"));
+        stopCluster();
+
+        startCluster(SHORT_LOG_RETENTION);
+        loseAndResendDocuments();
+        writeOperations(ID_COUNT);
+        verifySnapshots();
+        recoverCollection();
+        verifySnapshots();
+    }
+
+    private void applyEvent(Event event) throws IOException {
+        writeOperations(1 + random.nextInt(ID_COUNT));
+        writeOperations(1 + random.nextInt(ID_COUNT / 10));
+        if (event == Event.PIN) {
+            contentByPinnedTs.put(
+                    client.createPin(Duration.ofHours(1), commitTs).snapshotTs(), model.getContent());
+            return;
+        }
+        if (event == Event.COPY_STORE) {
+            copyStore();
+            return;
+        }
+        // The number of objects depends on timing, so it must not advance the workload's generator.
+        Random objectRandom = new Random(random.nextLong());
+        wipeCaches();
+        for (String name : listNames(getStore())) {
+            boolean isLost = switch (event) {
+                case LOSE_INDEX_FILES -> name.endsWith(".keyword") || name.endsWith(".vec");
+                case LOSE_OBJECTS -> objectRandom.nextBoolean();
+                default -> true;
+            };
+            if (isLost && name.startsWith("a")) {
+                Files.delete(getStore().resolve(name));
+            }
+        }
+        if (event != Event.LOSE_INDEX_FILES) {
+            copyMissingFiles(getCopy(), getStore());
+        }
+        listCacheNodes().forEach(cluster::restartNode);
+        verifySnapshots();
+        waitUntilAsserted(this::assertNoDamage);
+    }
+
+    private void loseAndResendDocuments() throws IOException {
+        List<String> olderNames = listNames(getStore());
+        writeOperations(ID_COUNT / 10);
+        waitUntilTruncated();
+        long heldTs = client.createPinHoldingChanges(Duration.ofHours(1)).snapshotTs();
+        wipeCaches();
+        for (String name : listNames(getStore())) {
+            if (name.contains("-p0-") && name.endsWith(".text") && !olderNames.contains(name)) {
+                Files.delete(getStore().resolve(name));
+            }
+        }
+        listCacheNodes().forEach(cluster::restartNode);
+        waitUntilAsserted(() -> assertThat(client.listLosses())
+                .isNotEmpty()
+                .hasSameSizeAs(client.getStatusJson().get("damaged_objects")));
+        List<SegmentLoss> losses = client.listLosses();
+        runCommand("accept-loss", "--all");
+        waitUntilAsserted(this::assertNoDamage);
+
+        Collection layout =
+                Collection.newBuilder().setPartitionCount(PARTITION_COUNT).build();
+        List<Document> lostDocuments = model.removeDocuments((id, ts) ->
+                Partitioning.getPartition(layout, ByteString.copyFromUtf8(id), PARTITION_COUNT) == 0
+                        && losses.stream()
+                                .anyMatch(
+                                        loss -> !loss.historyOnly() && loss.afterTs() < ts && ts <= loss.throughTs()));
+        assertThat(lostDocuments).isNotEmpty();
+        contentByPinnedTs.clear();
+        writeOperations(0);
+        verifySnapshots();
+        assertThatThrownBy(() -> client.getChanges(COLLECTION, heldTs, 1)).hasMessageContaining("do not show the loss");
+        writeRequest(WriteRequest.ofUpserts(lostDocuments));
+    }
+
+    private void recoverCollection() throws IOException {
+        try (ObjectStore store = ObjectStore.open(getStore().toString())) {
+            waitUntilAsserted(
+                    () -> assertThat(CatalogBackups.readNewest(store, _ -> {}).getManifestsList())
+                            .allMatch(manifest -> manifest.getFlushedTs() >= commitTs));
+        }
+        copyStore();
+        client.deleteCollection(COLLECTION);
+        runCommand("recover", "--object-store=" + getCopy());
+        writeOperations(0);
+    }
+
+    private void writeOperations(int operationCount) {
+        List<Document> upserts = new ArrayList<>();
+        List<String> deletes = new ArrayList<>();
+        List<VersionedDelete> versionedDeletes = new ArrayList<>();
+        List<Patch> patches = new ArrayList<>();
+        requestCount++;
+        for (int index :
+                random.ints(0, ID_COUNT).distinct().limit(operationCount).toArray()) {
+            String id = "d" + index;
+            long version = random.nextLong(2L * requestCount);
+            Document document = new Document(id, "ticket of request " + requestCount);
+            switch (random.nextInt(12)) {
+                case 0 -> deletes.add(id);
+                case 1 -> versionedDeletes.add(new VersionedDelete(id, version));
+                case 2, 3, 4 -> patches.add(new Patch(id, Map.of("field" + requestCount % 3, version)));
+                case 5, 6, 7 -> upserts.add(document.withVersion(version));
+                default -> upserts.add(document);
+            }
+        }
+        writeRequest(new WriteRequest(upserts, deletes).withPatches(patches).plusVersionedDeletes(versionedDeletes));
+    }
+
+    private void writeRequest(WriteRequest request) {
+        commitTs = client.write(COLLECTION, request.withTimeoutMs(30_000));
+        model.applyRequest(request, commitTs);
+        waitUntilAsserted(() -> assertThat(client.getStatusJson().get("partitions"))
+                .allMatch(partition -> partition.get("flushed_ts").asLong() >= commitTs));
+    }
+
+    private void verifySnapshots() {
+        verifySnapshot(commitTs, model.getContent());
+        contentByPinnedTs.forEach(this::verifySnapshot);
+    }
+
+    /** Retries refusals, but no wrong answer. A count also shows a row that is stored twice. */
+    private void verifySnapshot(long snapshotTs, Set<Object> expected) {
+        Set<Object> content = new HashSet<>();
+        List<Long> matchCounts = new ArrayList<>();
+        waitUntilAsserted(() -> {
+            for (ScanResponse page : client.scanPages(COLLECTION, ScanRequest.DEFAULT.withSnapshotTs(snapshotTs))) {
+                page.documents().stream().map(StoredDocument::toDocument).forEach(content::add);
+                content.addAll(page.deletes());
+            }
+            matchCounts.add(client.search(
+                            COLLECTION,
+                            SearchRequest.of("ticket")
+                                    .withMode(SearchMode.KEYWORD)
+                                    .withCount(true)
+                                    .withSnapshotTs(snapshotTs))
+                    .matchCount());
+        });
+        assertThat(Sets.symmetricDifference(content, expected))
+                .as("differences at snapshot_ts %d", snapshotTs)
+                .isEmpty();
+        assertThat(matchCounts)
+                .containsOnly(
+                        expected.stream().filter(Document.class::isInstance).count());
+    }
+
+    private void assertNoDamage() {
+        assertThat(client.getStatusJson().get("damaged_objects")).isEmpty();
+    }
+
+    private void waitUntilTruncated() {
+        waitUntilAsserted(() -> assertThatThrownBy(() -> client.getChanges(COLLECTION, commitTs - 1, 1))
+                .isInstanceOfSatisfying(
+                        TidemarkClientException.class,
+                        e -> assertThat(e.getCode()).isEqualTo("snapshot_expired")));
+    }
+
+    private static void waitUntilAsserted(ThrowingRunnable assertion) {
+        await().atMost(Duration.ofMinutes(2))
+                .ignoreException(TidemarkClientException.class)
+                .untilAsserted(assertion);
+    }
+
+    private void startCluster(String logRetention) throws IOException {
+        cluster = TestLauncher.startCluster(
+                directory,
+                List.of(
+                        "--partitions=" + PARTITION_COUNT,
+                        "--replicas=1",
+                        "--set=flush_interval=200ms",
+                        "--set=scrub_interval=500ms",
+                        "--set=log_retention=" + logRetention));
+        client = TestClients.createRetryingClient(cluster.getBrokers());
+    }
+
+    private void runCommand(String name, String argument) {
+        CommandResult.runCommand(cluster.getBrokers().getFirst(), name, argument)
+                .requireSuccess();
+    }
+
+    private List<String> listCacheNodes() {
+        return Stream.of("indexer", "keyword-reader", "vector-reader")
+                .flatMap(role -> cluster.listNodeNames(role).stream())
+                .toList();
+    }
+
+    private void wipeCaches() throws IOException {
+        for (String name : listCacheNodes()) {
+            cluster.killNode(name);
+            IOUtils.rm(Path.of(cluster.getNode(name).dataDirectory()));
+        }
+    }
+
+    private void copyStore() throws IOException {
+        cluster.listNodeNames("indexer").forEach(cluster::killNode);
+        IOUtils.rm(getCopy());
+        copyMissingFiles(getStore(), Files.createDirectory(getCopy()));
+        cluster.listNodeNames("indexer").forEach(cluster::restartNode);
+    }
+
+    private static void copyMissingFiles(Path source, Path target) throws IOException {
+        for (String name : listNames(source)) {
+            if (Files.notExists(target.resolve(name))) {
+                Files.copy(source.resolve(name), target.resolve(name));
+            }
+        }
+    }
+
+    private static List<String> listNames(Path parent) throws IOException {
+        try (Stream<Path> files = Files.list(parent)) {
+            return files.filter(Files::isRegularFile)
+                    .map(file -> file.getFileName().toString())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private Path getStore() {
+        return cluster.getDirectory().resolve("objects");
+    }
+
+    private Path getCopy() {
+        return directory.resolve("store-copy");
+    }
+}

@@ -11,4 +11,5 @@ linearly, no longer hold users' ids or names, and the hash by which an import co
 
 **Test.** `readsAttributeNamesWithEqualHashes` in `InputFormatsTest` and in `RequestValuesTest`.
 
-**Cost.** The Java client allocates each field name that it parses.
+**Cost.** The Java client allocates each field name that it parses. A page of ten hits took 34 to 35 µs of CPU against 30 µs,
+in one run of each build on a loaded machine.

@@ -15,3 +15,6 @@ exactly one exists and agrees with its weekday.
 `readsAHeaderWithAQuotedLineBreak` and `readsARowThatOmitsOneOfSeveralTextFields`.
 
 **Cost.** None known. Nested JSON objects are still refused.
+
+Of 122 generated variants of two sample files, one was then still misread: a spreadsheet's row of totals became the document
+`Total`. It is now refused with its line (`refusesTheTotalsOfASpreadsheet`).

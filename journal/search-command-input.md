@@ -11,3 +11,6 @@ became 0.
 **Test.** `CommandOutcomeTest.searchRefusesJsonThatItWouldChange` and `searchDropsTheByteOrderMarkOfAQueryFile`.
 
 **Cost.** None.
+
+The fixer also found that `echo toas | tidemark search --prefix --query-file -` had no hits, because the line break ended the
+word. A file's final line break is now dropped (`searchDropsTheFinalLineBreakOfAQueryFile`).

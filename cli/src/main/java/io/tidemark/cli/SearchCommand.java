@@ -139,10 +139,12 @@ public final class SearchCommand implements Callable<Integer> {
                         spec.commandLine(),
                         "--query-file " + file + " has more than the limit of " + Limits.MAX_QUERY_BYTES + " bytes");
             }
+            // A final line break would end the last word, which --prefix then does not complete.
             return StandardCharsets.UTF_8
                     .newDecoder()
                     .decode(ByteBuffer.wrap(bytes))
-                    .toString();
+                    .toString()
+                    .replaceFirst("\\R\\z", "");
         } catch (IOException exception) {
             throw new ParameterException(
                     spec.commandLine(), "Cannot read --query-file " + file + " as UTF-8 text: " + exception, exception);

@@ -106,6 +106,14 @@ class CommandOutcomeTest {
     }
 
     @Test
+    void searchDropsTheFinalLineBreakOfAQueryFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("query"), "toas\r\n");
+
+        assertThat(runCommand("search", "--prefix", "--query-file=" + file)).isZero();
+        assertThat(lastRequestBody).contains("\"query\":\"toas\"");
+    }
+
+    @Test
     void searchDropsTheByteOrderMarkOfAQueryFile() throws IOException {
         Path file = Files.writeString(directory.resolve("query"), "\uFEFF-kettle refund");
 

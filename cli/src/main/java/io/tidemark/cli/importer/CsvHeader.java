@@ -109,8 +109,12 @@ final class CsvHeader {
                 .allMatch(index -> getName(names, index).equalsIgnoreCase(getName(cells, index)));
     }
 
+    String getId(List<String> cells) {
+        return getName(cells, idIndex);
+    }
+
     boolean hasDigitInId(List<String> cells) {
-        return getName(cells, idIndex).chars().anyMatch(Character::isDigit);
+        return getId(cells).chars().anyMatch(Character::isDigit);
     }
 
     /**
@@ -129,7 +133,7 @@ final class CsvHeader {
                 .map(CsvHeader::normalizeName)
                 .filter(distinctNames::contains)
                 .forEach(foundNames::add);
-        boolean isIdAName = foundNames.contains(getName(cells, idIndex));
+        boolean isIdAName = foundNames.contains(getId(cells));
         return foundNames.size() > 1
                 ? isIdAName || foundNames.contains(getName(names, idIndex))
                 : isIdAName && previousIdHasDigit && foundNames.contains(getName(names, idIndex));

@@ -27,6 +27,8 @@ final class CsvRowReader {
     /** The line below the header, and the row count at the end. */
     private static final Pattern PSQL_DECORATION = Pattern.compile("-[-+]*|\\(\\d+ rows?\\)");
 
+    private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)((grand |sub)?totals?|sum):?");
+
     private final String fileName;
     private final CsvHeader header;
     private final Consumer<Row> sink;
@@ -134,10 +136,23 @@ final class CsvRowReader {
                     "another file seems to start here, whose header differs from " + header.names
                             + "; pass each file as its own argument");
         }
+        if (previousIdHasDigit && isTotalsRow(cells)) {
+            throw new ImportException(
+                    fileName + ":" + lineNumber,
+                    "the row '" + header.getId(cells) + "' has totals and no text; remove it");
+        }
         sink.accept(buildRow(lineNumber, cells));
         previousIdHasDigit = header.hasDigitInId(cells);
         titleLineNumber =
                 header.lastLineNumber > 1 && cells.stream().skip(1).allMatch(String::isEmpty) ? lineNumber : 0;
+    }
+
+    private boolean isTotalsRow(List<String> cells) {
+        return TOTALS_LABEL.matcher(header.getId(cells)).matches()
+                && cells.stream()
+                                .filter(cell -> cell.codePoints().anyMatch(Character::isLetter))
+                                .count()
+                        == 1;
     }
 
     private Row buildRow(long lineNumber, List<String> cells) {

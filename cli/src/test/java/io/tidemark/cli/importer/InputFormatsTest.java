@@ -159,6 +159,14 @@ class InputFormatsTest {
     }
 
     @Test
+    void refusesTheTotalsOfASpreadsheet() throws IOException {
+        assertThat(readDocuments("id,text,cost\n1,a,5\nTotal,An oil company,5\n"))
+                .hasSize(2);
+        assertThatThrownBy(() -> readDocuments("id,text,cost\n1,a,5\nTotal,,5\n"))
+                .hasMessageStartingWith("file:3:");
+    }
+
+    @Test
     void dropsRowNumbersButNoOtherUnnamedValue() throws IOException {
         assertThat(readDocuments(",id,text\n0,a,refund\n")).containsExactly(new Document("a", "refund"));
         assertThat(readDocuments("\tid\ttext\n0\ta\trefund\n")).containsExactly(new Document("a", "refund"));

@@ -46,7 +46,7 @@ whether that member kept its disk. Doing it inside `replace-member` would hide a
 | A server's id must be in its initial group | Every test failed | The initial group is the current members. A member with entries never stands for election under it. |
 | The vote of an empty member is ignored, and a candidate outside the voter's configuration is refused | A stall on real processes, with one member lost and a second emptied | The guard has the stronger rule, so the transport hides the voter's last entry. |
 
-A limit remains: a member whose log predates a replacement does not vote for the new member. If the third member is down too, the group waits for it.
+A member whose log predated a replacement did not vote for the new member; that was [fixed later](vote-after-member-replacement.md).
 
 ## Measurements
 

@@ -12,6 +12,9 @@ for up to 5 s, so a leader that is busy with its log still answers.
 Letting a follower ignore such a leader's heartbeats would have been less code, but a single follower with a blocked route would then drop
 out of a working group.
 
+The first version waited 0.8 s and then left the election to the followers' timeout; writes paused for 2.3 s. With the final one they
+paused for 1.0 s when the controller's leader was blocked, and for 0.8 s when a shard's was, in one run each.
+
 **Test.** `LeaderProgressTest.leaderThatAcceptsNoCallIsReplaced`.
 
 **Cost.** Twenty small calls a second for each group.

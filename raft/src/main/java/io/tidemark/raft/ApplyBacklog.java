@@ -1,7 +1,7 @@
 package io.tidemark.raft;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.RaftServer;
 
@@ -15,7 +15,7 @@ final class ApplyBacklog {
     private record Append(long lastIndex, int sizeBytes) {}
 
     private final RaftServer.Division division;
-    private final Queue<Append> appends = new ArrayDeque<>();
+    private final Deque<Append> appends = new ArrayDeque<>();
     private long sizeBytes;
 
     ApplyBacklog(RaftServer.Division division) {
@@ -28,8 +28,13 @@ final class ApplyBacklog {
             return true;
         }
         long appliedIndex = division.getInfo().getLastAppliedIndex();
-        while (!appends.isEmpty() && appends.element().lastIndex() <= appliedIndex) {
-            sizeBytes -= appends.remove().sizeBytes();
+        while (!appends.isEmpty() && appends.getFirst().lastIndex() <= appliedIndex) {
+            sizeBytes -= appends.removeFirst().sizeBytes();
+        }
+        // Ratis refused these appends, or this request replaces them.
+        while (!appends.isEmpty()
+                && appends.getLast().lastIndex() >= request.getEntries(0).getIndex()) {
+            sizeBytes -= appends.removeLast().sizeBytes();
         }
         // Uncommitted entries may need a later entry to commit, so they alone refuse nothing.
         if (sizeBytes >= MAX_BYTES && appliedIndex < division.getRaftLog().getLastCommittedIndex()) {

@@ -84,7 +84,13 @@ final class PeerPoller implements Runnable {
                     .forEach(address -> pollPeer(address, latest));
             return;
         }
-        Set<String> peersAhead = guard.listMembersAhead(ownStatus.get());
+        Set<String> peersAhead;
+        try {
+            peersAhead = guard.listMembersAhead(ownStatus.get());
+        } catch (IllegalArgumentException _) {
+            // Ratis has closed the log, so this member is about to be closed.
+            return;
+        }
         for (String address : Sets.union(peersAhead, Set.copyOf(listPeers(latest)))) {
             String failure = pollPeer(address, latest);
             if (failure != null && shouldWarn && peersAhead.contains(address)) {

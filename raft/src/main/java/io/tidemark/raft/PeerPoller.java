@@ -87,7 +87,7 @@ final class PeerPoller implements Runnable {
         Set<String> peersAhead;
         try {
             peersAhead = guard.listMembersAhead(ownStatus.get());
-        } catch (IllegalArgumentException _) {
+        } catch (IllegalStateException _) {
             // Ratis has closed the log, so this member is about to be closed.
             return;
         }

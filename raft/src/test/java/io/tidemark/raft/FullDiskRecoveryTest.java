@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +124,29 @@ class FullDiskRecoveryTest {
             group.startNode(leader);
             group.checkReplication(values);
             assertThat(group.failures).isEmpty();
+        }
+    }
+
+    /** Ratis closes a leader's log after a failed write, and an uncaught exception would stop the process. */
+    @Test
+    void peerPollerSurvivesAClosedLog(@TempDir Path directory) throws Exception {
+        try (RaftGroupFixture group = new RaftGroupFixture(directory)) {
+            group.checkReplication(new ArrayList<>());
+            int leader = group.waitForLeader();
+            group.stopNode((leader + 1) % 3);
+            group.stopNode((leader + 2) % 3);
+            RatisMember member = group.getRatisMember(leader);
+            // The monitor keeps the supervisor from closing the member.
+            synchronized (group.nodes[leader].member()) {
+                FieldSupport.EXTRACTION
+                        .fieldValue("division", RaftServer.Division.class, member)
+                        .getRaftLog()
+                        .close();
+                Thread poller = FieldSupport.EXTRACTION.fieldValue("pollerThread", Thread.class, member);
+                assertThat(poller.join(Duration.ofSeconds(3)))
+                        .as("the poller has ended")
+                        .isFalse();
+            }
         }
     }
 }

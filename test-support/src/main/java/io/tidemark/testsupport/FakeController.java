@@ -50,11 +50,15 @@ public class FakeController implements ControllerClient, ClusterView {
     /** Runs inside requestFreshCut, to deliver a change that the view had not seen. */
     public volatile Runnable freshCutAction = () -> {};
 
+    /** Runs before a command is applied; it may throw the command's failure. */
+    public volatile Runnable commandAction = () -> {};
+
     private final int partitionCount;
     private final FakeSequencer sequencer;
     private final FakeManifests manifests;
     private final Map<String, Collection> collections = new ConcurrentHashMap<>();
     private final Map<Long, Long> droppedTimestamps = new ConcurrentHashMap<>();
+    private final Map<String, Long> dropTsByName = new ConcurrentHashMap<>();
     private final List<Consumer<Cut>> listeners = new CopyOnWriteArrayList<>();
     private final List<Consumer<NodeReport.Builder>> contributors = new CopyOnWriteArrayList<>();
     private volatile boolean isReachable = true;
@@ -115,6 +119,7 @@ public class FakeController implements ControllerClient, ClusterView {
                         .setName(key)
                         .setPartitionCount(partitionCount)
                         .setCreatedTs(ts)
+                        .setPredecessorDroppedTs(dropTsByName.getOrDefault(key, 0L))
                         .build());
     }
 
@@ -128,7 +133,13 @@ public class FakeController implements ControllerClient, ClusterView {
 
     /** Drops the collection in a new cut. */
     public synchronized void dropCollection(long collectionId) {
-        collections.values().removeIf(collection -> collection.getId() == collectionId);
+        collections.values().stream()
+                .filter(collection -> collection.getId() == collectionId)
+                .findAny()
+                .ifPresent(collection -> {
+                    collections.remove(collection.getName());
+                    dropTsByName.put(collection.getName(), getLatestCut().getTs() + 1);
+                });
         droppedTimestamps.put(collectionId, advanceTimestamp(1));
     }
 
@@ -197,6 +208,7 @@ public class FakeController implements ControllerClient, ClusterView {
     }
 
     private CommandResult applyCommand(Command command) {
+        commandAction.run();
         CommandResult.Builder result = CommandResult.newBuilder();
         switch (command.getKindCase()) {
             case CREATE_COLLECTION -> {

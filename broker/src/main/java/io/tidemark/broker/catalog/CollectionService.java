@@ -1,8 +1,10 @@
 package io.tidemark.broker.catalog;
 
 import com.google.common.collect.Streams;
+import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
@@ -10,6 +12,7 @@ import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
 import io.tidemark.query.Deadline;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +62,45 @@ public final class CollectionService {
                 .getCollection();
     }
 
-    /** Returns the timestamp of the drop. */
+    /**
+     * Returns the timestamp of the drop. Any refusal but {@code commit_unknown} means that this call drops nothing,
+     * because a client repeats it by name, which may by then belong to another collection.
+     */
     public long dropCollection(Collection collection, Deadline deadline) {
+        long remainingMicros = TimeUnit.NANOSECONDS.toMicros(deadline.getRemainingNanos());
+        if (remainingMicros <= 0) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE, deadline.timeoutMs() + " ms passed before the drop was sent; retry it");
+        }
+        ClusterView view = controller.getView();
+        long commitDeadlineTs = view.getLatestCut().getTs() + remainingMicros;
         Command command = Command.newBuilder()
-                .setDropCollection(DropCollection.newBuilder().setCollectionId(collection.getId()))
+                .setDropCollection(DropCollection.newBuilder()
+                        .setCollectionId(collection.getId())
+                        .setCommitDeadlineTs(commitDeadlineTs))
                 .build();
-        return Futures.awaitController(controller.submitCommand(command), deadline)
-                .getTs();
+        try {
+            return Futures.awaitController(controller.submitCommand(command), deadline)
+                    .getTs();
+        } catch (TidemarkException e) {
+            if (e.getCode() == ErrorCode.COLLECTION_NOT_FOUND) {
+                throw e;
+            }
+            // Read first, so that the view has every drop through it.
+            long latestTs = view.getLatestCut().getTs();
+            long droppedTs = view.getDroppedTs(collection.getId());
+            if (droppedTs != 0) {
+                return droppedTs;
+            }
+            if (latestTs >= commitDeadlineTs && !view.isCollectionDropped(collection.getId())) {
+                throw e;
+            }
+            throw new CommitUnknownException(
+                    "The controller did not confirm the drop of collection '" + collection.getName()
+                            + "' with created_ts " + collection.getCreatedTs()
+                            + ". It commits at or before commit_deadline_ts, or never; GET the collection to find out",
+                    commitDeadlineTs);
+        }
     }
 
     /** {@code nextAfterName} is null exactly when no collection follows. */

@@ -47,19 +47,23 @@ public final class ReadOpener {
     }
 
     /**
-     * Runs {@code attempt}, which opens its own read, again if a reader knows of a drop that this broker's view lacks. The
-     * name may by then belong to a new collection.
+     * Runs {@code attempt}, which opens its own read, again if it failed because of a drop that this broker's view lacks:
+     * a reader knew of the drop, or the request is for a new collection of this name with other settings.
      */
     <T> T retryAfterDrop(String name, Deadline deadline, Supplier<T> attempt) {
         while (true) {
-            boolean wasKnown = view.findCollection(name) != null;
+            Collection known = view.findCollection(name);
             try {
                 return attempt.get();
             } catch (TidemarkException e) {
-                if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND || !wasKnown) {
+                boolean isInvalid = e.getCode() == ErrorCode.INVALID_REQUEST;
+                if (known == null || !(isInvalid || e.getCode() == ErrorCode.COLLECTION_NOT_FOUND)) {
                     throw e;
                 }
-                collections.getCurrentCollection(name, deadline);
+                Collection current = collections.getCurrentCollection(name, deadline);
+                if (isInvalid && current.getId() == known.getId()) {
+                    throw e;
+                }
             }
         }
     }

@@ -70,6 +70,7 @@ public final class WriteService {
     public ChangePage readChanges(String name, long afterTs, int limit, Deadline deadline) {
         while (true) {
             Collection collection = collections.getCurrentCollection(name, deadline);
+            checkNoDropAfter(collection, afterTs);
             // Nothing commits before the creation, so that part of the range need not be in the log.
             ChangePage page = log.readChanges(collection.getId(), Math.max(afterTs, collection.getCreatedTs()), limit);
             // After a drop, through_ts could pass the first changes of a new collection of this name.
@@ -93,6 +94,22 @@ public final class WriteService {
                                 + " that was accepted at " + lossTs
                                 + "; scan the collection again, and follow the changes after that snapshot");
             }
+        }
+    }
+
+    /** The feed has no entry for a drop, so a consumer that continued across one would keep the dropped documents. */
+    private void checkNoDropAfter(Collection collection, long afterTs) {
+        long droppedTs = collection.getPredecessorDroppedTs();
+        long forgottenDropTs = collection.hasForgottenDropTs()
+                ? collection.getForgottenDropTs()
+                : Math.min(collection.getCreatedTs(), view.getGcHorizonTs());
+        if (afterTs != 0 && afterTs < (droppedTs != 0 ? droppedTs : forgottenDropTs)) {
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    "A collection named '" + collection.getName() + "' " + (droppedTs != 0 ? "was" : "may have been")
+                            + " dropped after after_ts " + afterTs
+                            + "; discard its documents, and follow the current one from after_ts "
+                            + collection.getCreatedTs());
         }
     }
 

@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.DropCollection;
 import io.tidemark.controller.proto.CollectionDrop;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.proto.ViewUpdate;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -28,12 +30,14 @@ final class Catalog {
     private final NavigableMap<Long, Collection> collectionsById = new TreeMap<>();
     private final Map<String, Collection> collectionsByName = new HashMap<>();
     private final Deque<CollectionDrop> drops;
-    /** The drops above the GC horizon, oldest first. */
+    /** The drops that a snapshot or a position in the change feed can still precede, oldest first. */
     private final SequencedMap<String, Long> dropTsByName = new LinkedHashMap<>();
 
     private long nextCollectionId;
     private int nextFirstPartition;
     private long dropsExpiredTs;
+    /** No drop above this is missing from {@link #dropTsByName}. Empty while only legacy entries have been applied. */
+    private OptionalLong forgottenDropTs;
 
     Catalog(StateSnapshot snapshot) {
         ViewUpdate view = snapshot.getView();
@@ -43,6 +47,8 @@ final class Catalog {
         nextCollectionId = view.getNextCollectionId();
         nextFirstPartition = snapshot.getNextFirstPartition();
         dropsExpiredTs = view.getDropsExpiredTs();
+        forgottenDropTs =
+                snapshot.hasForgottenDropTs() ? OptionalLong.of(snapshot.getForgottenDropTs()) : OptionalLong.empty();
         snapshot.getDropTsByNameMap().entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())
                 .forEach(drop -> dropTsByName.put(drop.getKey(), drop.getValue()));
@@ -67,7 +73,7 @@ final class Catalog {
             }
             return existing;
         }
-        Collection collection = Collection.newBuilder()
+        Collection.Builder builder = Collection.newBuilder()
                 .setId(nextCollectionId++)
                 .setName(command.getName())
                 .setFirstPartition(nextFirstPartition)
@@ -75,8 +81,9 @@ final class Catalog {
                 .setCreatedTs(ts)
                 .setPredecessorDroppedTs(dropTsByName.getOrDefault(command.getName(), 0L))
                 .setAnalyzerValue(command.getAnalyzerValue())
-                .setVectorDimensionCount(command.getVectorDimensionCount())
-                .build();
+                .setVectorDimensionCount(command.getVectorDimensionCount());
+        forgottenDropTs.ifPresent(builder::setForgottenDropTs);
+        Collection collection = builder.build();
         nextFirstPartition = (nextFirstPartition + partitionCount) % clusterPartitionCount;
         addCollection(collection);
         changes.addCollections(collection);
@@ -88,7 +95,14 @@ final class Catalog {
         return collectionsByName.get(name);
     }
 
-    Collection dropCollection(long collectionId, long ts, ViewUpdate.Builder changes) {
+    Collection dropCollection(DropCollection command, long ts, ViewUpdate.Builder changes) {
+        if (command.hasCommitDeadlineTs() && ts > command.getCommitDeadlineTs()) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "The drop reached the controller after its deadline " + command.getCommitDeadlineTs()
+                            + "; retry it");
+        }
+        long collectionId = command.getCollectionId();
         Collection collection = collectionsById.remove(collectionId);
         if (collection == null) {
             throw new TidemarkException(
@@ -112,9 +126,18 @@ final class Catalog {
         }
     }
 
-    void expireDroppedNames(long gcHorizonTs) {
-        while (!dropTsByName.isEmpty() && dropTsByName.sequencedValues().getFirst() <= gcHorizonTs) {
-            dropTsByName.pollFirstEntry();
+    /** Precedes each entry that is not a legacy one. Those forgot a name at the GC horizon. */
+    void startDropHistory(long gcHorizonTs) {
+        forgottenDropTs = OptionalLong.of(forgottenDropTs.orElse(gcHorizonTs));
+    }
+
+    void expireDroppedNames(long gcHorizonTs, long logTruncatedTs) {
+        long limitTs = forgottenDropTs.isPresent() ? Math.min(gcHorizonTs, logTruncatedTs) : gcHorizonTs;
+        while (!dropTsByName.isEmpty() && dropTsByName.sequencedValues().getFirst() <= limitTs) {
+            long dropTs = dropTsByName.pollFirstEntry().getValue();
+            if (forgottenDropTs.isPresent()) {
+                forgottenDropTs = OptionalLong.of(dropTs);
+            }
         }
     }
 
@@ -135,6 +158,7 @@ final class Catalog {
 
     void writeSnapshot(StateSnapshot.Builder snapshot) {
         snapshot.setNextFirstPartition(nextFirstPartition).putAllDropTsByName(dropTsByName);
+        forgottenDropTs.ifPresent(snapshot::setForgottenDropTs);
     }
 
     private static String formatSettings(Collection collection) {

@@ -93,6 +93,7 @@ public final class ControllerState {
         long ts = cut.getTs();
         if (!StoredFormat.isLegacy(entry)) {
             logRetention.recordStoreState(ts);
+            catalog.startDropHistory(retention.getGcHorizonTs());
         }
         if (entry.hasPlacement()) {
             replacePlacement(entry.getPlacement());
@@ -263,8 +264,7 @@ public final class ControllerState {
             case CREATE_COLLECTION ->
                 result.setCollection(catalog.createCollection(command.getCreateCollection(), ts, changes));
             case DROP_COLLECTION -> {
-                result.setCollection(
-                        catalog.dropCollection(command.getDropCollection().getCollectionId(), ts, changes));
+                result.setCollection(catalog.dropCollection(command.getDropCollection(), ts, changes));
                 erasures.recordDrop(result.getCollection(), ts);
             }
             case START_PURGE -> {
@@ -306,7 +306,7 @@ public final class ControllerState {
         outcomes.expireOutcomes(ts);
         retention.advanceGcHorizon(ts, entry.getSnapshotRetentionMicros());
         manifests.expireHistorySegments(retention.getGcHorizonTs(), ts, changes);
-        catalog.expireDroppedNames(retention.getGcHorizonTs());
+        catalog.expireDroppedNames(retention.getGcHorizonTs(), cutLog.getTruncatedTs());
         truncateLog(entry, ts);
     }
 

@@ -1,0 +1,84 @@
+package io.tidemark.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Requests that name a collection while that name passes to another one. */
+class CollectionDropTest extends BrokerFixture {
+    private static final TidemarkException TIMEOUT = new TidemarkException(ErrorCode.UNAVAILABLE, "No reply");
+
+    private long oldId;
+
+    @BeforeEach
+    void findCollection() {
+        oldId = controller.findCollection("tickets").getId();
+    }
+
+    @Test
+    void feedRefusesAPositionBeforeTheDrop() {
+        long oldTs = loadDocuments(1, 1);
+        long createdTs = recreateCollection();
+        loadDocuments(1, 2);
+
+        assertThat(readChanges(oldTs).requireError(410, "snapshot_expired")).contains("was dropped");
+        assertThat(readChanges(0).requireSuccess().get("changes")).hasSize(1);
+        assertThat(readChanges(createdTs).requireSuccess().get("changes")).hasSize(1);
+    }
+
+    @Test
+    void feedRefusesAPositionThatAForgottenDropMayFollow() {
+        long createdTs = controller.findCollection("tickets").getCreatedTs();
+        controller.gcHorizonTs = createdTs - 10;
+
+        readChanges(createdTs - 10).requireSuccess();
+        readChanges(createdTs - 11).requireError(410, "snapshot_expired");
+    }
+
+    @Test
+    void searchIsCheckedAgainstTheSettingsOfTheNewCollection() {
+        controller.setVectorDimensionCount("tickets", 6);
+        sendSearch(Map.of()).requireError(400, "invalid_request");
+
+        controller.freshCutAction = this::recreateCollection;
+
+        sendSearch(Map.of()).requireSuccess();
+    }
+
+    @Test
+    void dropWithoutAReplyIsRefusedOnlyAfterItsDeadline() {
+        Response unknown = dropWithoutReply(() -> {});
+        unknown.requireError(504, "commit_unknown");
+        assertThat(unknown.raw().body())
+                .contains("\"commit_deadline_ts\":"
+                        + controller.commands.getLast().getDropCollection().getCommitDeadlineTs());
+
+        dropWithoutReply(() -> controller.advanceTimestamp(5_000_000)).requireError(503, "unavailable");
+        assertThat(dropWithoutReply(() -> controller.dropCollection(oldId))
+                        .requireSuccess()
+                        .get("dropped_ts")
+                        .asLong())
+                .isEqualTo(controller.getDroppedTs(oldId));
+    }
+
+    private Response dropWithoutReply(Runnable action) {
+        controller.commandAction = () -> {
+            action.run();
+            throw TIMEOUT;
+        };
+        return sendRequest("DELETE", TICKETS, null);
+    }
+
+    private long recreateCollection() {
+        controller.dropCollection(oldId);
+        return controller.createCollection("tickets", 1).getCreatedTs();
+    }
+
+    private Response readChanges(long afterTs) {
+        return sendRequest("GET", TICKETS + "/changes?after_ts=" + afterTs, null);
+    }
+}

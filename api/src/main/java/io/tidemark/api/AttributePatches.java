@@ -22,12 +22,21 @@ public final class AttributePatches {
         if (attributes.size() + patch.size() <= MAX_PATCHED_VALUE_COUNT) {
             return false;
         }
-        Attributes patched = applyPatch(attributes, patch);
-        long valueCount = patched.getEntriesList().stream()
+        return measureSize(applyPatch(attributes, patch)) > MAX_PATCHED_VALUE_COUNT;
+    }
+
+    /**
+     * Returns the number of values or, if it is higher, the number of bytes scaled so that the two limits coincide. The
+     * size of a union of attributes is at most the sum of their sizes.
+     */
+    public static int measureSize(Attributes attributes) {
+        long valueCount = attributes.getEntriesList().stream()
                 .mapToLong(attribute ->
                         Math.max(1, attribute.getValue().getStringList().getValuesCount()))
                 .sum();
-        return patched.getSerializedSize() > MAX_PATCHED_ATTRIBUTE_BYTES || valueCount > MAX_PATCHED_VALUE_COUNT;
+        long scaledBytes = Math.ceilDiv(
+                (long) attributes.getSerializedSize() * MAX_PATCHED_VALUE_COUNT, MAX_PATCHED_ATTRIBUTE_BYTES);
+        return Math.toIntExact(Math.max(valueCount, scaledBytes));
     }
 
     public static Attributes applyPatch(ByteString attributes, ByteString patch) {

@@ -2,12 +2,18 @@ package io.tidemark.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.log.PatchConflictException;
+import io.tidemark.api.proto.AttributeGrowth;
+import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.WriteRecord;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,27 +37,71 @@ class PatchGuardTest extends BrokerFixture {
     }
 
     @Test
-    void patchThatAConcurrentWriteMadeTooLargeIsNotAcknowledged() {
+    void patchThatAConcurrentWriteMadeTooLargeCommitsNothing() {
         sendPatch("b", LARGE_ARRAY, 30_000).requireSuccess();
         WriteRecord concurrentRecord = log.changes.removeLast().record();
         log.appendAction = () -> {
             log.appendAction = () -> {};
             log.appendRecord(concurrentRecord, Duration.ZERO).join();
+            throw new PatchConflictException();
         };
 
-        assertThat(sendPatch("c", 1, 30_000).requireError(504, "commit_unknown"))
-                .contains("committed at " + log.changes.getLast().commitTs() + " without", "'t-1'");
+        assertThat(sendPatch("c", 1, 30_000).requireError(400, "invalid_request"))
+                .contains("'t-1'");
+        assertThat(log.changes).hasSize(2);
     }
 
     @Test
-    void patchIsNotAcknowledgedUntilAReaderHasAppliedIt() {
+    void recordsTellTheSequencerTheirGrowthAndHeadroom() {
+        long upsertTs = log.getLatestTs();
+        sendPatch("b", List.of("x", "y"), 30_000).requireSuccess();
+        loadDocuments(1, 1);
+
+        AttributeGrowth upsert = log.changes.get(0).record().getAttributeGrowth();
+        AttributeGrowth patch = log.changes.get(1).record().getAttributeGrowth();
+        assertThat(upsert.getSize()).isEqualTo(100_000);
+        assertThat(upsert.getCheckedTs()).isZero();
+        assertThat(patch.getIdHashesList()).hasSize(2).containsAll(upsert.getIdHashesList());
+        assertThat(patch.getSize()).isEqualTo(2);
+        assertThat(patch.getCheckedTs()).isEqualTo(upsertTs);
+        assertThat(patch.getHeadroom()).isEqualTo(99_998);
+        assertThat(log.changes.get(2).record().hasAttributeGrowth()).isFalse();
+    }
+
+    @Test
+    void patchIsRefusedUntilAReaderCanCheckIt() {
         sendPatch("a", 1, 30_000).requireSuccess();
         keywordReaders.forEach(
                 reader -> reader.maxAppliedTs = controller.getLatestCut().getTs());
 
-        assertThat(sendPatch("b", 1, 2_000).requireError(504, "commit_unknown")).contains("no reader confirmed");
+        sendPatch("b", 1, 30_000).requireSuccess();
         sendPatch("c", 1, 100).requireError(503, "unavailable");
         assertThat(log.changes).hasSize(3);
+    }
+
+    @Test
+    void expiryOfTheChecksSnapshotIsRetryable() {
+        ReaderResponse expiry = ReaderResponse.newBuilder()
+                .setFailure(new TidemarkException(ErrorCode.SNAPSHOT_EXPIRED, "expired").toFailure())
+                .build();
+        keywordReaders.forEach(reader -> reader.interceptor = (_, _) -> expiry);
+
+        assertThat(sendPatch("b", 1, 2_000).requireError(503, "unavailable")).contains("'patches'");
+    }
+
+    @Test
+    void patchSucceedsIfItsCollectionIsRecreatedAfterTheCommit() {
+        long collectionId = controller.findCollection("tickets").getId();
+        AtomicBoolean isRecreated = new AtomicBoolean();
+        controller.addCutListener(_ -> {
+            if (log.changes.size() == 2 && !isRecreated.getAndSet(true)) {
+                controller.dropCollection(collectionId);
+                controller.createCollection("tickets", 1);
+            }
+        });
+
+        sendPatch("b", 1, 30_000).requireSuccess();
+        assertThat(isRecreated).isTrue();
     }
 
     private Response sendPatch(String name, Object value, int timeoutMs) {

@@ -6,12 +6,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ShardRange;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.BatchId;
 import io.tidemark.log.proto.RecordList;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /** The encoding of batches, and the rules that writers and consumers share. Raft checksums entries and snapshots. */
@@ -25,8 +27,14 @@ final class LogFormat {
         for (WriteRecord record : records) {
             record.getOperationsList().forEach(operation -> partitions.set(operation.getPartition()));
         }
-        return Batch.newBuilder()
-                .setFormatVersion(VERSION)
+        Batch.Builder batch = Batch.newBuilder().setListsAttributeGrowths(true);
+        for (int offset = 0; offset < records.size(); offset++) {
+            if (records.get(offset).hasAttributeGrowth()) {
+                batch.addAttributeGrowths(
+                        records.get(offset).getAttributeGrowth().toBuilder().setPosition(offset));
+            }
+        }
+        return batch.setFormatVersion(VERSION)
                 .setId(id)
                 .setCommitDeadlineTs(commitDeadlineTs)
                 .setRecordCount(records.size())
@@ -80,6 +88,10 @@ final class LogFormat {
     /** Returns the highest timestamp at which {@code record} may commit in a batch with {@code batchDeadlineTs}. */
     static long getCommitDeadlineTs(WriteRecord record, long batchDeadlineTs) {
         return record.hasCommitDeadlineTs() ? Math.min(record.getCommitDeadlineTs(), batchDeadlineTs) : batchDeadlineTs;
+    }
+
+    static boolean hasPatchConflict(ShardRange range, long commitTs) {
+        return Collections.binarySearch(range.getConflictTimestampsList(), commitTs) >= 0;
     }
 
     /** {@code view} must include the cut that contains {@code commitTs}. */

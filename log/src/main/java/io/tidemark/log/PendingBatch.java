@@ -6,6 +6,7 @@ import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient.CutPage;
+import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.log.proto.AppendReply;
@@ -104,7 +105,7 @@ final class PendingBatch {
             stages.recordDuration(Stage.CUT, nowNanos - replyNanos);
             long commitTs = range.getFirstCommitTs() + (reply.getFirstSequence() - range.getFirstSequence());
             for (PendingRecord record : records) {
-                completeRecord(view, record, commitTs++, voidSink);
+                completeRecord(view, range, record, commitTs++, voidSink);
             }
             return true;
         }
@@ -128,13 +129,15 @@ final class PendingBatch {
     }
 
     private void completeRecord(
-            ClusterView view, PendingRecord record, long commitTs, Consumer<PendingRecord> voidSink) {
+            ClusterView view, ShardRange range, PendingRecord record, long commitTs, Consumer<PendingRecord> voidSink) {
         if (LogFormat.isAfterDrop(view, record.record(), commitTs)) {
             record.result()
                     .completeExceptionally(new TidemarkException(
                             ErrorCode.COLLECTION_NOT_FOUND, "The collection was dropped before the write committed"));
         } else if (commitTs > LogFormat.getCommitDeadlineTs(record.record(), batch.getCommitDeadlineTs())) {
             voidSink.accept(record);
+        } else if (LogFormat.hasPatchConflict(range, commitTs)) {
+            record.result().completeExceptionally(new PatchConflictException());
         } else {
             record.result().complete(commitTs);
         }

@@ -82,6 +82,7 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
         Batch batch = LogFormat.parseAliased(Batch.parser(), command);
         adoptNumbering();
         AppendReply reply = state.applyBatch(term, index, batch);
+        state.discardGrowths(getSequencedIndex());
         eraser.recordEntry(index, batch);
         if (isLeader()) {
             reportPosition();

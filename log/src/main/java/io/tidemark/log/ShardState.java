@@ -78,6 +78,7 @@ final class ShardState {
 
     private final List<EntrySummary> entries = new ArrayList<>();
     private final LinkedHashMap<BatchId, AcceptedBatch> acceptedBatches = new LinkedHashMap<>();
+    private final UnsequencedGrowths growths = new UnsequencedGrowths();
     private Checkpoint base = new Checkpoint(0, -1, ShardSnapshot.getDefaultInstance());
     private long nextSequence;
     private long maxDeadlineTs;
@@ -107,6 +108,7 @@ final class ShardState {
         nextSequence = entry.getNextSequence();
         if (isNew) {
             acceptedBatches.put(batch.getId(), entry.toAcceptedBatch());
+            growths.addBatch(index, entry.firstSequence(), batch);
         }
         while (!acceptedBatches.isEmpty()
                 && isExpired(acceptedBatches.firstEntry().getValue().getCommitDeadlineTs(), maxDeadlineTs)) {
@@ -189,6 +191,7 @@ final class ShardState {
             report.addEntrySizes(entry.sizeBytes());
         }
         return report.setShardId(shardId)
+                .addAllAttributeGrowths(growths.listGrowths(sequencedIndex))
                 .setLastIndex(entries.getLast().index())
                 .setLastTerm(entries.getLast().term())
                 .setNextSequence(nextSequence)
@@ -220,6 +223,10 @@ final class ShardState {
                         .build());
     }
 
+    synchronized void discardGrowths(long sequencedIndex) {
+        growths.discardGrowths(sequencedIndex);
+    }
+
     synchronized void discardEntries(Checkpoint checkpoint) {
         // Raft may have installed a newer snapshot since the checkpoint was built.
         if (checkpoint.index() > base.index()) {
@@ -235,6 +242,7 @@ final class ShardState {
         nextSequence = snapshot.getNextSequence();
         maxDeadlineTs = snapshot.getMaxDeadlineTs();
         entries.clear();
+        growths.discardGrowths(Long.MAX_VALUE);
         acceptedBatches.clear();
         snapshot.getBatchesList().forEach(batch -> acceptedBatches.put(batch.getId(), batch));
     }

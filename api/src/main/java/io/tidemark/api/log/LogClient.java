@@ -13,7 +13,7 @@ public interface LogClient {
     /**
      * Returns the record's {@code commit_ts} once it is durable and sequenced, and the cluster view includes its cut.
      * Fails with {@code overloaded} or {@code unavailable} only if the record can never commit, and otherwise with
-     * {@code CommitUnknownException}.
+     * {@code CommitUnknownException}. After {@link PatchConflictException}, the patches need a new check.
      */
     CompletableFuture<Long> appendRecord(WriteRecord record, Duration timeout);
 

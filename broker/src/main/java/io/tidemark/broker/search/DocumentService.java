@@ -43,14 +43,17 @@ public final class DocumentService {
         });
     }
 
-    /** Passes the live documents among {@code ids}, without text or vector, to {@code visitor} on behalf of a write. */
-    public void visitAttributes(
+    /**
+     * Passes the live documents among {@code ids}, without text or vector, to {@code visitor} on behalf of a write.
+     * Returns the snapshot's timestamp.
+     */
+    public long visitAttributes(
             String name,
             List<ByteString> ids,
             SnapshotRequest snapshot,
             Deadline deadline,
             Consumer<StoredDocument> visitor) {
-        opener.retryAfterDrop(name, deadline, () -> {
+        return opener.retryAfterDrop(name, deadline, () -> {
             try (SnapshotRead read =
                     opener.openRead(name, snapshot, LANES, deadline, collection -> listPartitions(collection, ids))) {
                 read.createFetcher(FieldSelection.ATTRIBUTES).visitDocuments(ids, visitor);

@@ -2,10 +2,10 @@ package io.tidemark.broker.write;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.AttributePatches;
-import io.tidemark.api.CommitUnknownException;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
@@ -18,18 +18,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 
 /**
- * Ensures that no patch is acknowledged and then skipped for the size of its result. A read before the commit refuses
- * such a request, and a read at the commit detects a concurrent write that made the result too large. See
- * journal/conditional-writes.md.
+ * Ensures that every patch of a committed request fits its document. A read before the commit refuses a request with one
+ * that does not, and is repeated if the sequencer finds that later writes may have outdated it. See
+ * journal/k2-request-commits-without-patch.md.
  */
 public record PatchGuard(
         ClusterView view, CollectionService collections, WriteService writes, DocumentService documents) {
-    private static final long RETRY_DELAY_NANOS = 20_000_000;
-
     /** As {@link WriteService#commitWrite}. Only a request with patches needs a reader. */
     public long commitWrite(String name, WriteRequest request, Deadline deadline, Reservation memory) {
         Map<ByteString, ByteString> patchesById = new LinkedHashMap<>();
@@ -39,13 +35,21 @@ public record PatchGuard(
             }
         }
         if (patchesById.isEmpty()) {
-            return writes.commitWrite(name, request, 0, deadline);
+            return writes.commitWrite(name, request, PatchCheck.NO_PATCHES, deadline);
         }
         PatchedDocuments patched = new PatchedDocuments(name, patchesById, deadline, memory);
-        patched.checkLimits();
-        long commitTs = writes.commitWrite(name, request, patched.attributeBytes / patchesById.size(), deadline);
-        patched.confirmPatches(commitTs);
-        return commitTs;
+        while (true) {
+            patched.checkLimits();
+            PatchCheck check = new PatchCheck(
+                    patched.snapshotTs, patched.maxResultSize, patched.attributeBytes / patchesById.size());
+            try {
+                return writes.commitWrite(name, request, check, deadline);
+            } catch (PatchConflictException e) {
+                if (deadline.getRemainingNanos() <= 0) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private static String describeExcess(List<ByteString> ids) {
@@ -64,6 +68,9 @@ public record PatchGuard(
         private int reservedBytes;
         /** Of all documents in the latest read. */
         private long attributeBytes;
+
+        private int maxResultSize;
+        private long snapshotTs;
 
         PatchedDocuments(String name, Map<ByteString, ByteString> patchesById, Deadline deadline, Reservation memory) {
             this.name = name;
@@ -86,68 +93,44 @@ public record PatchGuard(
             }
         }
 
-        void confirmPatches(long commitTs) {
-            List<ByteString> ids = listSkippedIds(commitTs);
-            if (!ids.isEmpty()) {
-                throw new CommitUnknownException(
-                        "The write committed at " + commitTs
-                                + " without some of its patches: after a concurrent write, " + describeExcess(ids)
-                                + "; get the documents at that snapshot_ts",
-                        commitTs);
-            }
-        }
-
         private List<ByteString> listOversizedIds() {
+            List<ByteString> oversizedIds = new ArrayList<>();
+            attributeBytes = 0;
+            maxResultSize = 0;
             try {
-                return listIds(
-                        SnapshotRequest.createFresh(view.getLatestCut().getTs()),
-                        document -> AttributePatches.exceedsLimits(
-                                document.getAttributes(), Objects.requireNonNull(patchesById.get(document.getId()))));
+                SnapshotRequest snapshot =
+                        SnapshotRequest.createFresh(view.getLatestCut().getTs());
+                snapshotTs = documents.visitAttributes(
+                        name,
+                        List.copyOf(patchesById.keySet()),
+                        snapshot,
+                        deadline,
+                        document -> checkDocument(document, oversizedIds));
+                return oversizedIds;
             } catch (TidemarkException e) {
-                // A write has fewer error codes than a read.
-                throw e.getCode().isRetryable() && e.getCode() != ErrorCode.OVERLOADED
+                // A write has fewer error codes than a read, and its client has named no snapshot that could expire.
+                boolean isTransient = e.getCode().isRetryable() || e.getCode() == ErrorCode.SNAPSHOT_EXPIRED;
+                throw isTransient && e.getCode() != ErrorCode.OVERLOADED
                         ? new TidemarkException(
                                 ErrorCode.UNAVAILABLE, "Cannot read the documents of 'patches': " + e.getMessage())
                         : e;
             }
         }
 
-        private List<ByteString> listSkippedIds(long commitTs) {
-            while (true) {
-                try {
-                    return listIds(
-                            SnapshotRequest.createExact(commitTs), document -> document.getCommitTs() < commitTs);
-                } catch (TidemarkException e) {
-                    if (e.getCode() == ErrorCode.COLLECTION_NOT_FOUND) {
-                        // It was dropped after the commit, so no read can miss a patch.
-                        return List.of();
-                    }
-                    if (!e.getCode().isRetryable()
-                            || deadline.getRemainingNanos() <= RETRY_DELAY_NANOS
-                            || Thread.currentThread().isInterrupted()) {
-                        throw new CommitUnknownException(
-                                "The write committed at " + commitTs
-                                        + ", but no reader confirmed that its patches applied: " + e.getMessage(),
-                                commitTs);
-                    }
-                    LockSupport.parkNanos(RETRY_DELAY_NANOS);
+        private void checkDocument(StoredDocument document, List<ByteString> oversizedIds) {
+            ByteString attributes = document.getAttributes();
+            int missingBytes = Math.max(0, attributes.size() - reservedBytes);
+            reservedBytes += missingBytes;
+            attributeBytes += attributes.size();
+            memory.reserveBytes(missingBytes, deadline);
+            if (PatchCheck.isLarge(attributes)) {
+                ByteString patch = Objects.requireNonNull(patchesById.get(document.getId()));
+                int resultSize = AttributePatches.measureSize(AttributePatches.applyPatch(attributes, patch));
+                maxResultSize = Math.max(maxResultSize, resultSize);
+                if (resultSize > AttributePatches.MAX_PATCHED_VALUE_COUNT) {
+                    oversizedIds.add(document.getId());
                 }
             }
-        }
-
-        private List<ByteString> listIds(SnapshotRequest snapshot, Predicate<StoredDocument> predicate) {
-            List<ByteString> ids = new ArrayList<>();
-            attributeBytes = 0;
-            documents.visitAttributes(name, List.copyOf(patchesById.keySet()), snapshot, deadline, document -> {
-                int missingBytes = Math.max(0, document.getAttributes().size() - reservedBytes);
-                reservedBytes += missingBytes;
-                attributeBytes += document.getAttributes().size();
-                memory.reserveBytes(missingBytes, deadline);
-                if (predicate.test(document)) {
-                    ids.add(document.getId());
-                }
-            });
-            return ids;
         }
     }
 }

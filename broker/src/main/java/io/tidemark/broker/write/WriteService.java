@@ -47,16 +47,12 @@ public final class WriteService {
                 Thread::startVirtualThread);
     }
 
-    /**
-     * Returns the {@code commit_ts}. Any refusal but {@code commit_unknown} means that the write never commits.
-     *
-     * @param patchedRowBytes as in {@link WriteCost#fromRecord}
-     */
-    long commitWrite(String name, WriteRequest request, long patchedRowBytes, Deadline deadline) {
+    /** Returns the {@code commit_ts}. Any refusal but {@code commit_unknown} means that the write never commits. */
+    long commitWrite(String name, WriteRequest request, PatchCheck check, Deadline deadline) {
         while (true) {
             Collection collection = bindCollection(name, request, deadline);
             try (var _ = admission.admitWrite(collection.getId(), deadline)) {
-                return commitRecord(createRecord(collection, request), patchedRowBytes, deadline);
+                return commitRecord(createRecord(collection, request, check), check.patchedRowBytes(), deadline);
             } catch (TidemarkException e) {
                 // A record that is sequenced after the drop is void. The name may by now belong to a new collection.
                 if (e.getCode() != ErrorCode.COLLECTION_NOT_FOUND) {
@@ -125,7 +121,7 @@ public final class WriteService {
         return collection;
     }
 
-    private WriteRecord createRecord(Collection collection, WriteRequest request) {
+    private WriteRecord createRecord(Collection collection, WriteRequest request, PatchCheck check) {
         WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(collection.getId());
         request.commitDeadlineTs().ifPresent(record::setCommitDeadlineTs);
         int clusterPartitionCount = view.getPartitionCount();
@@ -133,6 +129,7 @@ public final class WriteService {
             int partition = Partitioning.getPartition(collection, operation.getId(), clusterPartitionCount);
             record.addOperations(operation.setPartition(partition));
         }
+        check.describeGrowth(record);
         return record.build();
     }
 

@@ -47,6 +47,7 @@ public final class ControllerState {
     private final LogRetention logRetention;
     private final Erasures erasures;
     private final CommandOutcomes outcomes;
+    private final AttributeGrowthHistory growthHistory;
     private long term;
     private Cut latestCut;
     private Placement placement;
@@ -68,6 +69,7 @@ public final class ControllerState {
         logRetention = new LogRetention(snapshot, manifests, cutLog, retention);
         erasures = new Erasures(snapshot);
         outcomes = new CommandOutcomes(snapshot);
+        growthHistory = new AttributeGrowthHistory(snapshot);
         term = view.getTerm();
         latestCut = view.getCut();
         placement = view.getPlacement();
@@ -89,7 +91,7 @@ public final class ControllerState {
         List<LogShard> previousShards = cutLog.listShards();
         cutLog.createShards(entry.getNewLogShardsList());
         topology = TopologyChanges.applyMemberships(topology, entry.getMembershipsList(), cutLog);
-        Cut cut = appendCut(entry);
+        Cut cut = growthHistory.markConflicts(appendCut(entry), entry.getShardReportsList());
         long ts = cut.getTs();
         if (!StoredFormat.isLegacy(entry)) {
             logRetention.recordStoreState(ts);
@@ -102,6 +104,11 @@ public final class ControllerState {
         List<Reply> replies = new ArrayList<>();
         for (IdentifiedCommand identified : entry.getCommandsList()) {
             replies.add(outcomes.executeOnce(identified, ts, command -> executeCommand(command, entry, ts, changes)));
+        }
+        // An accepted loss can restore an older, larger version of a document.
+        if (!StoredFormat.isLegacy(entry)
+                && changes.getManifestsList().stream().anyMatch(manifest -> manifest.getLossTs() == ts)) {
+            growthHistory.invalidateChecksBefore(ts);
         }
         expireState(entry, ts, changes);
         if (entry.hasErasureDecisions()) {
@@ -146,6 +153,7 @@ public final class ControllerState {
         logRetention.writeSnapshot(snapshot);
         erasures.writeSnapshot(snapshot);
         outcomes.writeSnapshot(snapshot);
+        growthHistory.writeSnapshot(snapshot);
         return snapshot.build();
     }
 

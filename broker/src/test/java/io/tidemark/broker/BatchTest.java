@@ -58,6 +58,17 @@ class BatchTest extends BrokerFixture {
     }
 
     @Test
+    void refusesOnlyTheResponseThatExceedsItsLimit() {
+        long snapshotTs = loadDocuments(200, 1);
+        String item = "{\"path\":\"" + TICKETS + "/search\",\"max_response_bytes\":1024}\n"
+                + "{\"query\":\"w0 w1\",\"timeout_ms\":30000,\"snapshot_ts\":" + snapshotTs + ",\"limit\":%d}\n";
+
+        assertThat(sendBatch(item.formatted(200) + item.formatted(1)).values())
+                .extracting(Outcome::status)
+                .containsExactly(413, 200);
+    }
+
+    @Test
     void aWaitingRequestDoesNotDelayTheOthers() throws IOException, InterruptedException {
         long nextTs = loadDocuments(5, 1) + 3_600_000_000L;
         String batch =

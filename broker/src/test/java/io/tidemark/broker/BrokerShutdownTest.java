@@ -27,7 +27,10 @@ class BrokerShutdownTest extends BrokerFixture {
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(11));
         };
 
-        sendRequest("POST", TICKETS + "/write", "{\"timeout_ms\": 30000}").requireSuccess();
+        Response response = sendRequest("POST", TICKETS + "/write", "{\"timeout_ms\": 30000}");
+
+        response.requireSuccess();
+        assertThat(response.raw().headers().allValues("Tidemark-Stopping")).containsExactly("true");
     }
 
     @Test

@@ -10,8 +10,6 @@ import org.junit.jupiter.api.Test;
 
 /** Requests that name a collection while that name passes to another one. */
 class CollectionDropTest extends BrokerFixture {
-    private static final TidemarkException TIMEOUT = new TidemarkException(ErrorCode.UNAVAILABLE, "No reply");
-
     private long oldId;
 
     @BeforeEach
@@ -68,7 +66,7 @@ class CollectionDropTest extends BrokerFixture {
     private Response dropWithoutReply(Runnable action) {
         controller.commandAction = () -> {
             action.run();
-            throw TIMEOUT;
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "No reply");
         };
         return sendRequest("DELETE", TICKETS, null);
     }

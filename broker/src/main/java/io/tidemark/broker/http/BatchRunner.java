@@ -13,6 +13,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.http.RouteTable.TimedRoute;
+import io.tidemark.broker.json.BatchParser;
 import io.tidemark.broker.json.BatchParser.Item;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
@@ -77,7 +78,7 @@ final class BatchRunner {
                 // Every request ends by its own deadline.
                 Outcome outcome = Uninterruptibles.takeUninterruptibly(outcomes);
                 pendingCount--;
-                writeOutcome(outcome, output);
+                writeOutcome(outcome, items.get(outcome.index()).maxResponseBytes(), output);
                 if (pendingCount > 0 && outcomes.isEmpty()) {
                     output.flush();
                 }
@@ -94,12 +95,30 @@ final class BatchRunner {
         }
     }
 
-    private static void writeOutcome(Outcome outcome, OutputStream output) throws IOException {
+    private static void writeOutcome(Outcome outcome, int maxBytes, OutputStream output) throws IOException {
         try (Reservation _ = outcome.memory()) {
-            output.write(("{\"index\":" + outcome.index() + ",\"status\":" + outcome.status() + "}\n")
-                    .getBytes(StandardCharsets.US_ASCII));
-            outcome.body().writeObject(output);
+            if (outcome.status() == 200 && maxBytes != BatchParser.UNLIMITED_RESPONSE_BYTES) {
+                writeLimitedResponse(outcome, maxBytes, output);
+            } else {
+                writeHeader(outcome.index(), outcome.status(), output);
+                outcome.body().writeObject(output);
+            }
         }
+    }
+
+    private static void writeLimitedResponse(Outcome outcome, int maxBytes, OutputStream output) throws IOException {
+        try {
+            LimitedResponseBuffer buffer = LimitedResponseBuffer.encodeBody(outcome.body(), maxBytes);
+            writeHeader(outcome.index(), outcome.status(), output);
+            buffer.writeTo(output);
+        } catch (TidemarkException e) {
+            writeHeader(outcome.index(), e.getCode().getHttpStatus(), output);
+            Responses.describeError(e).writeObject(output);
+        }
+    }
+
+    private static void writeHeader(int index, int status, OutputStream output) throws IOException {
+        output.write(("{\"index\":" + index + ",\"status\":" + status + "}\n").getBytes(StandardCharsets.US_ASCII));
     }
 
     private Outcome runRequest(int index, Item item, ApiKey key, long arrivalNanos) {

@@ -100,17 +100,20 @@ final class RequestDispatcher implements Handler {
     private void dispatchRequest(ServerRequest request, ServerResponse response, RequestFramer framer) {
         long arrivalNanos = System.nanoTime();
         String operation = UNROUTED_OPERATION;
+        // A slow request may be the only one on which its client can learn of the stop.
+        response.beforeSend(() -> {
+            if (isDraining) {
+                response.header(HeaderValues.CONNECTION_CLOSE).header(STOPPING);
+                framer.closeAfterResponse();
+            }
+        });
         try (Reservation memory = memoryBudget.openReservation()) {
             framer.getBody().checkFraming();
             guard.checkHeaders(request.headers());
             Method method = request.prologue().method();
             String path = request.prologue().uriPath().rawPath();
-            if (isDraining) {
-                response.header(HeaderValues.CONNECTION_CLOSE).header(STOPPING);
-                framer.closeAfterResponse();
-                if (path.equals("/readyz")) {
-                    throw createStopFailure();
-                }
+            if (isDraining && path.equals("/readyz")) {
+                throw createStopFailure();
             }
             RouteTable.Match match = routeTable.matchPath(path);
             Map<Method, TimedRoute> routes = match.routes();

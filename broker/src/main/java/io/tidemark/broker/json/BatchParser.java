@@ -8,9 +8,14 @@ import java.util.List;
 /** Splits the body of {@code /v1/batch}. It leaves the requests' bodies unparsed, so a bad one fails only by itself. */
 public final class BatchParser {
     public static final int MAX_REQUEST_COUNT = 256;
+    public static final int UNLIMITED_RESPONSE_BYTES = Integer.MAX_VALUE;
+    /** Exceeds the successful response of a write, which must never be replaced by a refusal. */
+    private static final int MIN_RESPONSE_LIMIT_BYTES = 1 << 10;
+
+    private static final int MAX_RESPONSE_LIMIT_BYTES = 128 << 10;
 
     @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
-    public record Item(String path, byte[] body) {}
+    public record Item(String path, int maxResponseBytes, byte[] body) {}
 
     private BatchParser() {}
 
@@ -24,7 +29,8 @@ public final class BatchParser {
         List<Item> items = new ArrayList<>(lines.size() / 2);
         for (int i = 0; i < lines.size(); i += 2) {
             try {
-                items.add(new Item(JsonInput.parseBody(lines.get(i), BatchParser::readPath), lines.get(i + 1)));
+                byte[] requestBody = lines.get(i + 1);
+                items.add(JsonInput.parseBody(lines.get(i), input -> readItem(input, requestBody)));
             } catch (TidemarkException e) {
                 throw JsonInput.createFailure("The first line of the batch's request " + i / 2 + ": " + e.getMessage());
             }
@@ -32,18 +38,22 @@ public final class BatchParser {
         return items;
     }
 
-    private static String readPath(JsonInput input) {
+    private static Item readItem(JsonInput input, byte[] body) {
         String path = null;
+        int maxResponseBytes = UNLIMITED_RESPONSE_BYTES;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
-            if (!name.equals("path")) {
-                throw input.refuseField("path");
+            switch (name) {
+                case "path" -> path = input.readString();
+                case "max_response_bytes" ->
+                    maxResponseBytes = input.readOptionalInteger(
+                            MIN_RESPONSE_LIMIT_BYTES, MAX_RESPONSE_LIMIT_BYTES, UNLIMITED_RESPONSE_BYTES);
+                default -> throw input.refuseField("path or max_response_bytes");
             }
-            path = input.readString();
         }
         if (path == null) {
             throw JsonInput.createFailure("'path' is required");
         }
-        return path;
+        return new Item(path, maxResponseBytes, body);
     }
 
     /** Skips empty lines. */

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -27,14 +28,18 @@ final class RequestBatcher {
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     private static final int MAX_CALL_COUNT = 256;
     private static final int MAX_BODY_BYTES = 16 << 10;
+    /** Responses share the connection, so a larger one would use up the timeout of those behind it. */
+    private static final int MAX_RESPONSE_BYTES = 128 << 10;
+
+    private static final int MAX_BATCH_RESPONSE_BYTES = 2 << 20;
     private static final long RETRY_AFTER_MS = 1000;
 
-    /** Sends a batch to one broker, and passes a successful response's content to {@code reader}. */
+    /** Sends a request to one broker, and passes a successful response's content to {@code reader}, if any. */
     interface Sender {
-        Response sendBatch(Call call, byte[] body, BrokerConnection.ContentReader reader);
+        Response sendRequest(Call call, byte[] body, BrokerConnection.@Nullable ContentReader reader);
     }
 
-    private record RequestHeader(String path) {}
+    private record RequestHeader(String path, int maxResponseBytes) {}
 
     private record ResponseHeader(int index, int status) {}
 
@@ -59,12 +64,16 @@ final class RequestBatcher {
                         || call.path().endsWith("/get"));
     }
 
-    /** Blocks until this call's own response has arrived; it does not wait for the rest of its batch. */
+    /**
+     * Blocks until this call's own response has arrived; it does not wait for the rest of its batch. A read with a large
+     * response is sent again alone.
+     */
     Response exchangeRequest(Call call, byte[] body, int pendingCallCount) {
         Item item = new Item(call.path(), body, new CompletableFuture<>());
         addItem(item, call.timeoutMs(), Math.min(MAX_DELAY_NANOS, pendingCallCount * DELAY_NANOS_PER_PENDING_CALL));
         try {
-            return item.response().get();
+            Response response = item.response().get();
+            return response.status() == 413 && call.repeatable() ? sender.sendRequest(call, body, null) : response;
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e);
         } catch (InterruptedException e) {
@@ -97,7 +106,7 @@ final class RequestBatcher {
 
     private void sendBatch(List<Item> items, int timeoutMs) {
         try {
-            Response refusal = sender.sendBatch(
+            Response refusal = sender.sendRequest(
                     new Call("POST", "/v1/batch", null, timeoutMs, false),
                     encodeItems(items),
                     content -> readResponses(content, items));
@@ -110,8 +119,9 @@ final class RequestBatcher {
 
     private static byte[] encodeItems(List<Item> items) {
         ByteArrayOutputStream body = new ByteArrayOutputStream(items.size() << 9);
+        int maxResponseBytes = Math.min(MAX_RESPONSE_BYTES, MAX_BATCH_RESPONSE_BYTES / items.size());
         for (Item item : items) {
-            body.writeBytes(Json.MAPPER.writeValueAsBytes(new RequestHeader(item.path())));
+            body.writeBytes(Json.MAPPER.writeValueAsBytes(new RequestHeader(item.path(), maxResponseBytes)));
             body.write('\n');
             body.writeBytes(item.body());
             body.write('\n');

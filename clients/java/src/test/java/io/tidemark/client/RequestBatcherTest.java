@@ -66,6 +66,23 @@ class RequestBatcherTest {
     }
 
     @Test
+    void readWithALargeResponseIsSentAgainAlone() {
+        Response largeResponse = new Response(200, 0, new byte[0]);
+        RequestBatcher batcher = new RequestBatcher((call, body, reader) -> {
+            if (!call.path().equals("/v1/batch")) {
+                return largeResponse;
+            }
+            assertThat(body).asString().contains("\"max_response_bytes\":131072");
+            return new Response(413, 0, new byte[0]);
+        });
+
+        assertThat(batcher.exchangeRequest(
+                        new Call("POST", "/v1/collections/c/get", null, 5000, true), new byte[1], 100))
+                .isSameAs(largeResponse);
+        assertThat(batcher.exchangeRequest(WRITE, new byte[1], 100).status()).isEqualTo(413);
+    }
+
+    @Test
     void aRefusalOfTheBatchIsEachCallsResponse() {
         Response refusal = new Response(401, 0, new byte[0]);
 

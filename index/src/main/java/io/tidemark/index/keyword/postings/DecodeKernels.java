@@ -21,7 +21,7 @@ final class DecodeKernels {
     private static final VectorSpecies<Byte> BYTES =
             VectorSpecies.of(byte.class, VectorShape.forBitSize(Math.max(Long.SIZE, Byte.SIZE * INTS.length())));
 
-    /** Adding this to a small float leaves the nearest integer in the low bits of the sum. */
+    /** Adding this to a small float that is not negative leaves the nearest integer in the low bits of the sum. */
     private static final float ROUNDING_ADDEND = 1 << 23;
 
     private DecodeKernels() {}
@@ -53,6 +53,8 @@ final class DecodeKernels {
                 Float.floatToRawIntBits(GainWeights.BASE_NORM + weights.normPerToken() * (float) range.maxLength());
         float weight = weights.weight();
         float addend = 0.5f - (float) weights.includedSum();
+        // A tiny weight must not round a matching row's sum to 0, which means that the row does not match.
+        int minRoundedBits = Float.floatToRawIntBits(ROUNDING_ADDEND) + (weights.includedSum() == 0 ? 1 : 0);
         for (int i = 0; i < size; i += INTS.length()) {
             IntVector rows = IntVector.fromArray(INTS, postings, start + i);
             FloatVector frequencies = (FloatVector) ByteVector.fromMemorySegment(
@@ -71,6 +73,7 @@ final class DecodeKernels {
                     .add(addend)
                     .add(ROUNDING_ADDEND)
                     .reinterpretAsInts()
+                    .max(minRoundedBits)
                     .lanewise(VectorOperators.LSHL, Character.SIZE)
                     .or(rows)
                     .intoArray(postings, start + i);

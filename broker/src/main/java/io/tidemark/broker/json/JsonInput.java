@@ -184,8 +184,8 @@ final class JsonInput {
         return readString(Limits.MAX_ATTRIBUTE_NAME_BYTES);
     }
 
-    /** Reads an array of at most {@code maxCount} distinct elements, and drops repeats. */
-    <T> List<T> readDistinctElements(int maxCount, Function<JsonInput, T> elementReader) {
+    /** Reads an array of at most {@code maxCount} distinct elements, and drops repeats. Their order bounds the cost of hash collisions. */
+    <T extends Comparable<T>> List<T> readDistinctElements(int maxCount, Function<JsonInput, T> elementReader) {
         requireArray();
         Set<T> elements = new LinkedHashSet<>();
         while (advanceElement()) {

@@ -35,7 +35,14 @@ public final class ReadParser {
         FieldSelection fields = FieldSelection.ALL;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
             switch (name) {
-                case "ids" -> ids = input.readDistinctElements(Limits.MAX_OPERATION_COUNT, JsonInput::readId);
+                case "ids" ->
+                    ids = input
+                            .readDistinctElements(
+                                    Limits.MAX_OPERATION_COUNT,
+                                    element -> element.readId().toStringUtf8())
+                            .stream()
+                            .map(ByteString::copyFromUtf8)
+                            .toList();
                 case "fields" -> fields = input.isNull() ? fields : SearchOptionParser.readFields(input);
                 default -> snapshot.readField(name, "ids, fields");
             }

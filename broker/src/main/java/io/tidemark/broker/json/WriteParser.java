@@ -9,10 +9,10 @@ import io.tidemark.api.proto.StringList;
 import io.tidemark.api.proto.Value;
 import io.tidemark.broker.write.WriteRequest;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonToken;
 
@@ -24,7 +24,7 @@ public final class WriteParser {
 
     private final JsonInput input;
     private final List<Operation.Builder> operations = new ArrayList<>();
-    private final Set<ByteString> ids = new HashSet<>();
+    private final Set<ByteString> ids = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
     private int documentElementCount;
     private int componentCount;
 

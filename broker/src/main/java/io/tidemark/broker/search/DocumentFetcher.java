@@ -1,6 +1,5 @@
 package io.tidemark.broker.search;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -15,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 
@@ -125,8 +125,8 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
 
     /** Keeps the documents before the first id that some reader did not read. */
     private static Batch orderDocuments(StoredDocuments stored, List<ByteString> ids) {
-        Map<ByteString, StoredDocument> documentsById =
-                Maps.uniqueIndex(stored.getDocumentsList(), StoredDocument::getId);
+        Map<ByteString, StoredDocument> documentsById = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+        stored.getDocumentsList().forEach(document -> documentsById.put(document.getId(), document));
         int readIdCount = ids.size() - stored.getUnreadIdCount();
         return new Batch(
                 ids.subList(0, readIdCount).stream()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Collections2;
+import io.tidemark.testsupport.HashCollisions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -28,6 +29,19 @@ class FieldNameTest {
                         .map(blocks -> "twelve_bytes" + String.join("", blocks))
                         .toList();
         assertThat(parseNames(names)).isEqualTo(names);
+    }
+
+    @Test
+    void parsesIdsWithOneHashInLinearTime() throws Throwable {
+        HashCollisions.assertSimilarCost(13, ids -> WriteParser.parseWrite(formatIds("deletes", ids)));
+        HashCollisions.assertSimilarCost(13, ids -> ReadParser.parseGet(formatIds("ids", ids)));
+    }
+
+    private static byte[] formatIds(String name, List<String> ids) {
+        return ids.stream()
+                .map(id -> '"' + "a".repeat(400) + id + '"')
+                .collect(Collectors.joining(",", "{\"" + name + "\":[", "]}"))
+                .getBytes(UTF_8);
     }
 
     @Test

@@ -8,15 +8,18 @@ import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Value;
 import io.tidemark.index.spi.Rows;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Counts the rows that have each value of one field. The rows must stay open until {@link #toFacet}. Not thread-safe. */
 public final class FacetCounter {
     private final String field;
     private final List<byte[]> prefixes = new ArrayList<>();
-    private final Map<ByteString, ValueCount> countsByTerm = new HashMap<>();
+    /** Sorted, because users can choose values with one hash code. */
+    private final Map<ByteString, ValueCount> countsByTerm =
+            new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
     private final Facet.Builder facet = Facet.newBuilder();
     private long stringBytes;
 

@@ -32,7 +32,7 @@ final class HeadKeys {
 
     private final BytePool ids;
     private final long[] fields;
-    /** Linear probing, at most half full: the high half of a key's hash above its latest operation plus one, or zero. */
+    /** Linear probing, at most half full: a key's hash code above its latest operation plus one, or zero. */
     private final long[] slots;
 
     private int operationCount;
@@ -78,7 +78,7 @@ final class HeadKeys {
         fields[start + CLIENT_VERSION] = clientVersion;
         fields[start + ROW] = row;
         fields[start + PREVIOUS] = previous;
-        SLOTS.setRelease(slots, slot, (key.hash >>> Integer.SIZE << Integer.SIZE) | operationCount);
+        SLOTS.setRelease(slots, slot, shiftHash(key) | operationCount);
         return previous;
     }
 
@@ -91,7 +91,7 @@ final class HeadKeys {
 
     /** Returns the slot that has the key, or else an empty one. */
     private int findSlot(DocumentKey key) {
-        for (int slot = getHomeSlot(key.hash); ; slot = getNextSlot(slot)) {
+        for (int slot = getHomeSlot(shiftHash(key)); ; slot = getNextSlot(slot)) {
             long entry = (long) SLOTS.getAcquire(slots, slot);
             if (entry == 0 || hasKey(entry, key)) {
                 return slot;
@@ -101,13 +101,17 @@ final class HeadKeys {
 
     private boolean hasKey(long entry, DocumentKey key) {
         return entry != 0
-                && (entry ^ key.hash) >>> Integer.SIZE == 0
+                && (entry ^ shiftHash(key)) >>> Integer.SIZE == 0
                 && getField((int) entry - 1, COLLECTION_ID) == key.collectionId
                 && ids.hasValue(getField((int) entry - 1, ID_HANDLE), key.id);
     }
 
     long prefetchKey(DocumentKey key) {
-        return slots[getHomeSlot(key.hash)];
+        return slots[getHomeSlot(shiftHash(key))];
+    }
+
+    private static long shiftHash(DocumentKey key) {
+        return (long) key.hashCode() << Integer.SIZE;
     }
 
     private int getHomeSlot(long hash) {

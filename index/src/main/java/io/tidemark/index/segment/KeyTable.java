@@ -47,8 +47,20 @@ final class KeyTable {
 
     /** Returns the key's index, or -1. */
     int findKey(DocumentKey key) {
-        return slots.findKey(
+        int found = slots.findKey(
                 key.hash, index -> compareId(index, key.id) == 0 && getKeyCollectionId(index) == key.collectionId);
+        return found == KeySlots.UNDECIDED ? searchSortedKeys(key) : found;
+    }
+
+    private int searchSortedKeys(DocumentKey key) {
+        int collection = findCollection(key.collectionId);
+        if (collection < 0) {
+            return -1;
+        }
+        int end = getInt(collectionFirstKeys, collection + 1L);
+        int first =
+                Columns.findFirst(getInt(collectionFirstKeys, collection), end, index -> compareId(index, key.id) >= 0);
+        return first < end && compareId(first, key.id) == 0 ? first : -1;
     }
 
     long prefetchKeys(List<DocumentKey> batch) {

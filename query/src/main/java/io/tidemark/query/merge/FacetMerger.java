@@ -6,12 +6,19 @@ import io.tidemark.api.FacetLimits;
 import io.tidemark.api.proto.Facet;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.Value;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Adds up serialized facets, parsing one at a time. */
 public final class FacetMerger {
+    /** Replaces a hash table, because users can choose values with one hash code. */
+    private static final Comparator<Value> VALUE_ORDER = Comparator.comparing(Value::getKindCase)
+            .thenComparing(Value::getStringValue)
+            .thenComparingLong(Value::getIntegerValue)
+            .thenComparing(Value::getBooleanValue);
+
     private FacetMerger() {}
 
     public static Facet parseFacet(ByteString serialized) {
@@ -24,7 +31,7 @@ public final class FacetMerger {
 
     /** Throws {@code invalid_request} if the union exceeds {@link FacetLimits}. */
     static ByteString mergeFacet(List<Hits> parts, int facetIndex) {
-        Map<Value, Long> counts = new HashMap<>();
+        Map<Value, Long> counts = new TreeMap<>(VALUE_ORDER);
         Facet.Builder merged = Facet.newBuilder();
         long stringBytes = 0;
         for (Hits part : parts) {

@@ -33,7 +33,7 @@ class ExtremeWeightTest {
         Source<KeywordIndex> segment = KeywordSources.writeSegment(List.of(head), _ -> true);
         for (int query = 0; query < 2 * DOCUMENT_SHARES.length; query++) {
             List<String> terms = new ArrayList<>(List.of("common" + query / 2));
-            random.ints(query % 2 * random.nextInt(4), 0, DOCUMENT_SHARES.length)
+            random.ints(query % 2L * random.nextInt(4), 0, DOCUMENT_SHARES.length)
                     .forEach(term -> terms.add("common" + term));
             random.ints(query % 2 == 0 ? 1 : random.nextInt(200), 0, versions.size())
                     .forEach(row -> terms.add("unique" + row));

@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkClientException;
+import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,11 +99,6 @@ class NodeAddressTest {
     }
 
     private static List<Integer> findFreePorts() throws IOException {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (ServerSocket first = new ServerSocket(0, 1, loopback);
-                ServerSocket second = new ServerSocket(0, 1, loopback);
-                ServerSocket third = new ServerSocket(0, 1, loopback)) {
-            return List.of(first.getLocalPort(), second.getLocalPort(), third.getLocalPort());
-        }
+        return List.of(ReservedPorts.reservePort(), ReservedPorts.reservePort(), ReservedPorts.reservePort());
     }
 }

@@ -5,9 +5,8 @@ import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.testsupport.FakeController;
+import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,10 +67,7 @@ final class LogFixture implements AutoCloseable {
     }
 
     private static NodeContext openNode() throws IOException {
-        int port;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
+        int port = ReservedPorts.reservePort();
         return new NodeContext(new NodeConfig(
                 "node-" + port,
                 Set.of(Role.LOG),

@@ -18,9 +18,8 @@ import io.tidemark.node.ListenAddress;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -107,20 +106,18 @@ class MutualTlsTest {
     }
 
     private NodeConfig createConfig(String host) throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new NodeConfig(
-                    "node",
-                    Set.of(Role.LOG),
-                    "",
-                    host,
-                    socket.getLocalPort(),
-                    0,
-                    directory,
-                    List.of(),
-                    "",
-                    1,
-                    Settings.parseOverrides(Map.of()));
-        }
+        return new NodeConfig(
+                "node",
+                Set.of(Role.LOG),
+                "",
+                host,
+                ReservedPorts.reservePort(),
+                0,
+                directory,
+                List.of(),
+                "",
+                1,
+                Settings.parseOverrides(Map.of()));
     }
 
     private static Status.Code callNode(ManagedChannel channel) {

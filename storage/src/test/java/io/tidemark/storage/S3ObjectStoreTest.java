@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -41,10 +40,7 @@ class S3ObjectStoreTest {
     static void startServer() throws Exception {
         String executable = System.getenv("TIDEMARK_MINIO");
         assumeTrue(executable != null, "TIDEMARK_MINIO is not set");
-        String address;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + socket.getLocalPort();
-        }
+        String address = "127.0.0.1:" + ReservedPorts.reservePort();
         ProcessBuilder builder = new ProcessBuilder(
                         executable, "server", directory.resolve("data").toString(), "--address", address)
                 .redirectErrorStream(true)

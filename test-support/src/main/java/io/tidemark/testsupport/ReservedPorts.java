@@ -11,7 +11,7 @@ import java.util.List;
 /** Loopback TCP ports for a server whose address must be known before it starts, or that restarts. */
 public final class ReservedPorts {
     // Below the ephemeral range, so that no outgoing connection takes one, and below the ports of `cluster up`.
-    private static final int FIRST_PORT = 6_100;
+    private static final int FIRST_PORT = 3_400;
     private static final int END_PORT = 6_600;
 
     /** The UDP port of the same number reserves a TCP port against other tests until this process exits. */

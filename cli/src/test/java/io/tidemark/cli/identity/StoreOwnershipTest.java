@@ -25,9 +25,8 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -224,10 +223,7 @@ class StoreOwnershipTest {
     }
 
     private ControllerClient startCluster(String name) throws IOException {
-        int port;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
+        int port = ReservedPorts.reservePort();
         NodeContext context = new NodeContext(
                 createConfig(Role.CONTROLLER, Files.createDirectory(directory.resolve(name)), port, store));
         resources.push(context);

@@ -18,10 +18,9 @@ import io.tidemark.node.Settings;
 import io.tidemark.testsupport.FakeController;
 import io.tidemark.testsupport.FakeLog;
 import io.tidemark.testsupport.Polling;
+import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -70,21 +69,19 @@ public final class FakeCluster {
     }
 
     public NodeConfig createConfig(String name, Role role) throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-            return new NodeConfig(
-                    name,
-                    Set.of(role),
-                    "zone",
-                    "127.0.0.1",
-                    socket.getLocalPort(),
-                    0,
-                    directory.resolve(name),
-                    List.of(),
-                    directory.resolve("store").toString(),
-                    controller.getPartitionCount(),
-                    Settings.parseOverrides(Map.of(
-                            "flush_interval", "100ms", "scrub_interval", "200ms", "max_delta_row_count", "500")));
-        }
+        return new NodeConfig(
+                name,
+                Set.of(role),
+                "zone",
+                "127.0.0.1",
+                ReservedPorts.reservePort(),
+                0,
+                directory.resolve(name),
+                List.of(),
+                directory.resolve("store").toString(),
+                controller.getPartitionCount(),
+                Settings.parseOverrides(
+                        Map.of("flush_interval", "100ms", "scrub_interval", "200ms", "max_delta_row_count", "500")));
     }
 
     public List<Integer> listPartitions() {

@@ -1,5 +1,6 @@
 package io.tidemark.security;
 
+import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ public final class ClusterCredentials {
         }
         ClusterCredentials credentials = new ClusterCredentials(directory);
         authority.writeFiles(directory, NodeCredentials.AUTHORITY_NAME);
-        writeNodeDirectory(credentials.getNodeDirectory(), authority, node, List.of());
+        writeNodeDirectory(credentials.getNodeDirectory(), authority, node, ApiKeyFile.EMPTY);
         String secret = credentials.addKey(ADMIN_KEY_NAME, Access.ADMIN, List.of(ApiKey.ALL_COLLECTIONS));
         PrivateFiles.writeFile(credentials.getAdminKeyPath(), secret + "\n");
         return credentials;
@@ -71,19 +72,23 @@ public final class ClusterCredentials {
         TlsIdentity node = issueIdentity(authority, hosts);
         try (FileChannel lockChannel = openLockFile()) {
             lockChannel.lock();
-            writeNodeDirectory(outputDirectory, authority, node, listKeys());
+            writeNodeDirectory(outputDirectory, authority, node, readKeyFile());
         }
     }
 
     public List<ApiKey> listKeys() throws IOException {
-        return ApiKeyFile.readFile(getApiKeyPath()).requireValidKeys();
+        return readKeyFile().keys();
+    }
+
+    public ApiKeyFile readKeyFile() throws IOException {
+        return ApiKeyFile.readFile(getApiKeyPath());
     }
 
     /** Returns the new key's secret, which is not stored. */
     public String addKey(String name, Access access, List<String> collectionPatterns) throws IOException {
         String secret = ApiKey.generateSecret();
         ApiKey newKey = new ApiKey(name, access, collectionPatterns, ApiKey.hashSecret(secret));
-        updateKeys(keys -> {
+        updateKeys((keys, _) -> {
             if (keys.stream().anyMatch(key -> key.name().equals(name))) {
                 throw new IllegalArgumentException("The key '" + name + "' exists; revoke it or choose another name");
             }
@@ -93,20 +98,24 @@ public final class ClusterCredentials {
     }
 
     public void revokeKey(String name) throws IOException {
-        updateKeys(keys -> {
-            if (!keys.removeIf(key -> key.name().equals(name))) {
+        updateKeys((keys, invalidLines) -> {
+            // Repairing such a line would otherwise restore the key.
+            boolean hadInvalidLine = invalidLines.removeIf(line -> line.split("\\s", 2)[0].equals(name));
+            if (!keys.removeIf(key -> key.name().equals(name)) && !hadInvalidLine) {
                 throw new IllegalArgumentException("No key has the name '" + name + "'");
             }
         });
     }
 
     /** The lock keeps a concurrent addition from restoring a revoked key. */
-    private void updateKeys(Consumer<List<ApiKey>> update) throws IOException {
+    private void updateKeys(BiConsumer<List<ApiKey>, List<String>> update) throws IOException {
         try (FileChannel lockChannel = openLockFile()) {
             lockChannel.lock();
-            List<ApiKey> keys = new ArrayList<>(listKeys());
-            update.accept(keys);
-            ApiKeyFile.writeFile(getApiKeyPath(), keys);
+            ApiKeyFile file = readKeyFile();
+            List<ApiKey> keys = new ArrayList<>(file.keys());
+            List<String> invalidLines = new ArrayList<>(file.invalidLines());
+            update.accept(keys, invalidLines);
+            ApiKeyFile.writeFile(getApiKeyPath(), keys, invalidLines);
         }
     }
 
@@ -121,11 +130,11 @@ public final class ClusterCredentials {
         return CertificateIssuer.issueNodeIdentity(authority, allHosts);
     }
 
-    private static void writeNodeDirectory(Path output, TlsIdentity authority, TlsIdentity node, List<ApiKey> keys)
+    private static void writeNodeDirectory(Path output, TlsIdentity authority, TlsIdentity node, ApiKeyFile keyFile)
             throws IOException {
         PrivateFiles.createDirectory(output);
         authority.writeCertificates(output, NodeCredentials.AUTHORITY_NAME);
         node.writeFiles(output, NodeCredentials.NODE_NAME);
-        ApiKeyFile.writeFile(output.resolve(NodeCredentials.API_KEY_FILE), keys);
+        ApiKeyFile.writeFile(output.resolve(NodeCredentials.API_KEY_FILE), keyFile.keys(), keyFile.invalidLines());
     }
 }

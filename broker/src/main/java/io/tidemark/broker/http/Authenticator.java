@@ -27,18 +27,17 @@ public final class Authenticator {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
     private static final String SCHEME = "Bearer ";
-    private static final ApiKeyFile NO_KEYS = new ApiKeyFile(List.of(), List.of());
 
     private final @Nullable Path path;
     private volatile Map<String, ApiKey> keysByHash = Map.of();
-    private ApiKeyFile appliedFile = NO_KEYS;
-    private ApiKeyFile lastReadFile = NO_KEYS;
+    private ApiKeyFile appliedFile = ApiKeyFile.EMPTY;
+    private ApiKeyFile lastReadFile = ApiKeyFile.EMPTY;
 
     /** @param path the API key file, or null to allow every request */
     public Authenticator(@Nullable Path path) throws IOException {
         this.path = path;
         if (path != null) {
-            lastReadFile = new ApiKeyFile(ApiKeyFile.readFile(path).requireValidKeys(), List.of());
+            lastReadFile = ApiKeyFile.readFile(path);
             applyFile(lastReadFile);
         }
     }
@@ -63,7 +62,7 @@ public final class Authenticator {
         try {
             file = ApiKeyFile.readFile(path);
         } catch (IOException e) {
-            file = new ApiKeyFile(List.of(), List.of(e.toString()));
+            file = new ApiKeyFile(List.of(), List.of(), List.of(e.toString()));
         }
         if (file.equals(lastReadFile) && !file.equals(appliedFile)) {
             applyFile(file);

@@ -66,7 +66,8 @@ class AuthenticatorTest {
         Files.writeString(path, content.replace("agent read", "agent raed"));
         reloadTwice();
         assertThatThrownBy(() -> getKeyName("Bearer " + secret)).hasMessageContaining("revoked");
-        assertThatThrownBy(() -> new Authenticator(path)).hasMessageContaining("api-keys:3: ");
+        authenticator = new Authenticator(path);
+        assertThatThrownBy(() -> getKeyName("Bearer " + secret)).hasMessageContaining("revoked");
 
         Files.writeString(path, "damaged\r\n" + content.replace("\n", "\r\n"));
         reloadTwice();
@@ -75,6 +76,23 @@ class AuthenticatorTest {
         Files.delete(path);
         reloadTwice();
         assertThatThrownBy(() -> getKeyName("Bearer " + secret)).hasMessageContaining("revoked");
+    }
+
+    @Test
+    void anInvalidLineBlocksNeitherARevocationNorAStart() throws Exception {
+        ClusterCredentials credentials = ClusterCredentials.openDirectory(directory);
+        String leakedSecret = credentials.addKey("leaked", Access.READ, List.of("tickets"));
+        Files.writeString(path, Files.readString(path) + "helpdesk read tickets, articles\n");
+
+        credentials.revokeKey("leaked");
+        credentials.issueCertificate(List.of(), credentials.getNodeDirectory());
+        authenticator = new Authenticator(path);
+
+        assertThat(getKeyName("Bearer " + secret)).isEqualTo("agent");
+        assertThatThrownBy(() -> getKeyName("Bearer " + leakedSecret)).hasMessageContaining("revoked");
+        assertThat(Files.readString(path)).contains("helpdesk read tickets, articles");
+        credentials.revokeKey("helpdesk");
+        assertThat(Files.readString(path)).doesNotContain("helpdesk");
     }
 
     private void reloadTwice() {

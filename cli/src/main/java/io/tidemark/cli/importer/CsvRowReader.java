@@ -177,9 +177,11 @@ final class CsvRowReader {
                 throw new ImportException(
                         row.formatLocation(),
                         "the row ends before the column '" + name + "'; complete or remove the row");
-            } else if (index < cells.size()
-                    && !cells.get(index).isEmpty()
-                    && !(index < header.indexColumnCount && DIGIT.matchesAllOf(cells.get(index)))) {
+            } else if (index >= names.size()
+                    || (index < cells.size()
+                            && !cells.get(index).isEmpty()
+                            && !(index < header.indexColumnCount && DIGIT.matchesAllOf(cells.get(index))))) {
+                // Even an empty cell beyond the header's can show that an unquoted delimiter has shifted the row.
                 throw new ImportException(
                         row.formatLocation(),
                         "cell " + (index + 1)

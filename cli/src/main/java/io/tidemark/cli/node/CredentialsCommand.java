@@ -104,7 +104,9 @@ public final class CredentialsCommand {
 
     @Command(name = "list-keys", description = "Prints each API key's name, id, access level and collections.")
     void listKeys(@Mixin DirectoryOption directory) throws IOException {
-        for (ApiKey key : directory.openCredentials().listKeys()) {
+        ClusterCredentials credentials = directory.openCredentials();
+        credentials.readKeyFile().errors().forEach(error -> printAdvice("warning: ignoring " + error));
+        for (ApiKey key : credentials.listKeys()) {
             printResult(String.join(
                     "\t",
                     key.name(),

@@ -167,6 +167,12 @@ class InputFormatsTest {
     }
 
     @Test
+    void refusesAnUnquotedDelimiterAlthoughTheLastCellIsEmpty() {
+        assertThatThrownBy(() -> readDocuments("id,text,status,assignee\n1,Hello, it leaks,open,\n"))
+                .hasMessageStartingWith("file:2: cell 5 has no column name");
+    }
+
+    @Test
     void dropsRowNumbersButNoOtherUnnamedValue() throws IOException {
         assertThat(readDocuments(",id,text\n0,a,refund\n")).containsExactly(new Document("a", "refund"));
         assertThat(readDocuments("\tid\ttext\n0\ta\trefund\n")).containsExactly(new Document("a", "refund"));

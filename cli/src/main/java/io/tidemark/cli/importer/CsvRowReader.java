@@ -148,7 +148,8 @@ final class CsvRowReader {
     }
 
     private boolean isTotalsRow(List<String> cells) {
-        return TOTALS_LABEL.matcher(header.getId(cells)).matches()
+        return cells.size() == header.names.size()
+                && TOTALS_LABEL.matcher(header.getId(cells)).matches()
                 && cells.stream()
                                 .filter(cell -> cell.codePoints().anyMatch(Character::isLetter))
                                 .count()

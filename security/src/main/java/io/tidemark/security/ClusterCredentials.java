@@ -1,6 +1,5 @@
 package io.tidemark.security;
 
-import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,7 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The operator's directory: the authority with its private key, and the subdirectory that nodes get. */

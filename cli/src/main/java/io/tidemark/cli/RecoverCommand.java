@@ -1,5 +1,8 @@
 package io.tidemark.cli;
 
+import com.google.common.collect.TreeMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.Optional;
 import com.google.common.collect.Sets;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.proto.CatalogBackup;
@@ -74,7 +77,7 @@ public final class RecoverCommand implements Callable<Integer> {
     private BrokerOptions brokers = new BrokerOptions();
 
     private final Map<String, Long> rowCountsByCollection = new HashMap<>();
-    private final Set<Integer> damagedPartitions = new TreeSet<>();
+    private final SetMultimap<String, Integer> damagedPartitions = TreeMultimap.create();
     private boolean isSearchable = true;
 
     @Override
@@ -135,17 +138,18 @@ public final class RecoverCommand implements Callable<Integer> {
         printMessage("Copying partition " + partition);
         try (StoredPartition source = new StoredPartition(temporaryDirectory);
                 ImportCounts counts = new ImportCounts()) {
-            try {
-                source.loadManifest(store, manifest);
-            } catch (NoSuchFileException | CorruptSegmentException damage) {
-                // Without one segment, the others would bring back the versions that it replaced or deleted.
-                printMessage("error: skipping partition " + partition + ": " + damage);
-                damagedPartitions.add(partition);
-                return;
-            }
+            source.loadManifest(store, manifest);
             for (RecoveryPoint point : points) {
                 Long snapshotTs = point.tsByPartition().get(partition);
-                if (snapshotTs != null) {
+                if (snapshotTs == null) {
+                    continue;
+                }
+                String name = point.collection().getName();
+                Optional<IOException> damage = source.findDamage(point.collection(), snapshotTs);
+                if (damage.isPresent()) {
+                    printMessage("error: skipping partition " + partition + " of '" + name + "': " + damage.get());
+                    damagedPartitions.put(name, partition);
+                } else {
                     copyCollection(source, point.collection(), snapshotTs, client, counts);
                 }
             }
@@ -181,7 +185,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 .toList();
         String name = point.collection().getName();
         Set<Integer> missingPartitions =
-                Sets.intersection(damagedPartitions, point.tsByPartition().keySet());
+                damagedPartitions.get(name);
         spec.commandLine()
                 .getOut()
                 .printf(

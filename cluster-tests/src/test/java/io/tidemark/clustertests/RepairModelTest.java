@@ -183,6 +183,10 @@ class RepairModelTest {
                             .allMatch(manifest -> manifest.getFlushedTs() >= commitTs));
         }
         copyStore();
+        // The latest snapshot needs no history segment.
+        List<String> historyNames = listNames(getCopy()).stream().filter(name -> name.contains("-history")).toList();
+        assertThat(historyNames).isNotEmpty();
+        IOUtils.deleteFilesIfExist(historyNames.stream().map(getCopy()::resolve).toList());
         client.deleteCollection(COLLECTION);
         runCommand("recover", "--object-store=" + getCopy());
         writeOperations(0);

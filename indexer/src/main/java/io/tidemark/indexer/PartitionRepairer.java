@@ -51,11 +51,8 @@ record PartitionRepairer(
                         .toList())
                 .addAllAddedSegments(replacement.added())
                 .setGcHorizonTs(replacement.gcHorizonTs());
-        if (replacement.isLoss()) {
-            edit.setIsLoss(true)
-                    .setLoss(AcceptedLoss.newBuilder()
-                            .setThroughTs(target.info().getThroughTs())
-                            .addAllCollectionIds(target.info().getCollectionIdsList()));
+        if (replacement.loss() != null) {
+            edit.setIsLoss(true).setLoss(replacement.loss());
         }
         return edit.build();
     }

@@ -97,11 +97,9 @@ final class RebuildPlanner {
             if (ancestor.needsEndedRows() && !hasEndedRows) {
                 step.excludedRanges.add(segment);
             }
-            boolean isInLog = segment.getAfterTs() >= logTruncatedTs;
             MergeRecord record = recordsByOutput.get(segment.getName());
-            if (isInLog && (isLogRange(segment) || !hasEndedRows)) {
-                addLogRange(step.sources, segment);
-            } else if (!isLogRange(segment) && workspace.tryFetchFiles(segment, SegmentCache.TEXT_COMPONENTS)) {
+            // A stored ancestor is preferred, because a replay of patches and versions depends on older segments.
+            if (!isLogRange(segment) && workspace.tryFetchFiles(segment, SegmentCache.TEXT_COMPONENTS)) {
                 step.sources.add(segment);
             } else if (record != null) {
                 for (SegmentInfo input : record.getInputsList().reversed()) {
@@ -111,9 +109,11 @@ final class RebuildPlanner {
                         step.historyInputs.add(input);
                     }
                 }
-            } else if (isInLog) {
+            } else if (segment.getAfterTs() >= logTruncatedTs) {
                 addLogRange(step.sources, segment);
-                step.unrecordedRanges.add(segment);
+                if (hasEndedRows && !isLogRange(segment)) {
+step.unrecordedRanges.add(segment);
+}
             } else {
                 return null;
             }

@@ -1,5 +1,6 @@
 package io.tidemark.indexer;
 
+import java.util.TreeSet;
 import com.google.common.base.Throwables;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.ClusterView;
@@ -48,10 +49,10 @@ final class SegmentRepair {
     /**
      * @param source describes where {@code added} comes from
      * @param gcHorizonTs snapshots below it are incomplete afterwards
-     * @param isLoss whether the partition's current documents change
+     * @param loss null unless the partition's current documents change
      */
     record Replacement(
-            String source, List<SegmentInfo> removed, List<SegmentInfo> added, long gcHorizonTs, boolean isLoss) {}
+            String source, List<SegmentInfo> removed, List<SegmentInfo> added, long gcHorizonTs, @Nullable AcceptedLoss loss) {}
 
     SegmentRepair(
             PartitionRepairer context,
@@ -74,7 +75,7 @@ final class SegmentRepair {
     @Nullable
     Replacement buildReplacement() throws IOException {
         if (target.hasOnlyDroppedCollections(view) || MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
-            return new Replacement("nothing, because no snapshot needs it", List.of(info), List.of(), 0, false);
+            return new Replacement("nothing, because no snapshot needs it", List.of(info), List.of(), 0, null);
         }
         Replacement replacement = trySource(this::rebuildFromLog);
         if (replacement != null || isCached()) {
@@ -127,7 +128,7 @@ final class SegmentRepair {
             SegmentInfo range = RebuildPlanner.createLogRange(afterTs, throughTs);
             List<SegmentInfo> overlapping = LineageRebuild.listOverlappingSegments(manifest.getSegmentsList(), range);
             if (overlapping.size() == removed.size()) {
-                return new Replacement("the log", removed, replayRange(range, removed), 0, false);
+                return new Replacement("the log", removed, replayRange(range, removed), 0, null);
             }
             removed = overlapping;
         }
@@ -168,7 +169,7 @@ final class SegmentRepair {
                 ? rebuild.writeHistorySegment(steps, List.of())
                 : rebuild.writeOrdinarySegment(steps, listOlderSegments(List.of(info)));
         return new Replacement(
-                "the inputs of its merges and the log", List.of(info), workspace.uploadSegments(added), 0, false);
+                "the inputs of its merges and the log", List.of(info), workspace.uploadSegments(added), 0, null);
     }
 
     private LineageRebuild createLineageRebuild(IOConsumer<Mutation> mutationListener) throws IOException {
@@ -210,16 +211,21 @@ final class SegmentRepair {
                         new MergePolicy.Merge(
                                 removed, listOlderSegments(removed).isEmpty()),
                         hasText() ? SegmentCache.TEXT_COMPONENTS : List.of());
-        return new Replacement("its intact files", removed, added, 0, false);
+        return new Replacement("its intact files", removed, added, 0, null);
     }
 
     private Replacement applyLoss() throws IOException {
         String source = "what remains after the accepted loss";
         if (target.isHistory()) {
-            return new Replacement(source, List.of(info), List.of(), info.getExpiresTs(), false);
+            return new Replacement(source, List.of(info), List.of(), info.getExpiresTs(), null);
         }
+        Set<Long> changedIds = new TreeSet<>(info.getCollectionIdsList());
         Set<DocumentKey> patchedKeys = new HashSet<>();
         LineageRebuild replay = createLineageRebuild(mutation -> {
+            // An operation that had no effect may have one in the replay.
+            if (!changedIds.isEmpty() && ResolvedMutation.isConditional(mutation.operation())) {
+                changedIds.add(mutation.collectionId());
+            }
             if (mutation.operation().getIsPatch()) {
                 patchedKeys.add(ResolvedMutation.createKey(mutation));
             }
@@ -233,8 +239,9 @@ final class SegmentRepair {
             rewrite.replaceSegment(
                     replay.writeOrdinarySegment(List.of(step), listOlderSegments(List.of(info))), patchedKeys);
         }
+        AcceptedLoss.Builder loss = AcceptedLoss.newBuilder().setThroughTs(info.getThroughTs()).addAllCollectionIds(changedIds);
         return new Replacement(
-                source, rewrite.getRemovedSegments(), workspace.uploadSegments(rewrite.getAddedSegments()), 0, true);
+                source, rewrite.getRemovedSegments(), workspace.uploadSegments(rewrite.getAddedSegments()), 0, loss.build());
     }
 
     private void reportLost() throws IOException {

@@ -90,6 +90,29 @@ class AcceptedLossTest extends RepairFixture {
     }
 
     @Test
+    void completesACopyFromAfterALossWithoutReplayingEarlierPatches() throws Exception {
+        SegmentInfo lost = flushSegment(1000, createUpsert(1));
+        flushSegment(0, createPatch(1));
+        controller.truncateLog(lost.getThroughTs());
+        deleteCopies();
+        Files.delete(getObject(lost, "text"));
+        startIndexer();
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        stopIndexer();
+        Map<Path, byte[]> copy = copyStore();
+        commitOperations(Stream.of(createUpsert(2)));
+        flushLog();
+        wipeIndexer();
+        restoreStore(copy);
+        startIndexer();
+
+        AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
+        assertThat(listLostSegments()).isEmpty();
+        assertThat(readVersions()).containsOnlyKeys(1, 2);
+    }
+
+    @Test
     void flushesTheVersionsOfOtherCollectionsWhileASegmentIsLost() throws Exception {
         loseObject(flushSegment(0, createUpsert(1)), "rows");
         waitUntilLost();

@@ -83,6 +83,28 @@ class HistoryRepairTest extends RepairFixture {
         verifyRestore(copy);
     }
 
+    @Test
+    void omitsTheRowsOfOtherSegmentsFromARangeWithoutMergeRecords() throws Exception {
+        commitOperations(IntStream.range(2000, 9000).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        truncateLog();
+        for (int edit = 0; edit < 3; edit++) {
+            upsertDocuments();
+            flushLog();
+        }
+        commitOperations(IntStream.range(9000, 10_500).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        assertThat(listSegments()).hasSize(1);
+        assertThat(listHistorySegments()).hasSize(2);
+        long rowCount = countRows();
+        deleteCopies();
+        controller.hasLineage = false;
+        Files.delete(getObject(listHistorySegments().getLast(), "rows"));
+        startIndexer();
+
+        verifyAllSnapshots(rowCount);
+    }
+
     /** The second restore repeats edits that were themselves repairs. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})

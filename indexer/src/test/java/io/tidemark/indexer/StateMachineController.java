@@ -23,6 +23,9 @@ final class StateMachineController extends FakeController {
     /** While this is large, no history segment expires and no replaced object becomes garbage. */
     volatile long snapshotRetentionMicros = Integer.MAX_VALUE;
 
+    /** False stands for merge records that have expired, or that release 0.4.0 did not write. */
+    volatile boolean hasLineage = true;
+
     private final ControllerState state;
 
     StateMachineController(int partitionCount) {
@@ -58,9 +61,10 @@ final class StateMachineController extends FakeController {
 
     @Override
     public synchronized CompletableFuture<Garbage> getGarbage(boolean includeReferences) {
-        return CompletableFuture.completedFuture(state.listGarbage(Request.GetGarbage.newBuilder()
+        Garbage garbage = state.listGarbage(Request.GetGarbage.newBuilder()
                 .setIncludeReferences(includeReferences)
-                .build()));
+                .build());
+        return CompletableFuture.completedFuture(hasLineage ? garbage : garbage.toBuilder().clearDamagedLineage().build());
     }
 
     @Override

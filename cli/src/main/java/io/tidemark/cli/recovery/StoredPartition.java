@@ -1,5 +1,11 @@
 package io.tidemark.cli.recovery;
 
+import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.CorruptSegmentException;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.proto.Attribute;
@@ -43,21 +49,37 @@ public final class StoredPartition implements AutoCloseable {
 
     private final Path directory;
     private final PartitionIndex index;
+    private final Map<DamagedSegment, IOException> failuresBySegment = new LinkedHashMap<>();
 
     public StoredPartition(Path temporaryDirectory) throws IOException {
         directory = Files.createTempDirectory(temporaryDirectory, "tidemark-recover-");
         index = new PartitionIndex(directory, directory.resolve("runs"), OPTIONS);
     }
 
-    /** Downloads and verifies the segments. */
+    /** Downloads and verifies the segments, and omits the damaged ones. */
     public void loadManifest(ObjectStore store, PartitionManifest manifest) throws IOException {
+        PartitionManifest.Builder intact = manifest.toBuilder().clearSegments();
         for (SegmentInfo segment : manifest.getSegmentsList()) {
-            for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, OPTIONS.components())) {
-                String key = SegmentFiles.getFileName(segment, file);
-                store.getObject(key, directory.resolve(key));
+            try {
+                for (SegmentFile file : SegmentFiles.listRequiredFiles(segment, OPTIONS.components())) {
+                    String key = SegmentFiles.getFileName(segment, file);
+                    store.getObject(key, directory.resolve(key));
+                }
+                Segment.openSegment(directory, segment, OPTIONS.components()).close();
+                intact.addSegments(segment);
+            } catch (NoSuchFileException | CorruptSegmentException failure) {
+                failuresBySegment.put(new DamagedSegment(manifest.getPartition(), segment, SegmentDamage.getDefaultInstance()), failure);
             }
         }
-        index.installManifest(manifest);
+        index.installManifest(intact.build());
+    }
+
+    /** Returns why the snapshot must not be read: without a segment, the versions that it replaced or deleted come back. */
+    public Optional<IOException> findDamage(Collection collection, long snapshotTs) {
+        return failuresBySegment.entrySet().stream()
+                .filter(entry -> entry.getKey().affectsSnapshot(collection.getId(), snapshotTs))
+                .map(Map.Entry::getValue)
+                .findFirst();
     }
 
     /** Passes each live document and versioned delete to {@code consumer}. */

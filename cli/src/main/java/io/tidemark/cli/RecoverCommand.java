@@ -1,9 +1,7 @@
 package io.tidemark.cli;
 
-import com.google.common.collect.TreeMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.Optional;
-import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Collection;
@@ -18,11 +16,9 @@ import io.tidemark.client.Analyzer;
 import io.tidemark.client.BrokerOptions;
 import io.tidemark.client.CollectionSettings;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.indexer.CatalogBackups;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -31,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -102,6 +99,16 @@ public final class RecoverCommand implements Callable<Integer> {
                 copyPartition(store, manifest, points, client);
             }
             points.forEach(point -> printResult(point, backup));
+            List<String> partialNames = points.stream()
+                    .filter(point -> !point.isSnapshot())
+                    .map(point -> point.collection().getName())
+                    .toList();
+            if (!isLatest && !partialNames.isEmpty()) {
+                printMessage("error: the partitions of " + partialNames
+                        + " have no snapshot in common, so some requests were"
+                        + " recovered in part; send the printed ranges again from their source");
+                return 1;
+            }
         }
         return damagedPartitions.isEmpty() && isSearchable ? 0 : 1;
     }
@@ -184,8 +191,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 .sorted()
                 .toList();
         String name = point.collection().getName();
-        Set<Integer> missingPartitions =
-                damagedPartitions.get(name);
+        Set<Integer> missingPartitions = damagedPartitions.get(name);
         spec.commandLine()
                 .getOut()
                 .printf(
@@ -195,7 +201,7 @@ public final class RecoverCommand implements Callable<Integer> {
                         name,
                         point.getCompleteThroughTs(),
                         Instant.EPOCH.plus(point.getCompleteThroughTs(), ChronoUnit.MICROS),
-                        point.getLostAfterTs() == point.getCompleteThroughTs()
+                        point.isSnapshot()
                                 ? "and none after it"
                                 : "and parts of those through " + point.getLostAfterTs(),
                         missingPartitions.isEmpty()

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Partitioning;
+import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Document;
@@ -107,6 +110,7 @@ class RepairModelTest {
         verifySnapshots();
         recoverCollection();
         verifySnapshots();
+        verifyPartialRecoveryFails();
     }
 
     private void applyEvent(Event event) throws IOException {
@@ -184,12 +188,34 @@ class RepairModelTest {
         }
         copyStore();
         // The latest snapshot needs no history segment.
-        List<String> historyNames = listNames(getCopy()).stream().filter(name -> name.contains("-history")).toList();
+        List<String> historyNames = listNames(getCopy()).stream()
+                .filter(name -> name.contains("-history"))
+                .toList();
         assertThat(historyNames).isNotEmpty();
         IOUtils.deleteFilesIfExist(historyNames.stream().map(getCopy()::resolve).toList());
         client.deleteCollection(COLLECTION);
         runCommand("recover", "--object-store=" + getCopy());
         writeOperations(0);
+    }
+
+    /** Adds a backup in which partition 0 retains no snapshot that partition 1 has flushed. */
+    private void verifyPartialRecoveryFails() throws IOException {
+        try (ObjectStore store = ObjectStore.open(getCopy().toString())) {
+            CatalogBackup.Builder backup = CatalogBackups.readNewest(store, _ -> {}).toBuilder();
+            backup.setOldestSnapshotTimestamps(0, commitTs)
+                    .getManifestsBuilder(0)
+                    .setFlushedTs(commitTs);
+            byte[] content = backup.build().toByteArray();
+            Files.write(
+                    getCopy().resolve("catalog-" + commitTs),
+                    Bytes.concat(Hashing.crc32c().hashBytes(content).asBytes(), content));
+        }
+        CommandResult result = CommandResult.runCommand(
+                cluster.getBrokers().getFirst(), "recover", "--object-store=" + getCopy(), "--overwrite");
+        assertThat(result.output())
+                .contains("and parts of those through " + commitTs)
+                .doesNotContain("damaged");
+        assertThat(result.exitStatus()).isOne();
     }
 
     private void writeOperations(int operationCount) {

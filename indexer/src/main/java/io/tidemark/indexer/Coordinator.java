@@ -78,12 +78,13 @@ final class Coordinator {
     /** Partitions whose latest flush was part of a bulk load. The ordinary policy would rewrite them after most flushes. */
     private final BitSet loadingPartitions = new BitSet();
 
-    /** Partitions whose next flush must read a damaged segment. They leave the buffer, which they would fill for all. */
+    /** Partitions whose next flush must read a damaged or legacy segment. They leave the buffer, which they would fill for all. */
     private final BitSet blockedPartitions = new BitSet();
 
     private BitSet assignedPartitions = new BitSet();
     private volatile long flushableBytes;
     private boolean isDiskLow;
+    private boolean isStoreChecked;
     private @Nullable LogBuffer buffer;
     private long segmentSequence;
     /** One at a time, because an erasure makes all partitions due at once, and readers download each result. */
@@ -211,7 +212,9 @@ final class Coordinator {
 
     private BitSet selectFlushablePartitions() {
         for (int partition : blockedPartitions.stream().toArray()) {
-            blockedPartitions.set(partition, hasDamagedOrdinarySegment(view.getManifest(partition)));
+            PartitionManifest manifest = view.getManifest(partition);
+            blockedPartitions.set(
+                    partition, hasDamagedOrdinarySegment(manifest) || LegacySegments.hasLegacySegment(manifest));
         }
         BitSet flushable = (BitSet) assignedPartitions.clone();
         flushable.andNot(blockedPartitions);
@@ -290,6 +293,7 @@ final class Coordinator {
         }
         boolean isConditional = slice.hasConditionalMutations(builder.getRetention());
         if (isConditional && LegacySegments.hasLegacySegment(manifest)) {
+            blockedPartitions.set(slice.partition());
             return;
         }
         List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest);
@@ -476,11 +480,15 @@ final class Coordinator {
                     .filter(segment -> MergePolicy.getSize(segment) <= maxCachedSize
                             || builder.getCache().isOpen(partition, segment))
                     .toList()));
-            // A copy of a damaged segment may be the last one, even if the partition has moved away.
-            List<String> damagedKeys =
-                    ObjectKeys.listKeys(DamagedSegment.listSegments(view.getManifest(partition)).stream()
-                            .map(DamagedSegment::info)
-                            .toList());
+            // A copy of a damaged segment may be the last one, even if the partition has moved away. Until an inventory
+            // has succeeded, any segment may be damaged.
+            PartitionManifest manifest = view.getManifest(partition);
+            List<String> damagedKeys = ObjectKeys.listKeys(
+                    isStoreChecked
+                            ? DamagedSegment.listSegments(manifest).stream()
+                                    .map(DamagedSegment::info)
+                                    .toList()
+                            : manifest.getSegmentsList());
             PartitionTasks state = states.get(partition);
             try {
                 builder.getCache()
@@ -496,6 +504,10 @@ final class Coordinator {
 
     /** History segments expire without a task, and a low disk keeps no cache. */
     private void markStaleCaches() {
+        if (isStoreChecked != inventory.isChecked()) {
+            isStoreChecked = !isStoreChecked;
+            staleCachePartitions.set(0, states.size());
+        }
         boolean wasDiskLow = isDiskLow;
         isDiskLow = diskBudget.isDiskLow();
         assignedPartitions.stream().forEach(partition -> {

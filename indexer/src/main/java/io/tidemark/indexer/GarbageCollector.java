@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.MergeRecords;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ConfirmDeletion;
@@ -26,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,7 +130,7 @@ final class GarbageCollector {
         storedKeys.removeAll(listManifestKeys());
         Garbage garbage = awaitResult(controller.getGarbage(true));
         Set<String> repairSourceKeys = garbage.getDamagedLineageList().stream()
-                .flatMap(merge -> Stream.of(merge.getInputsList(), merge.getOlderSegmentsList()))
+                .map(MergeRecords::listSources)
                 .flatMap(sources -> ObjectKeys.listKeys(sources).stream())
                 .collect(Collectors.toSet());
         hasRepairSources = storedKeys.stream().anyMatch(repairSourceKeys::contains);

@@ -46,7 +46,8 @@ record LineageRebuild(
     List<SegmentInfo> writeHistorySegment(List<Step> steps, List<SegmentInfo> localHistory) throws IOException {
         List<SegmentInfo> history = new ArrayList<>(localHistory);
         for (Step step : steps) {
-            List<SegmentInfo> parts = new SegmentRebuild(workspace, () -> writeOlderParts(step), mutationListener)
+            List<SegmentInfo> parts = new SegmentRebuild(
+                            workspace, () -> writeOlderParts(step.olderSegments), mutationListener)
                     .writeParts(step.sources);
             MergeFilter.RowPredicate rows = createRowPredicate(step);
             history.addAll(mergeHistory(
@@ -62,8 +63,8 @@ record LineageRebuild(
     }
 
     /** The manifest's segments may have been merged across the start of the step, so they are rebuilt as they were. */
-    private List<SegmentInfo> writeOlderParts(Step step) throws IOException {
-        Step older = step.olderSegments == null ? null : planner.planLiveRows(step.olderSegments);
+    List<SegmentInfo> writeOlderParts(@Nullable List<SegmentInfo> olderSegments) throws IOException {
+        Step older = olderSegments == null ? null : planner.planLiveRows(olderSegments);
         if (older == null) {
             throw new UnresolvableMutationException("the segments that preceded it are gone");
         }

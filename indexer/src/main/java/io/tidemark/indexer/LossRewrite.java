@@ -1,58 +1,47 @@
 package io.tidemark.indexer;
 
-import com.google.common.collect.Iterators;
-import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
+import io.tidemark.api.proto.LossFilter;
+import io.tidemark.api.proto.MergeRecord;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.DocumentKey;
-import io.tidemark.index.segment.MergeFilter;
 import io.tidemark.index.segment.MergePolicy;
-import io.tidemark.index.segment.ResolvedMutation;
-import io.tidemark.index.segment.RowSource;
-import io.tidemark.index.segment.Segment;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
-/**
- * Removes the documents of a lost ordinary segment. A document that this deletes also loses its client versions in every
- * segment, so that it can be sent again. All other keys keep theirs. Not thread-safe.
- */
+/** Applies the accepted loss of an ordinary segment to it and to the older segments. Not thread-safe. */
 final class LossRewrite {
     private final RepairWorkspace workspace;
     private final ClusterView view;
     private final PartitionManifest manifest;
     private final DamagedSegment target;
-    private final Set<Long> collectionIds;
-    private final List<SegmentInfo> olderSegments = new ArrayList<>();
-    private final List<SegmentInfo> newerSegments = new ArrayList<>();
+    private final LostKeys lostKeys;
+    private final LossFilter.Builder filter;
+    private final List<SegmentInfo> olderSegments;
+    private final List<SegmentInfo> newerSegments;
     private final List<SegmentInfo> removedSegments = new ArrayList<>();
     private final List<SegmentInfo> addedSegments = new ArrayList<>();
+    private final List<MergeRecord> records = new ArrayList<>();
 
-    /** @param collectionIds the live collections that {@code target} may have */
-    LossRewrite(
-            RepairWorkspace workspace,
-            ClusterView view,
-            PartitionManifest manifest,
-            DamagedSegment target,
-            Set<Long> collectionIds) {
+    LossRewrite(RepairWorkspace workspace, ClusterView view, PartitionManifest manifest, DamagedSegment target) {
         this.workspace = workspace;
         this.view = view;
         this.manifest = manifest;
         this.target = target;
-        this.collectionIds = collectionIds;
-        for (SegmentInfo segment : MergePolicy.listOrdinarySegments(manifest.getSegmentsList())) {
-            if (!segment.equals(target.info()) && target.mayShareCollection(segment)) {
-                (segment.getThroughTs() <= target.info().getAfterTs() ? olderSegments : newerSegments).add(segment);
-            }
-        }
+        lostKeys = new LostKeys(workspace, view, target);
+        filter = LossFilter.newBuilder()
+                .setLostSegment(target.info())
+                .setHasRowsFile(!target.isFileDamaged(SegmentObject.ROWS_EXTENSION));
+        List<SegmentInfo> segments = MergePolicy.listOrdinarySegments(manifest.getSegmentsList());
+        int index = segments.indexOf(target.info());
+        olderSegments = segments.subList(0, index);
+        newerSegments = segments.subList(index + 1, segments.size());
         removedSegments.add(target.info());
     }
 
@@ -65,106 +54,71 @@ final class LossRewrite {
         return addedSegments;
     }
 
+    /** Returns what a {@link LossRepeater} needs to write the added segments again. */
+    List<MergeRecord> getRecords() {
+        return records;
+    }
+
     /** Replaces the segment with {@code replayed}, in which the patches of {@code patchedKeys} may have found no document. */
     void replaceSegment(List<SegmentInfo> replayed, Set<DocumentKey> patchedKeys) throws IOException {
-        Predicate<DocumentKey> wasLive = hasRowsFile() ? selectLiveKeys(List.of(target.info())) : patchedKeys::contains;
-        Predicate<DocumentKey> isDeleted =
-                excludeSupersededKeys(wasLive.and(selectLiveKeys(replayed).negate()));
+        lostKeys.retainKeys(lostKeys.selectLiveKeys(replayed).negate().and(patchedKeys::contains));
+        rewriteOlderSegments(List.of());
         addedSegments.addAll(replayed);
-        rewriteOlderSegments(isDeleted, List.of());
+        // A LossFilter does not describe these keys.
+        records.clear();
     }
 
     /** Leaves the segment's operations as deletes if it has its rows file, and otherwise nothing. */
     void discardSegment() throws IOException {
-        if (hasRowsFile()) {
-            Predicate<DocumentKey> isDeleted = excludeSupersededKeys(selectLiveKeys(List.of(target.info())));
-            rewriteOlderSegments(isDeleted, List.of());
-            addFilteredCopy(target.info(), List.of(), new MergeFilter((_, _, _) -> false, isDeleted.negate()));
+        if (filter.getHasRowsFile()) {
+            rewriteOlderSegments(List.of());
+            addFilteredCopy(target.info(), List.of(), true);
         } else if (!target.damage().getKeepsOlderDocuments()) {
-            rewriteOlderSegments(excludeSupersededKeys(this::isAffected), target.listUnresolvedSegments(manifest));
+            rewriteOlderSegments(target.listUnresolvedSegments(manifest));
         }
-    }
-
-    private boolean hasRowsFile() {
-        return !target.isFileDamaged(SegmentObject.ROWS_EXTENSION);
-    }
-
-    private boolean isAffected(DocumentKey key) {
-        return collectionIds.contains(key.getCollectionId());
-    }
-
-    private Predicate<DocumentKey> selectLiveKeys(List<SegmentInfo> segments) throws IOException {
-        List<Segment> sources = workspace.openSegments(segments, List.of());
-        return key -> sources.stream().anyMatch(source -> source.findVisibleRow(key, source.getThroughTs()) >= 0);
-    }
-
-    /**
-     * Excludes the keys whose state a later operation decides. A conditional operation that only the log has does not
-     * count, because it is resolved again after the loss.
-     */
-    private Predicate<DocumentKey> excludeSupersededKeys(Predicate<DocumentKey> isCandidate) throws IOException {
-        List<Segment> newerSources = new ArrayList<>();
-        List<SegmentInfo> logRanges = new ArrayList<>();
-        for (SegmentInfo segment : newerSegments) {
-            if (workspace.tryFetchFiles(segment, List.of())) {
-                newerSources.addAll(workspace.openSegments(List.of(segment), List.of()));
-            } else {
-                logRanges.add(segment);
-            }
-        }
-        // The rest of a partly truncated segment is lost with it.
-        logRanges.removeIf(range -> range.getAfterTs() < view.getLogTruncatedTs());
-        logRanges.add(RebuildPlanner.createLogRange(
-                manifest.getFlushedTs(), view.getLatestCut().getTs()));
-        Set<DocumentKey> loggedKeys = new HashSet<>();
-        for (SegmentInfo range : logRanges) {
-            workspace.readLog(
-                    range.getAfterTs(),
-                    range.getThroughTs(),
-                    slice -> slice.mutations().stream()
-                            .filter(mutation -> !ResolvedMutation.isConditional(mutation.operation()))
-                            .map(ResolvedMutation::createKey)
-                            .filter(isCandidate)
-                            .forEach(loggedKeys::add));
-        }
-        return isCandidate.and(key ->
-                !loggedKeys.contains(key) && newerSources.stream().noneMatch(source -> source.hasOperation(key)));
     }
 
     /** @param unresolved the segments that lose all rows of the affected collections */
-    private void rewriteOlderSegments(Predicate<DocumentKey> isDeleted, List<SegmentInfo> unresolved)
-            throws IOException {
+    private void rewriteOlderSegments(List<SegmentInfo> unresolved) throws IOException {
+        findLostKeys();
         for (SegmentInfo segment : olderSegments) {
-            boolean keepsRows = !unresolved.contains(segment);
-            if (!keepsRows || hasClientVersion(segment, isDeleted)) {
+            boolean removesRows = unresolved.contains(segment);
+            if (target.mayShareCollection(segment) && (removesRows || lostKeys.hasClientVersion(segment))) {
                 removedSegments.add(segment);
-                addFilteredCopy(
-                        segment,
-                        SegmentCache.COMPONENTS,
-                        new MergeFilter((key, _, _) -> keepsRows || !isAffected(key), isDeleted.negate()));
+                addFilteredCopy(segment, SegmentCache.COMPONENTS, removesRows);
             }
         }
     }
 
-    private boolean hasClientVersion(SegmentInfo segment, Predicate<DocumentKey> isSelected) throws IOException {
-        List<Segment> sources = workspace.openSegments(List.of(segment), List.of());
-        return sources.stream()
-                .filter(Segment::hasVersions)
-                .anyMatch(source -> collectionIds.stream()
-                        .anyMatch(id -> Iterators.any(
-                                source.iterateKeysAfter(new DocumentKey(id, ByteString.EMPTY)),
-                                key -> isSelected.test(key)
-                                        && RowSource.findVersion(sources, key, Long.MAX_VALUE)
-                                                != RowSource.NO_VERSION)));
+    private void findLostKeys() throws IOException {
+        if (filter.getHasRowsFile()) {
+            lostKeys.retainKeys(lostKeys.selectLiveKeys(List.of(target.info())));
+        }
+        for (SegmentInfo segment :
+                newerSegments.stream().filter(target::mayShareCollection).toList()) {
+            if (workspace.tryFetchFiles(segment, List.of())) {
+                filter.addNewerSources(segment);
+            } else if (segment.getAfterTs() >= view.getLogTruncatedTs()) {
+                filter.addNewerSources(RebuildPlanner.createLogRange(segment.getAfterTs(), segment.getThroughTs()));
+            }
+        }
+        filter.addNewerSources(RebuildPlanner.createLogRange(
+                manifest.getFlushedTs(), view.getLatestCut().getTs()));
+        for (SegmentInfo source : filter.getNewerSourcesList()) {
+            lostKeys.removeSupersededKeys(source, false);
+        }
     }
 
-    private void addFilteredCopy(SegmentInfo segment, List<IndexComponent<?>> components, MergeFilter filter)
+    private void addFilteredCopy(SegmentInfo segment, List<IndexComponent<?>> components, boolean removesRows)
             throws IOException {
-        boolean isOldest = segment.equals(manifest.getSegments(0));
-        addedSegments.addAll(workspace.mergeSegments(
-                new MergePolicy.Merge(workspace.loadSegment(segment, components), isOldest),
-                components,
-                filter,
-                false));
+        for (SegmentInfo output : lostKeys.filterSegment(segment, components, removesRows)) {
+            addedSegments.add(output);
+            records.add(MergeRecord.newBuilder()
+                    .setOutputName(output.getName())
+                    .addInputs(segment)
+                    .addAllOlderSegments(olderSegments)
+                    .setLossFilter(filter.setRemovesRows(removesRows))
+                    .build());
+        }
     }
 }

@@ -4,7 +4,6 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.log.LogClient;
-import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
@@ -52,7 +51,7 @@ record PartitionRepairer(
                 .addAllAddedSegments(replacement.added())
                 .setGcHorizonTs(replacement.gcHorizonTs());
         if (replacement.loss() != null) {
-            edit.setIsLoss(true).setLoss(replacement.loss());
+            edit.mergeFrom(replacement.loss());
         }
         return edit.build();
     }

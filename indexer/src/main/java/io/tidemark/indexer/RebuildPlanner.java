@@ -21,6 +21,13 @@ final class RebuildPlanner {
     private final Map<String, MergeRecord> recordsByOutput;
     private final long logTruncatedTs;
     private final long gcHorizonTs;
+    private final LossOutputWriter lossOutputWriter;
+
+    /** See {@link LossRepeater#writeOutput}. */
+    interface LossOutputWriter {
+        @Nullable
+        List<SegmentInfo> writeOutput(RebuildPlanner planner, MergeRecord record) throws IOException;
+    }
 
     /** One merge, whose result is a part of the segment. */
     static final class Step {
@@ -39,7 +46,13 @@ final class RebuildPlanner {
 
     private record Ancestor(SegmentInfo segment, boolean needsEndedRows) {}
 
-    RebuildPlanner(RepairWorkspace workspace, List<MergeRecord> lineage, long logTruncatedTs, long gcHorizonTs) {
+    RebuildPlanner(
+            RepairWorkspace workspace,
+            List<MergeRecord> lineage,
+            long logTruncatedTs,
+            long gcHorizonTs,
+            LossOutputWriter lossOutputWriter) {
+        this.lossOutputWriter = lossOutputWriter;
         this.workspace = workspace;
         this.recordsByOutput = Maps.uniqueIndex(lineage, MergeRecord::getOutputName);
         this.logTruncatedTs = logTruncatedTs;
@@ -101,6 +114,12 @@ final class RebuildPlanner {
             // A stored ancestor is preferred, because a replay of patches and versions depends on older segments.
             if (!isLogRange(segment) && workspace.tryFetchFiles(segment, SegmentCache.TEXT_COMPONENTS)) {
                 step.sources.add(segment);
+            } else if (record != null && record.hasLossFilter()) {
+                List<SegmentInfo> local = lossOutputWriter.writeOutput(this, record);
+                if (local == null) {
+                    return null;
+                }
+                step.sources.addAll(local);
             } else if (record != null) {
                 for (SegmentInfo input : record.getInputsList().reversed()) {
                     if (input.getExpiresTs() == 0) {
@@ -112,8 +131,8 @@ final class RebuildPlanner {
             } else if (segment.getAfterTs() >= logTruncatedTs) {
                 addLogRange(step.sources, segment);
                 if (hasEndedRows && !isLogRange(segment)) {
-step.unrecordedRanges.add(segment);
-}
+                    step.unrecordedRanges.add(segment);
+                }
             } else {
                 return null;
             }

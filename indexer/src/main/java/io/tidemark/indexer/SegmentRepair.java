@@ -1,6 +1,5 @@
 package io.tidemark.indexer;
 
-import java.util.TreeSet;
 import com.google.common.base.Throwables;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.ClusterView;
@@ -9,6 +8,7 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentDamage;
@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
@@ -49,10 +50,14 @@ final class SegmentRepair {
     /**
      * @param source describes where {@code added} comes from
      * @param gcHorizonTs snapshots below it are incomplete afterwards
-     * @param loss null unless the partition's current documents change
+     * @param loss the fields that describe a change of the partition's current documents, or null
      */
     record Replacement(
-            String source, List<SegmentInfo> removed, List<SegmentInfo> added, long gcHorizonTs, @Nullable AcceptedLoss loss) {}
+            String source,
+            List<SegmentInfo> removed,
+            List<SegmentInfo> added,
+            long gcHorizonTs,
+            @Nullable ManifestEdit loss) {}
 
     SegmentRepair(
             PartitionRepairer context,
@@ -93,7 +98,7 @@ final class SegmentRepair {
         return null;
     }
 
-    private @Nullable Replacement trySource(IOSupplier<@Nullable Replacement> source) throws IOException {
+    private <T> @Nullable T trySource(IOSupplier<@Nullable T> source) throws IOException {
         try {
             return source.get();
         } catch (IOException e) {
@@ -147,9 +152,15 @@ final class SegmentRepair {
 
     /** Throws for a mutation whose effect depended on documents that an accepted loss has changed since its flush. */
     private void checkReplay(Mutation mutation) throws UnresolvableMutationException {
+        checkReplayBefore(Long.MAX_VALUE, mutation);
+    }
+
+    /** @param segmentsTs the replay reads the segments as they were before this timestamp */
+    private void checkReplayBefore(long segmentsTs, Mutation mutation) throws UnresolvableMutationException {
         long collectionId = mutation.collectionId();
         for (AcceptedLoss loss : AcceptedLosses.listLosses(manifest)) {
-            if (mutation.commitTs() <= loss.getFlushedTs()
+            if (loss.getTs() < segmentsTs
+                    && mutation.commitTs() <= loss.getFlushedTs()
                     && ResolvedMutation.isConditional(mutation.operation())
                     && (loss.getCollectionIdsCount() == 0
                             || loss.getCollectionIdsList().contains(collectionId))
@@ -178,7 +189,10 @@ final class SegmentRepair {
                 ControllerCalls.awaitResult(context.controller().getGarbage(true))
                         .getDamagedLineageList(),
                 view.getLogTruncatedTs(),
-                Math.max(workspace.getRetention().gcHorizonTs(), manifest.getGcHorizonTs()));
+                Math.max(workspace.getRetention().gcHorizonTs(), manifest.getGcHorizonTs()),
+                (self, record) -> new LossRepeater(
+                                workspace, self, record, mutation -> checkReplayBefore(record.getTs(), mutation))
+                        .writeOutput(view, target.partition()));
         List<SegmentInfo> otherSegments = manifest.getSegmentsList().stream()
                 .filter(segment -> !segment.equals(info) && !MergePolicy.isExpired(segment, manifest.getGcHorizonTs()))
                 .toList();
@@ -214,7 +228,7 @@ final class SegmentRepair {
         return new Replacement("its intact files", removed, added, 0, null);
     }
 
-    private Replacement applyLoss() throws IOException {
+    private @Nullable Replacement applyLoss() throws IOException {
         String source = "what remains after the accepted loss";
         if (target.isHistory()) {
             return new Replacement(source, List.of(info), List.of(), info.getExpiresTs(), null);
@@ -230,8 +244,11 @@ final class SegmentRepair {
                 patchedKeys.add(ResolvedMutation.createKey(mutation));
             }
         });
-        RebuildPlanner.Step step = replay.planner().planLiveRows(List.of(info));
-        LossRewrite rewrite = new LossRewrite(workspace, view, manifest, target, collectionIds);
+        RebuildPlanner.Step step = trySource(() -> replay.planner().planLiveRows(List.of(info)));
+        if (isBlocked) {
+            return null;
+        }
+        LossRewrite rewrite = new LossRewrite(workspace, view, manifest, target);
         if (step == null) {
             rewrite.discardSegment();
         } else {
@@ -239,9 +256,18 @@ final class SegmentRepair {
             rewrite.replaceSegment(
                     replay.writeOrdinarySegment(List.of(step), listOlderSegments(List.of(info))), patchedKeys);
         }
-        AcceptedLoss.Builder loss = AcceptedLoss.newBuilder().setThroughTs(info.getThroughTs()).addAllCollectionIds(changedIds);
+        ManifestEdit.Builder loss = ManifestEdit.newBuilder()
+                .setIsLoss(true)
+                .setLoss(AcceptedLoss.newBuilder()
+                        .setThroughTs(info.getThroughTs())
+                        .addAllCollectionIds(changedIds))
+                .addAllLossRecords(rewrite.getRecords());
         return new Replacement(
-                source, rewrite.getRemovedSegments(), workspace.uploadSegments(rewrite.getAddedSegments()), 0, loss.build());
+                source,
+                rewrite.getRemovedSegments(),
+                workspace.uploadSegments(rewrite.getAddedSegments()),
+                0,
+                loss.build());
     }
 
     private void reportLost() throws IOException {

@@ -60,6 +60,11 @@ final class StoreInventory {
         return hasAttemptedCheck;
     }
 
+    /** Returns true if the latest inventory has succeeded, and the view has its findings. */
+    boolean isChecked() {
+        return isChecked;
+    }
+
     /** Call it before deleting garbage, which in a restored store can be the only source for a repair. */
     void ensureChecked() throws IOException {
         if (!isChecked) {

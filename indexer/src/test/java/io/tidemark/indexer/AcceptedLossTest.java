@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.proto.AcceptLoss;
+import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
@@ -58,14 +59,26 @@ class AcceptedLossTest extends RepairFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"text, 2", "rows, 3"})
-    void removesOnlyTheClientVersionsOfDeletedDocuments(String extension, int survivor) throws Exception {
+    @CsvSource({"text, 2, none", "rows, 3, none", "text, 2, damaged", "rows, 3, damaged", "text, 2, intact"})
+    void removesOnlyTheClientVersionsOfDeletedDocuments(String extension, int survivor, String restoredCopy)
+            throws Exception {
         flushSegment(9000, createUpsert(1).setVersion(VERSION), createUpsert(3).setVersion(VERSION));
         SegmentInfo lost = flushSegment(1500, createPatch(1), createUpsert(2).setVersion(VERSION), createPatch(3));
         flushSegment(0, createPatch(survivor));
+        Map<Path, byte[]> copy = copyStore();
+        if (restoredCopy.equals("damaged")) {
+            copy.remove(getObject(lost, extension));
+        }
         loseObject(lost, extension);
         acceptLoss(lost);
         AWAIT.until(this::isStoreValid);
+        if (!restoredCopy.equals("none")) {
+            wipeIndexer();
+            restoreStore(copy);
+            startIndexer();
+            AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
+            assertThat(listLostSegments()).isEmpty();
+        }
         assertThat(readVersions()).isEqualTo(Map.of(survivor, VERSION));
 
         commitOperations(Stream.of(
@@ -123,6 +136,37 @@ class AcceptedLossTest extends RepairFixture {
 
         cluster.waitUntilFlushed();
         assertThat(listSegments()).hasSize(2);
+    }
+
+    @Test
+    void aLostLegacySegmentBlocksNoOtherPartition() throws Exception {
+        long flushedTs = commitOperations(Stream.of(createUpsert(0)));
+        submitCommand(
+                Command.newBuilder().setBeginAttempt(BeginAttempt.newBuilder().setNodeName("indexer")));
+        SegmentInfo.Builder legacy = SegmentInfo.newBuilder().setName("a1-p0-0").setThroughTs(flushedTs);
+        legacy.addFilesBuilder().setExtension("rows");
+        Command.Builder flush = Command.newBuilder();
+        flush.getEditManifestsBuilder()
+                .addEditsBuilder()
+                .setAttemptId(1)
+                .setFlushedTs(flushedTs)
+                .addAddedSegments(legacy);
+        flush.getEditManifestsBuilder()
+                .addEditsBuilder()
+                .setAttemptId(1)
+                .setFlushedTs(flushedTs)
+                .setPartition(1);
+        submitCommand(flush);
+        truncateLog();
+        startIndexer();
+        waitUntilLost();
+        cluster.isWorkloadConditional = true;
+
+        for (int round = 0; round < 2; round++) {
+            long latestTs = cluster.writeRecords(4000);
+            AWAIT.untilAsserted(
+                    () -> assertThat(controller.getManifest(1).getFlushedTs()).isEqualTo(latestTs));
+        }
     }
 
     /** Decreasing values of {@code fillerCount} keep the segments from being merged. */

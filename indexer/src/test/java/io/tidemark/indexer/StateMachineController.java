@@ -64,7 +64,8 @@ final class StateMachineController extends FakeController {
         Garbage garbage = state.listGarbage(Request.GetGarbage.newBuilder()
                 .setIncludeReferences(includeReferences)
                 .build());
-        return CompletableFuture.completedFuture(hasLineage ? garbage : garbage.toBuilder().clearDamagedLineage().build());
+        return CompletableFuture.completedFuture(
+                hasLineage ? garbage : garbage.toBuilder().clearDamagedLineage().build());
     }
 
     @Override

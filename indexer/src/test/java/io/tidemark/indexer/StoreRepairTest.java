@@ -98,6 +98,28 @@ class StoreRepairTest extends RepairFixture {
     }
 
     @Test
+    void evictsNoCachedSegmentBeforeItHasCheckedTheStore() throws Exception {
+        truncateLog();
+        stopIndexer();
+        restoreStore(Map.of());
+        Path cache = directory.resolve("indexer/indexer/0");
+        Path staleFile = Files.createFile(directory.resolve("indexer/indexer/1/stale.rows"));
+        cluster.store.isListingFailing = true;
+        cluster.store.isStreamingFailing = true;
+        startIndexer();
+        AWAIT.until(() -> Files.notExists(staleFile));
+        // The partitions are cleaned in order.
+        Files.createFile(staleFile);
+        controller.assignPartitions(Role.INDEXER, "indexer", List.of(1));
+        AWAIT.until(() -> Files.notExists(staleFile));
+        assertThat(FakeCluster.listFileNames(cache)).containsAll(ObjectKeys.listKeys(listSegments()));
+
+        cluster.store.isListingFailing = false;
+        cluster.store.isStreamingFailing = false;
+        verifyRepair();
+    }
+
+    @Test
     void rebuildsAnEmptiedStoreFromTheLogWithItsHistoryWhileIndexingIsPaused() throws Exception {
         while (controller.listSegments().stream().allMatch(segment -> segment.getExpiresTs() == 0)) {
             cluster.writeRecords(1500);

@@ -172,14 +172,19 @@ public final class VerifiedStore {
 
     /** Replaces a damaged object with the copy in {@code directory}, if that is valid. */
     void repairObject(SegmentObject object, Path directory) throws IOException {
-        verifyCopy(object, directory);
-        LOG.info("Repairing object {} from this node's cache", object.getKey());
-        uploadObjects(List.of(object), directory);
-        reportValid(object);
+        uploadCopy(object, directory);
         if (!object.isReferenced(view)) {
             // Garbage collection may have passed the key during the upload.
             store.deleteObjects(List.of(object.getKey()));
         }
+    }
+
+    /** As {@link #repairObject}, for a partition that the view lacks. The orphan scan deletes a late upload. */
+    public void uploadCopy(SegmentObject object, Path directory) throws IOException {
+        verifyCopy(object, directory);
+        LOG.info("Repairing object {} from this node's cache", object.getKey());
+        uploadObjects(List.of(object), directory);
+        reportValid(object);
     }
 
     private void verifyObject(SegmentObject object, IntConsumer chunkListener) throws IOException {

@@ -4,6 +4,7 @@ import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
@@ -14,6 +15,7 @@ import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.query.batch.BatchScope;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +68,18 @@ class LostSegmentTest extends ReaderFixture {
         AWAIT.untilAsserted(() -> verifyKeywordLane(reader, snapshotTs / 2));
     }
 
+    @Test
+    void repairsASegmentOfAnUnassignedPartitionBeforeDeletingItsCopy() throws Exception {
+        cluster.writeRecords(600);
+        Path object = loseSegment(_ -> true);
+        Path cache = Files.createDirectories(directory.resolve("keyword-reader/keyword-reader/segments/0"));
+        Files.copy(directory.resolve("backup"), cache.resolve(object.getFileName()));
+        startReader(Role.KEYWORD_READER, List.of(1));
+
+        AWAIT.until(() -> Files.notExists(cache));
+        assertThat(object).hasSameBinaryContentAs(directory.resolve("backup"));
+    }
+
     /** Flushes the log, and moves the rows file of a segment of partition 0 out of the store. */
     private Path loseSegment(Predicate<SegmentInfo> isSelected) throws Exception {
         startIndexer();
@@ -82,7 +96,10 @@ class LostSegmentTest extends ReaderFixture {
         Path object = directory.resolve("store").resolve(name + ".rows");
         Files.move(object, directory.resolve("backup"));
         cluster.controller.setManifest(cluster.controller.getManifest(0).toBuilder()
-                .addDamage(SegmentDamage.newBuilder().setSegmentName(name).setState(SegmentDamage.State.LOST)));
+                .addDamage(SegmentDamage.newBuilder()
+                        .setSegmentName(name)
+                        .setState(SegmentDamage.State.LOST)
+                        .addObjects(DamagedObject.newBuilder().setKey(name + ".rows"))));
         return object;
     }
 

@@ -70,12 +70,16 @@ abstract class ReaderFixture {
     }
 
     ReaderConnection startReader(Role role) throws Exception {
-        assignPartitions(role, cluster.listPartitions());
+        return startReader(role, cluster.listPartitions());
+    }
+
+    ReaderConnection startReader(Role role, List<Integer> partitions) throws Exception {
+        assignPartitions(role, partitions);
         NodeContext context = startNode(role);
         resources.push(ReaderServer.start(context, cluster.controller, cluster.log, cluster.store, Duration.ZERO));
         ReaderConnection connection =
                 new ReaderConnection(context.getChannel(context.getConfig().getAddress()), true);
-        connection.waitUntilApplied(cluster.listPartitions(), cluster.log.getLatestTs());
+        connection.waitUntilApplied(partitions, cluster.log.getLatestTs());
         return connection;
     }
 

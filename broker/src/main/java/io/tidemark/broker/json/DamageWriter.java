@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes damaged objects, and what the loss of their segments covers. */
@@ -59,9 +60,15 @@ public final class DamageWriter {
             writeStrings(
                     json,
                     "stopped_nodes",
-                    view.getAssignments().stream()
-                            .filter(assignment -> assignment.getPartitionsList().contains(segment.partition()))
-                            .map(assignment -> assignment.getNode().getName())
+                    Stream.concat(
+                                    view.getAssignments().stream()
+                                            .filter(assignment -> assignment
+                                                    .getPartitionsList()
+                                                    .contains(segment.partition()))
+                                            .map(assignment ->
+                                                    assignment.getNode().getName()),
+                                    // A node that was replaced while it was stopped still has its files.
+                                    status.getCacheNodesList().stream())
                             .filter(name -> !liveNodes.contains(name))
                             .distinct()
                             .toList());

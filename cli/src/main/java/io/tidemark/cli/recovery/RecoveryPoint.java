@@ -7,27 +7,19 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.indexer.CatalogBackups;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** The timestamp at which each partition of a collection is read. If they are equal, the result is a snapshot. */
 public record RecoveryPoint(Collection collection, Map<Integer, Long> tsByPartition) {
-    /** Returns the newest snapshot that all partitions have flushed, or throws if one no longer has its versions. */
+    /** Returns the newest snapshot that all partitions have flushed. One that no longer has it is read at its oldest. */
     public static RecoveryPoint findSnapshot(CatalogBackup backup, Collection collection) {
         RecoveryPoint latest = findLatest(backup, collection);
         long snapshotTs = latest.getCompleteThroughTs();
-        List<Integer> expiredPartitions = latest.tsByPartition().keySet().stream()
-                .filter(partition -> CatalogBackups.getOldestSnapshotTs(backup, partition) > snapshotTs)
-                .sorted()
-                .toList();
-        if (!expiredPartitions.isEmpty()) {
-            throw new IllegalArgumentException("Nothing was recovered, because the store has no snapshot of '"
-                    + collection.getName() + "': one partition is flushed only through commit_ts " + snapshotTs
-                    + ", which partitions " + expiredPartitions
-                    + " no longer retain. Pass --latest to recover the requests through "
-                    + latest.getLostAfterTs() + " in part, or select other collections with --collection");
-        }
-        return new RecoveryPoint(collection, Maps.toMap(latest.tsByPartition().keySet(), _ -> snapshotTs));
+        return new RecoveryPoint(
+                collection,
+                Maps.toMap(
+                        latest.tsByPartition().keySet(),
+                        partition -> Math.max(snapshotTs, CatalogBackups.getOldestSnapshotTs(backup, partition))));
     }
 
     /** Returns everything that each partition has flushed. */
@@ -37,6 +29,10 @@ public record RecoveryPoint(Collection collection, Map<Integer, Long> tsByPartit
             tsByPartition.put(partition, backup.getManifests(partition).getFlushedTs());
         }
         return new RecoveryPoint(collection, tsByPartition);
+    }
+
+    public boolean isSnapshot() {
+        return getCompleteThroughTs() == getLostAfterTs();
     }
 
     /** Every write request with a {@code commit_ts} through this one is recovered whole. */

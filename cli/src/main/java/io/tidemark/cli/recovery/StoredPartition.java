@@ -1,18 +1,14 @@
 package io.tidemark.cli.recovery;
 
-import io.tidemark.api.proto.SegmentDamage;
-import io.tidemark.api.cluster.DamagedSegment;
-import io.tidemark.index.segment.Segment;
-import io.tidemark.index.segment.CorruptSegmentException;
-import java.nio.file.NoSuchFileException;
-import java.util.Optional;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ScanRequest;
+import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.StoredDocument;
@@ -24,16 +20,20 @@ import io.tidemark.client.Document;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.partition.PartitionSnapshot;
+import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A temporary local copy of one partition's rows and text, which {@link #close} deletes. */
@@ -68,7 +68,9 @@ public final class StoredPartition implements AutoCloseable {
                 Segment.openSegment(directory, segment, OPTIONS.components()).close();
                 intact.addSegments(segment);
             } catch (NoSuchFileException | CorruptSegmentException failure) {
-                failuresBySegment.put(new DamagedSegment(manifest.getPartition(), segment, SegmentDamage.getDefaultInstance()), failure);
+                failuresBySegment.put(
+                        new DamagedSegment(manifest.getPartition(), segment, SegmentDamage.getDefaultInstance()),
+                        failure);
             }
         }
         index.installManifest(intact.build());

@@ -1,7 +1,6 @@
 package io.tidemark.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Collection;
@@ -20,18 +19,21 @@ class RecoveryPointTest {
     }
 
     @Test
-    void refusesASnapshotWhoseVersionsMergesMayHaveDropped() {
-        assertThatThrownBy(() -> RecoveryPoint.findSnapshot(createBackup(35), COLLECTION))
-                .hasMessageContainingAll("commit_ts 20", "[2, 3]", "--latest");
+    void noPartitionIsReadWhereMergesMayHaveDroppedVersions() {
+        RecoveryPoint point = RecoveryPoint.findSnapshot(createBackup(35), COLLECTION);
+
+        assertThat(point.tsByPartition()).isEqualTo(Map.of(1, 20L, 2, 30L, 3, 35L));
+        assertThat(point.getCompleteThroughTs()).isEqualTo(20);
+        assertThat(point.getLostAfterTs()).isEqualTo(35);
     }
 
     @Test
-    void refusesASnapshotThatAnAcceptedLossHasEnded() {
+    void noPartitionIsReadAtASnapshotThatAnAcceptedLossHasEnded() {
         CatalogBackup.Builder backup = createBackup(5).toBuilder();
         backup.getManifestsBuilder(3).setGcHorizonTs(45);
 
-        assertThatThrownBy(() -> RecoveryPoint.findSnapshot(backup.build(), COLLECTION))
-                .hasMessageContaining("[3]");
+        assertThat(RecoveryPoint.findSnapshot(backup.build(), COLLECTION).tsByPartition())
+                .isEqualTo(Map.of(1, 20L, 2, 20L, 3, 40L));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.controller.state;
 
+import io.tidemark.api.cluster.MergeRecords;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.ManifestEdit;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The flushes and merges within the log's retention. A copy of the object store from that period has the inputs of a merge instead
@@ -36,8 +36,11 @@ final class MergeLineage {
 
     /** @param previous the manifest before {@code edit} */
     void recordEdit(ManifestEdit edit, PartitionManifest previous, long ts) {
-        // The inputs of an accepted loss have documents that its output must not regain.
         if (edit.getIsLoss()) {
+            // A plain merge of the inputs would regain the documents that the loss removed.
+            edit.getLossRecordsList()
+                    .forEach(record -> recordsByOutput.put(
+                            record.getOutputName(), record.toBuilder().setTs(ts).build()));
             return;
         }
         Predicate<SegmentInfo> isRecorded = segment -> segment.getExpiresTs() == 0 || edit.getRecordsFullLineage();
@@ -97,15 +100,10 @@ final class MergeLineage {
         while (!outputNames.isEmpty()) {
             MergeRecord record = recordsByOutput.get(outputNames.remove());
             if (record != null && lineage.putIfAbsent(record.getOutputName(), record) == null) {
-                listSources(record).forEach(source -> outputNames.add(source.getName()));
+                MergeRecords.listSources(record).forEach(source -> outputNames.add(source.getName()));
             }
         }
         return lineage;
-    }
-
-    private static List<SegmentInfo> listSources(MergeRecord record) {
-        return Stream.concat(record.getInputsList().stream(), record.getOlderSegmentsList().stream())
-                .toList();
     }
 
     /** Makes the ancestors of damaged segments neither garbage nor orphans. */
@@ -114,9 +112,10 @@ final class MergeLineage {
                 .flatMap(manifest -> manifest.getDamageList().stream())
                 .map(SegmentDamage::getSegmentName)
                 .toList();
+        manifests.stream().filter(manifest -> manifest.getDamageCount() > 0).forEach(garbage::addDamagedManifests);
         Set<String> withheldKeys = new HashSet<>();
         for (MergeRecord record : collectLineage(damagedNames).values()) {
-            List<SegmentInfo> sources = listSources(record);
+            List<SegmentInfo> sources = MergeRecords.listSources(record);
             List<String> inputNames = sources.stream().map(SegmentInfo::getName).toList();
             for (SegmentInfo input : sources) {
                 input.getFilesList()

@@ -65,6 +65,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final ClusterView view;
     private final VerifiedStore store;
     private final CacheUploader uploader;
+    private final UnassignedCacheCleaner cacheCleaner;
     private final LogFeeds feeds;
     private final Path segmentDirectory;
     private final FullDiskReloader fullDiskReloader;
@@ -140,6 +141,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 controller,
                 segmentDirectory,
                 () -> Assignments.getPartitions(view, config.name(), role).stream());
+        this.cacheCleaner =
+                new UnassignedCacheCleaner(segmentDirectory, replicas, controller, this.store, installExecutor);
         this.fullDiskReloader = new FullDiskReloader(nodeName, role, view, segmentDirectory, components);
         this.runDirectory = directory.resolve("runs");
         this.previousRunDirectory = directory.resolve("previous-runs");
@@ -271,15 +274,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     }
 
     private void deleteStaleDirectories() throws IOException {
+        // A failed deletion is not repeated in every step.
         hasStaleDirectories = false;
-        try (DirectoryStream<Path> directories = Files.newDirectoryStream(segmentDirectory)) {
-            for (Path directory : directories) {
-                Integer partition = Ints.tryParse(directory.getFileName().toString());
-                if (partition == null || !replicas.hasReplica(partition)) {
-                    IOUtils.rm(directory);
-                }
-            }
-        }
+        hasStaleDirectories = !cacheCleaner.deleteDirectories();
     }
 
     @Override

@@ -1,0 +1,91 @@
+package io.tidemark.indexer;
+
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.LossFilter;
+import io.tidemark.api.proto.MergeRecord;
+import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.MergeFilter;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.spi.IndexComponent;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes an output of a {@link LossRewrite} again, for a store that was restored from a copy before the acceptance.
+ *
+ * @param mutationListener gets each mutation before it is replayed on the segments that preceded the loss
+ */
+record LossRepeater(
+        RepairWorkspace workspace, RebuildPlanner planner, MergeRecord record, IOConsumer<Mutation> mutationListener) {
+    /** Returns at most one local segment, or null if a source is missing. */
+    @Nullable
+    List<SegmentInfo> writeOutput(ClusterView view, int partition) throws IOException {
+        LossFilter filter = record.getLossFilter();
+        SegmentInfo lost = filter.getLostSegment();
+        List<IndexComponent<?>> components = record.getInputs(0).equals(lost) ? List.of() : SegmentCache.COMPONENTS;
+        List<SegmentInfo> input = restoreSegment(record.getInputs(0), components);
+        if (input == null || input.isEmpty()) {
+            return input;
+        }
+        LostKeys lostKeys =
+                new LostKeys(workspace, view, new DamagedSegment(partition, lost, SegmentDamage.getDefaultInstance()));
+        if (lostKeys.hasClientVersion(input.getFirst()) && !tryFindLostKeys(lostKeys)) {
+            return null;
+        }
+        return lostKeys.filterSegment(input.getFirst(), components, filter.getRemovesRows());
+    }
+
+    private boolean tryFindLostKeys(LostKeys lostKeys) throws IOException {
+        LossFilter filter = record.getLossFilter();
+        if (filter.getHasRowsFile()) {
+            List<SegmentInfo> lost = restoreSegment(filter.getLostSegment(), List.of());
+            if (lost == null) {
+                return false;
+            }
+            lostKeys.retainKeys(lostKeys.selectLiveKeys(lost));
+        }
+        for (SegmentInfo newer : filter.getNewerSourcesList()) {
+            boolean wasResolved = !RebuildPlanner.isLogRange(newer);
+            List<SegmentInfo> sources =
+                    wasResolved && workspace.tryFetchFiles(newer, List.of()) ? List.of(newer) : findSources(newer);
+            if (sources == null) {
+                return false;
+            }
+            for (SegmentInfo source : sources) {
+                lostKeys.removeSupersededKeys(source, wasResolved);
+            }
+        }
+        return true;
+    }
+
+    /** Returns the segment, or at most one local one with its live rows and client versions, or null. */
+    private @Nullable List<SegmentInfo> restoreSegment(SegmentInfo segment, List<IndexComponent<?>> components)
+            throws IOException {
+        if (workspace.tryFetchFiles(segment, components)) {
+            return List.of(segment);
+        }
+        List<SegmentInfo> sources = findSources(segment);
+        if (sources == null) {
+            return null;
+        }
+        List<SegmentInfo> olderSegments = record.getOlderSegmentsList().stream()
+                .filter(older -> older.getThroughTs() <= segment.getAfterTs())
+                .toList();
+        LineageRebuild rebuild = new LineageRebuild(workspace, planner, List.of(), mutationListener);
+        List<SegmentInfo> parts = new SegmentRebuild(
+                        workspace, () -> rebuild.writeOlderParts(olderSegments), mutationListener)
+                .writeParts(sources);
+        return workspace.mergeSegments(
+                new MergePolicy.Merge(parts, false), SegmentCache.COMPONENTS, MergeFilter.KEEP_ALL, false);
+    }
+
+    private @Nullable List<SegmentInfo> findSources(SegmentInfo segment) throws IOException {
+        RebuildPlanner.Step step = planner.planLiveRows(List.of(segment));
+        return step == null ? null : step.sources;
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidemark.indexer;
+
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.segment.DocumentKey;
+import io.tidemark.index.segment.MergeFilter;
+import io.tidemark.index.segment.MergePolicy;
+import io.tidemark.index.segment.ResolvedMutation;
+import io.tidemark.index.segment.RowSource;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.index.spi.IndexComponent;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The keys whose documents an accepted loss deletes. They lose their client versions in every segment, so that the
+ * documents can be sent again. Not thread-safe.
+ */
+final class LostKeys {
+    private final RepairWorkspace workspace;
+    private final Set<Long> collectionIds;
+    private final List<Segment> newerSegments = new ArrayList<>();
+    private final Set<DocumentKey> loggedKeys = new HashSet<>();
+    private Predicate<DocumentKey> isCandidate = this::isAffected;
+
+    /** Starts with all keys of the collections that {@code lost} may have. */
+    LostKeys(RepairWorkspace workspace, ClusterView view, DamagedSegment lost) {
+        this.workspace = workspace;
+        this.collectionIds = lost.streamCollections(view).map(Collection::getId).collect(Collectors.toSet());
+    }
+
+    /** Selects the keys with a live row in {@code segments}, of which there is at most one. */
+    Predicate<DocumentKey> selectLiveKeys(List<SegmentInfo> segments) throws IOException {
+        List<Segment> sources = workspace.openSegments(segments, List.of());
+        return key -> sources.stream().anyMatch(source -> source.findVisibleRow(key, source.getThroughTs()) >= 0);
+    }
+
+    void retainKeys(Predicate<DocumentKey> isRetained) {
+        isCandidate = isCandidate.and(isRetained);
+    }
+
+    /**
+     * Removes the keys whose state an operation of a newer segment or log range decides. A versioned operation in the log
+     * never counts, because it records its own version if it applies.
+     *
+     * @param countsPatches false for a log range whose patches are resolved after the loss, and so find no document
+     */
+    void removeSupersededKeys(SegmentInfo source, boolean countsPatches) throws IOException {
+        if (!RebuildPlanner.isLogRange(source)) {
+            newerSegments.addAll(workspace.openSegments(List.of(source), List.of()));
+            return;
+        }
+        workspace.readLog(
+                source.getAfterTs(),
+                source.getThroughTs(),
+                slice -> slice.mutations().stream()
+                        .filter(mutation -> mutation.operation().getIsPatch()
+                                ? countsPatches
+                                : !mutation.operation().hasVersion())
+                        .map(ResolvedMutation::createKey)
+                        .filter(isCandidate)
+                        .forEach(loggedKeys::add));
+    }
+
+    boolean hasClientVersion(SegmentInfo segment) throws IOException {
+        List<Segment> sources = workspace.openSegments(List.of(segment), List.of());
+        return sources.stream()
+                .filter(Segment::hasVersions)
+                .anyMatch(source -> collectionIds.stream()
+                        .anyMatch(id -> Iterators.any(
+                                source.iterateKeysAfter(new DocumentKey(id, ByteString.EMPTY)),
+                                key -> containsKey(key)
+                                        && RowSource.findVersion(sources, key, Long.MAX_VALUE)
+                                                != RowSource.NO_VERSION)));
+    }
+
+    /**
+     * Writes what the loss leaves of {@code segment} as at most one local segment. Its operations stay, as deletes.
+     *
+     * @param components none for the lost segment, which keeps no row
+     */
+    List<SegmentInfo> filterSegment(SegmentInfo segment, List<IndexComponent<?>> components, boolean removesRows)
+            throws IOException {
+        return workspace.mergeSegments(
+                new MergePolicy.Merge(workspace.loadSegment(segment, components), false),
+                components,
+                new MergeFilter(
+                        (key, _, _) -> !components.isEmpty() && !(removesRows && isAffected(key)),
+                        key -> !containsKey(key)),
+                false);
+    }
+
+    private boolean containsKey(DocumentKey key) {
+        return isCandidate.test(key)
+                && !loggedKeys.contains(key)
+                && newerSegments.stream().noneMatch(segment -> segment.hasOperation(key));
+    }
+
+    private boolean isAffected(DocumentKey key) {
+        return collectionIds.contains(key.getCollectionId());
+    }
+}

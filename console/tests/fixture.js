@@ -32,8 +32,8 @@ export async function waitUntil(description, isReached) {
   }
 }
 
-/** @param {{hasCredentials: boolean}} options */
-export async function startFixture({ hasCredentials }) {
+/** @param {{hasCredentials: boolean, extraOptions?: string[]}} options */
+export async function startFixture({ hasCredentials, extraOptions = [] }) {
   const directory = mkdtempSync(join(tmpdir(), "tidemark-console-"));
   const credentialsDirectory = join(directory, "credentials");
   const runCredentials = (/** @type {string[]} */ ...options) =>
@@ -53,7 +53,9 @@ export async function startFixture({ hasCredentials }) {
     browserOptions.push(`--ignore-certificate-errors-spki-list=${digest.digest("base64")}`);
   }
   const browser = await chromium.launch({ executablePath: process.env.TIDEMARK_CHROMIUM, args: browserOptions });
-  const cluster = spawn(LAUNCHER, ["cluster", "up", ...clusterOptions], { stdio: ["ignore", "ignore", "inherit"] });
+  const cluster = spawn(LAUNCHER, ["cluster", "up", ...clusterOptions, ...extraOptions], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
   const exit = once(cluster, "exit");
   process.once("exit", () => cluster.kill());
 

@@ -12,6 +12,8 @@
  *   keyword_readers: string[], vector_readers: string[]}} Partition
  * @typedef {{latest_ts: number, gc_horizon_ts: number, delta_row_count: number, segment_count: number,
  *   pin_count: number, indexing_paused: boolean, partitions: Partition[],
+ *   disks: {node: string, kind: string, low: boolean}[], damaged_objects: {key: string, state: string}[],
+ *   raft_groups: {name: string, state: string}[],
  *   nodes: {name: string, alive: boolean, draining: boolean}[]}} Status
  */
 
@@ -25,9 +27,11 @@ export class ApiError extends Error {
   /**
    * @param {string} code
    * @param {string} message
+   * @param {boolean} isRetryable
    */
-  constructor(code, message) {
+  constructor(code, message, isRetryable) {
     super(message);
+    this.isRetryable = isRetryable;
     this.code = code;
   }
 }
@@ -42,19 +46,22 @@ export function setApiKey(key) {
 }
 
 /**
- * Keeps the digits of a 64-bit integer, which a JavaScript number would round.
+ * Keeps the digits of a 64-bit integer, which a JavaScript number would round. An older browser marks it as rounded.
  * @param {string} text
  */
-export function parseJson(text) {
+function parseJson(text) {
   const { rawJSON } = /** @type {{rawJSON?: (text: string) => unknown}} */ (JSON);
-  return JSON.parse(text, (_name, value, /** @type {{source: string} | undefined} */ context = undefined) =>
-    rawJSON && context && Number.isInteger(value) && !Number.isSafeInteger(value) ? rawJSON(context.source) : value,
-  );
+  return JSON.parse(text, (_name, value, /** @type {{source: string} | undefined} */ context = undefined) => {
+    if (!Number.isInteger(value) || Number.isSafeInteger(value)) {
+      return value;
+    }
+    return rawJSON && context ? rawJSON(context.source) : { rounded: value };
+  });
 }
 
 /**
  * @param {string} path
- * @param {object} [body]
+ * @param {string} [body]
  * @param {AbortSignal} [signal]
  */
 async function callBroker(path, body, signal) {
@@ -65,19 +72,20 @@ async function callBroker(path, body, signal) {
     response = await fetch(`v1/${path}`, {
       method: body ? "POST" : "GET",
       headers: key ? { Authorization: `Bearer ${key}` } : {},
-      body: body && JSON.stringify(body),
+      body,
       cache: "no-store",
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
     content = parseJson(await response.text());
   } catch {
-    throw new ApiError("unreachable", "The broker does not respond.");
+    throw new ApiError("unreachable", "The broker does not respond.", true);
   }
   if (response.status === 401 && key === getApiKey()) {
     apiEvents.dispatchEvent(new Event("unauthorized"));
   }
   if (!response.ok) {
-    throw new ApiError(content.error?.code ?? "unreachable", content.error?.message ?? `HTTP ${response.status}`);
+    const { code = "unreachable", message = `HTTP ${response.status}`, retryable = true } = content.error ?? {};
+    throw new ApiError(code, message, retryable);
   }
   return content;
 }
@@ -99,7 +107,7 @@ export async function listCollections() {
 
 /**
  * @param {string} name
- * @returns {Promise<Collection>}
+ * @returns {Promise<Collection & {snapshot_ts: number}>}
  */
 export function getCollection(name) {
   return callBroker(`collections/${encodeURIComponent(name)}`);
@@ -107,7 +115,7 @@ export function getCollection(name) {
 
 /**
  * @param {string} name
- * @param {object} request
+ * @param {string} request JSON
  * @param {AbortSignal} signal
  * @returns {Promise<Page>}
  */

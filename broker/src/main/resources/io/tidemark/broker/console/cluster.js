@@ -10,6 +10,7 @@ const LAGGING_MS = 1000;
 /** Past this lag, a search gets `too_stale`. */
 const STALE_MS = 2000;
 const MAX_DETAILED_PARTITION_COUNT = 24;
+const MAX_LISTED_NAME_COUNT = 8;
 const MAX_LISTED_PIN_COUNT = 8;
 
 /** @param {boolean} readsStatus false for a key that is known to be refused; returns its next value */
@@ -20,17 +21,22 @@ export async function refreshCluster(readsStatus) {
   ]);
   const pins = pinOutcome instanceof ApiError ? [] : pinOutcome.toSorted((a, b) => a.snapshot_ts - b.snapshot_ts);
   const isScoped = status === undefined || (status instanceof ApiError && status.code === "forbidden");
-  if (isScoped) {
+  const failure = isScoped ? pinOutcome : status;
+  if (failure instanceof ApiError) {
+    const needsKey = failure.code === "unauthorized";
+    showNotice(needsKey ? "Key required" : "No status", needsKey ? "" : "stale", failure.message);
+  } else if (status === undefined || status instanceof ApiError) {
     showNotice("Limited key", "", "The partition map needs a key that covers all collections.");
     updateTimeline({ horizonTs: undefined, pins });
-  } else if (status instanceof ApiError) {
-    const needsKey = status.code === "unauthorized";
-    showNotice(needsKey ? "Key required" : "No status", needsKey ? "" : "stale", status.message);
   } else {
     renderStatus(status);
     updateTimeline({ latestTs: status.latest_ts, horizonTs: status.gc_horizon_ts, pins });
   }
-  renderPins(pins);
+  if (pinOutcome instanceof ApiError) {
+    updateChildren(getElement("#pins", HTMLElement), [createElement("p", "notice error", pinOutcome.message)]);
+  } else {
+    renderPins(pins);
+  }
   return !isScoped;
 }
 
@@ -50,7 +56,40 @@ function showNotice(health, level, message) {
   notice.textContent = message;
   notice.hidden = !message;
   getElement("#summary", HTMLElement).hidden = Boolean(message);
+  getElement("#problems", HTMLElement).hidden = Boolean(message);
   getElement("#partition-panel", HTMLElement).hidden = Boolean(message);
+}
+
+/**
+ * Returns the worst first.
+ * @param {Status} status
+ * @param {Status["nodes"]} nodes those that should be running
+ */
+function listProblems(status, nodes) {
+  const { partitions } = status;
+  const slow = partitions.filter((partition) => getLagMs(partition) > LAGGING_MS);
+  const down = nodes.filter((node) => !node.alive).map((node) => node.name);
+  const listDamaged = (/** @type {boolean} */ isLost) =>
+    status.damaged_objects.filter(({ state }) => (state !== "repairing") === isLost).map(({ key }) => key);
+  const listGroups = (/** @type {string} */ state) =>
+    status.raft_groups.filter((group) => group.state === state).map(({ name }) => name);
+  return [
+    { title: "Data lost", level: "stale", names: listDamaged(true) },
+    { title: "Log unavailable", level: "stale", names: listGroups("unavailable") },
+    {
+      title: "Low disk space",
+      level: "stale",
+      names: status.disks.filter(({ low }) => low).map(({ node, kind }) => `${node} (${kind})`),
+    },
+    {
+      title: `${slow.length} of ${partitions.length} partitions behind`,
+      level: classifyLag(Math.max(...slow.map(getLagMs))),
+      names: slow.map(({ partition }) => `${partition}`),
+    },
+    { title: `${down.length} of ${nodes.length} nodes down`, level: "lagging", names: down },
+    { title: "Repairing", level: "lagging", names: listDamaged(false) },
+    { title: "No spare Raft member", level: "lagging", names: listGroups("degraded") },
+  ].filter(({ names }) => names.length > 0);
 }
 
 /** @param {Status} status */
@@ -58,12 +97,22 @@ function renderStatus(status) {
   const { partitions } = status;
   const nodes = status.nodes.filter((node) => node.alive || !node.draining);
   const maxLagMs = Math.max(...partitions.map(getLagMs));
-  const slowCount = partitions.filter((partition) => getLagMs(partition) > LAGGING_MS).length;
   const aliveCount = nodes.filter((node) => node.alive).length;
-  if (slowCount > 0) {
-    showNotice(`${slowCount} of ${partitions.length} partitions behind`, classifyLag(maxLagMs), "");
-  } else if (aliveCount < nodes.length) {
-    showNotice(`${nodes.length - aliveCount} of ${nodes.length} nodes down`, "lagging", "");
+  const downNames = new Set(status.nodes.filter((node) => !node.alive).map((node) => node.name));
+  const problems = listProblems(status, nodes);
+  updateChildren(
+    getElement("#problems", HTMLElement),
+    problems.map(({ title, names }) =>
+      createElement(
+        "li",
+        "",
+        `${title}: ${names.slice(0, MAX_LISTED_NAME_COUNT).join(", ")}`,
+        names.length > MAX_LISTED_NAME_COUNT ? ", …" : "",
+      ),
+    ),
+  );
+  if (problems[0]) {
+    showNotice(problems[0].title, problems[0].level, "");
   } else {
     showNotice(
       status.indexing_paused ? "Indexing paused" : "Healthy",
@@ -92,23 +141,27 @@ function renderStatus(status) {
   const maxDeltaRowCount = Math.max(1, ...partitions.map((partition) => partition.delta_row_count));
   updateChildren(
     map,
-    partitions.map((partition) => renderPartition(partition, maxDeltaRowCount)),
+    partitions.map((partition) => renderPartition(partition, maxDeltaRowCount, downNames)),
   );
 }
 
 /**
  * @param {Partition} partition
  * @param {number} maxDeltaRowCount
+ * @param {Set<string>} downNames
  */
-function renderPartition(partition, maxDeltaRowCount) {
+function renderPartition(partition, maxDeltaRowCount, downNames) {
   const lagMs = getLagMs(partition);
+  const hasDownReader = [...partition.keyword_readers, ...partition.vector_readers].some((name) => downNames.has(name));
+  const formatReaders = (/** @type {string[]} */ names) =>
+    names.map((name) => (downNames.has(name) ? `${name} (down)` : name)).join(", ");
   const delta = createElement("progress", "");
   delta.max = maxDeltaRowCount;
   delta.value = partition.delta_row_count;
   delta.ariaLabel = "Delta rows";
   const tile = createElement(
     "li",
-    `partition ${classifyLag(lagMs)}`,
+    `partition ${hasDownReader && lagMs <= STALE_MS ? "lagging" : classifyLag(lagMs)}`,
     createElement("strong", "", `${partition.partition}`),
     createElement("span", "lag", formatLag(lagMs)),
     delta,
@@ -120,8 +173,8 @@ function renderPartition(partition, maxDeltaRowCount) {
     `Lag: ${formatLag(lagMs)}`,
     `Delta rows: ${partition.delta_row_count}`,
     `Segments: ${partition.segment_count}`,
-    `Keyword readers: ${partition.keyword_readers.join(", ")}`,
-    `Vector readers: ${partition.vector_readers.join(", ")}`,
+    `Keyword readers: ${formatReaders(partition.keyword_readers)}`,
+    `Vector readers: ${formatReaders(partition.vector_readers)}`,
   ].join("\n");
   return tile;
 }

@@ -39,7 +39,11 @@ export function updateChildren(parent, children) {
     if (!previous) {
       parent.append(child);
     } else if (!previous.isEqualNode(child)) {
+      const hadFocus = previous === document.activeElement;
       previous.replaceWith(child);
+      if (hadFocus) {
+        child.focus({ preventScroll: true });
+      }
     }
   });
   previousChildren.slice(children.length).forEach((child) => child.remove());

@@ -3,7 +3,7 @@
 import { apiEvents, getApiKey, setApiKey } from "./api.js";
 import { refreshCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
-import { resetSearch, startSearchForm } from "./search.js";
+import { resetSearch, retrySearch, startSearchForm } from "./search.js";
 import { startTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -40,6 +40,7 @@ async function pollCluster() {
   try {
     if (!document.hidden && getApiKey() !== refusedKey) {
       await refreshOnce();
+      retrySearch();
     }
   } finally {
     setTimeout(pollCluster, POLL_INTERVAL_MS);

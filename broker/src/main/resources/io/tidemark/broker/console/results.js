@@ -101,10 +101,10 @@ function renderHighlight({ text, start, matches }) {
 function renderDocument(hit) {
   const fields = Object.entries(hit.attributes).flatMap(([name, value]) => [
     createElement("dt", "", name),
-    createElement("dd", "", typeof value === "string" ? value : JSON.stringify(value)),
+    typeof value === "string" ? createElement("dd", "string", value) : createElement("dd", "", JSON.stringify(value)),
   ]);
   const text = createElement("p", "document-text", hit.text);
-  text.dir = "auto";
+  [text, ...fields].forEach((element) => (element.dir = "auto"));
   return [
     text,
     createElement("dl", "attributes", ...fields),

@@ -2,13 +2,17 @@
 
 /** @import { Collection } from "./api.js" */
 /** @import { Mode } from "./results.js" */
-import { ApiError, captureError, getCollection, listCollections, parseJson, searchCollection } from "./api.js";
+import { ApiError, captureError, getCollection, listCollections, searchCollection } from "./api.js";
 import { getElement } from "./dom.js";
 import { MODES, SNIPPET_LENGTH, showOutcome } from "./results.js";
 import { getSelectedTs, showAnsweredTs, timelineEvents, updateTimeline } from "./timeline.js";
 
 const TYPING_DELAY_MS = 120;
 const SEARCH_TIMEOUT_MS = 5000;
+/** The hits of the previous query stay for this long, so that typing does not flicker. */
+const OLD_RESULT_LIFETIME_MS = 500;
+const FORM_ITEM = "tidemark.form";
+const KEYWORD_OPTIONS = { "match-all": "All words", phrases: "Quoted phrases", prefix: "Prefix" };
 
 const form = getElement("#search-form", HTMLFormElement);
 const results = getElement("#results", HTMLElement);
@@ -18,8 +22,18 @@ const collectionInput = getInput("collection");
 let collections = [];
 let searchController = new AbortController();
 let typingTimer = 0;
+/** Whether the lists show a state that can end without any input. */
+let needsRetry = false;
 
 export function startSearchForm() {
+  for (const [id, state] of JSON.parse(sessionStorage.getItem(FORM_ITEM) ?? "[]")) {
+    Object.assign(getInput(id), state);
+  }
+  window.addEventListener("pagehide", () => {
+    collectionInput.value = getCollectionName();
+    const states = [...form.querySelectorAll("input")].map(({ id, value, checked }) => [id, { value, checked }]);
+    sessionStorage.setItem(FORM_ITEM, JSON.stringify(states));
+  });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     scheduleSearch(0);
@@ -30,7 +44,7 @@ export function startSearchForm() {
     // A browser suggests only the names that contain the field's value, so the current name becomes the placeholder.
     collectionInput.placeholder = getCollectionName();
     collectionInput.value = "";
-    void refreshCollections();
+    void captureError(refreshCollections());
   });
   collectionInput.addEventListener("blur", () => (collectionInput.value = getCollectionName()));
 }
@@ -39,12 +53,20 @@ export function startSearchForm() {
 export async function resetSearch() {
   searchController.abort();
   showEverywhere("");
-  await refreshCollections();
-  if (!findCollection(getCollectionName())) {
+  const error = await captureError(refreshCollections());
+  if (!error && !findCollection(getCollectionName())) {
     collectionInput.placeholder = "";
-    collectionInput.value = collections[0]?.name ?? "";
+    collectionInput.value = "";
   }
   scheduleSearch(0);
+}
+
+/** Repeats a search that found no collection, or failed for a reason that can pass. */
+export function retrySearch() {
+  if (needsRetry) {
+    needsRetry = false;
+    void showSearch(searchController.signal, new Set());
+  }
 }
 
 function getCollectionName() {
@@ -57,6 +79,9 @@ async function refreshCollections() {
   getElement("#collection-names", HTMLDataListElement).replaceChildren(
     ...collections.map(({ name }) => new Option(name)),
   );
+  if (outcome instanceof ApiError) {
+    throw outcome;
+  }
 }
 
 /** @param {string} name */
@@ -70,53 +95,102 @@ function scheduleSearch(delayMs) {
   searchController = new AbortController();
   const { signal } = searchController;
   results.ariaBusy = "true";
+  needsRetry = false;
+  const outdatedModes = new Set(MODES);
   clearTimeout(typingTimer);
-  typingTimer = window.setTimeout(async () => {
-    const error = await captureError(runSearch(signal));
-    if (!signal.aborted) {
-      if (error) {
-        showEverywhere(error);
-      }
-      results.ariaBusy = "false";
-    }
-  }, delayMs);
+  typingTimer = window.setTimeout(() => showSearch(signal, outdatedModes), delayMs);
+  setTimeout(
+    () => signal.aborted || outdatedModes.forEach((mode) => showOutcome(mode, "Searching…")),
+    delayMs + OLD_RESULT_LIFETIME_MS,
+  );
 }
 
-/** @param {AbortSignal} signal */
-async function runSearch(signal) {
+/**
+ * @param {AbortSignal} signal
+ * @param {Set<Mode>} outdatedModes loses each mode whose list is drawn
+ */
+async function showSearch(signal, outdatedModes) {
+  const outcome = await captureError(runSearch(signal, outdatedModes));
+  if (!signal.aborted) {
+    if (outcome instanceof ApiError || typeof outcome === "string") {
+      showEverywhere(outcome);
+    }
+    outdatedModes.clear();
+    needsRetry =
+      !getCollectionName() ||
+      [outcome]
+        .flat()
+        .some((error) => error instanceof ApiError && (error.isRetryable || error.code === "collection_not_found"));
+    results.ariaBusy = "false";
+  }
+}
+
+/**
+ * Draws each list as its answer arrives, and returns the outcomes, or else a hint for all lists.
+ * @param {AbortSignal} signal
+ * @param {Set<Mode>} outdatedModes
+ */
+async function runSearch(signal, outdatedModes) {
+  if (!getCollectionName()) {
+    await refreshCollections();
+    collectionInput.value ||= collections[0]?.name ?? "";
+  }
   const name = getCollectionName();
   if (!name) {
-    return showEverywhere(collections.length > 0 ? "Choose a collection." : "There is no collection to search.");
+    return "There is no collection to search. Create one with the import command.";
   }
-  const collection = findCollection(name) ?? (await getCollection(name));
+  const collection = await describeCollection(name);
   if (signal.aborted) {
-    return;
+    return [];
   }
-  updateTimeline({ createdTs: collection.created_ts });
+  updateTimeline({ createdTs: collection.created_ts, latestTs: collection.snapshot_ts });
   getElement("#vector-row", HTMLElement).hidden = !collection.vector_dimensions;
   getInput("vector").placeholder = `A JSON array of ${collection.vector_dimensions} numbers`;
+  const ignored = Object.entries(KEYWORD_OPTIONS).flatMap(([id, label]) => (getInput(id).checked ? [label] : []));
+  getElement("#ignored-options", HTMLElement).textContent = ignored.length > 0 ? `Ignores: ${ignored.join(", ")}` : "";
   if (!getInput("query").value.trim() && !(collection.vector_dimensions && getInput("vector").value)) {
-    return showEverywhere("Type a query.");
+    return "Type a query.";
   }
 
-  // The first mode that succeeds fixes the snapshot, so one lane still answers while the other is down.
-  let snapshotTs = getSelectedTs();
-  const outcomes = [];
-  for (const mode of /** @type {Mode[]} */ (["hybrid", "keyword", "vector"])) {
-    const request = { ...createRequest(mode, collection), snapshot_ts: snapshotTs };
+  let snapshotTs = getSelectedTs() ?? collection.snapshot_ts;
+  /** @type {string[]} */
+  const unknownFields = [];
+  const searchMode = async (/** @type {Mode} */ mode) => {
     const startMs = performance.now();
-    const outcome = await captureError(searchCollection(name, request, signal));
-    if (signal.aborted) {
-      return;
+    const outcome = await captureError(searchCollection(name, formatRequest(mode, collection, snapshotTs), signal));
+    if (!signal.aborted) {
+      if (!(outcome instanceof ApiError)) {
+        snapshotTs = outcome.snapshot_ts;
+        unknownFields.push(...(outcome.unknown_fields ?? []));
+      }
+      // Lists of two snapshots are never shown together.
+      outdatedModes.forEach((outdated) => showOutcome(outdated, "Searching…"));
+      outdatedModes.clear();
+      showOutcome(mode, outcome, performance.now() - startMs);
+      showUnknownFields(unknownFields);
+      showAnsweredTs(snapshotTs);
     }
-    snapshotTs ??= outcome instanceof ApiError ? undefined : outcome.snapshot_ts;
-    outcomes.push({ mode, outcome, elapsedMs: performance.now() - startMs });
+    return outcome;
+  };
+  const searches = [];
+  for (const mode of /** @type {Mode[]} */ (["vector", "keyword", "hybrid"])) {
+    // Without a snapshot, the first mode that succeeds fixes it.
+    searches.push(snapshotTs === undefined ? await searchMode(mode) : searchMode(mode));
   }
-  outcomes.forEach(({ mode, outcome, elapsedMs }) => showOutcome(mode, outcome, elapsedMs));
-  showUnknownFields(
-    outcomes.flatMap(({ outcome }) => (outcome instanceof ApiError ? [] : (outcome.unknown_fields ?? []))),
-  );
-  showAnsweredTs(snapshotTs);
+  return Promise.all(searches);
+}
+
+/**
+ * @param {string} name
+ * @returns {Promise<Collection & {snapshot_ts?: number}>} without a snapshot while the keyword lane is down
+ */
+async function describeCollection(name) {
+  const outcome = await captureError(getCollection(name));
+  if (outcome instanceof ApiError && outcome.isRetryable && outcome.code !== "unreachable") {
+    await refreshCollections();
+    return findCollection(name) ?? Promise.reject(outcome);
+  }
+  return outcome instanceof ApiError ? Promise.reject(outcome) : outcome;
 }
 
 /** @param {string[]} fields */
@@ -130,13 +204,13 @@ function showUnknownFields(fields) {
 /**
  * @param {Mode} mode
  * @param {Collection} collection
+ * @param {number | undefined} snapshotTs
  */
-function createRequest(mode, collection) {
-  return {
+function formatRequest(mode, collection, snapshotTs) {
+  const fields = JSON.stringify({
     mode,
+    snapshot_ts: snapshotTs,
     query: getInput("query").value,
-    filter: readJsonInput("filter"),
-    vector: collection.vector_dimensions ? readJsonInput("vector") : undefined,
     exact: getInput("exact").checked,
     highlight: { snippet_count: 1, snippet_length: SNIPPET_LENGTH },
     timeout_ms: SEARCH_TIMEOUT_MS,
@@ -145,17 +219,23 @@ function createRequest(mode, collection) {
       phrases: getInput("phrases").checked,
       prefix: getInput("prefix").checked,
     }),
-  };
+  });
+  const vector = collection.vector_dimensions ? readJsonInput("vector") : "null";
+  return `{"filter":${readJsonInput("filter")},"vector":${vector},${fields.slice(1)}`;
 }
 
-/** @param {string} id */
+/**
+ * Returns one JSON value as it was typed, because parsing it would drop repeated keys and round integers.
+ * @param {string} id
+ */
 function readJsonInput(id) {
-  const text = getInput(id).value.trim();
+  const text = getInput(id).value.trim() || "null";
   try {
-    return text ? parseJson(text) : undefined;
-  } catch {
-    throw new ApiError("invalid_request", `The ${id} is not valid JSON.`);
+    JSON.parse(text);
+  } catch (error) {
+    throw new ApiError("invalid_request", `The ${id} is not valid JSON. ${error}`, false);
   }
+  return text;
 }
 
 /** @param {ApiError | string} outcome */

@@ -6,6 +6,10 @@ import { formatDuration, formatTime } from "./format.js";
 
 /** The default `snapshot_retention`, assumed for a key that may not read the cluster's status. */
 const DEFAULT_RETENTION_MICROS = 300e6;
+/** The horizon moves on between a poll and a search. */
+const HORIZON_MARGIN_MICROS = 10e6;
+/** Older results are no longer labelled as the latest. */
+const MAX_LATEST_AGE_MICROS = 2e6;
 const STEP_COUNT = 1000;
 const MAX_MARKER_COUNT = 100;
 
@@ -19,12 +23,16 @@ export const timelineEvents = new EventTarget();
 const bounds = { latestTs: 0, horizonTs: undefined, createdTs: 0, pins: [] };
 /** @type {number | undefined} undefined for the latest snapshot */
 let selectedTs;
+/** @type {number | undefined} */
+let answeredTs;
+/** When `bounds.latestTs` was received. */
+let observedMs = 0;
 
 export function startTimeline() {
   slider.addEventListener("input", () => {
     const oldestTs = getOldestTs();
     const fraction = slider.valueAsNumber / STEP_COUNT;
-    selectSnapshot(fraction === 1 ? undefined : Math.round(oldestTs + fraction * (bounds.latestTs - oldestTs)));
+    selectSnapshot(fraction === 1 ? undefined : Math.round(oldestTs + fraction * (getLatestTs() - oldestTs)));
   });
   latestButton.addEventListener("click", () => selectSnapshot(undefined));
 }
@@ -33,8 +41,9 @@ export function getSelectedTs() {
   return selectedTs;
 }
 
+/** Extrapolates, because a key that may not read the status gets timestamps only with its searches. */
 export function getLatestTs() {
-  return bounds.latestTs;
+  return bounds.latestTs && bounds.latestTs + 1000 * (performance.now() - observedMs);
 }
 
 /** @param {number | undefined} timestamp */
@@ -46,6 +55,9 @@ export function selectSnapshot(timestamp) {
 
 /** @param {Partial<typeof bounds>} changes */
 export function updateTimeline(changes) {
+  if ((changes.latestTs ?? 0) > bounds.latestTs) {
+    observedMs = performance.now();
+  }
   Object.assign(bounds, changes, { latestTs: Math.max(bounds.latestTs, changes.latestTs ?? 0) });
   renderTimeline();
 }
@@ -55,30 +67,32 @@ export function showAnsweredTs(timestamp) {
   getElement("#snapshot-detail", HTMLElement).textContent = timestamp
     ? `${formatTime(timestamp)} · snapshot_ts ${timestamp}`
     : "";
+  answeredTs = timestamp;
   updateTimeline({ latestTs: timestamp });
 }
 
 function getOldestTs() {
-  const horizonTs =
-    bounds.horizonTs ??
-    Math.min(bounds.latestTs - DEFAULT_RETENTION_MICROS, ...bounds.pins.map((pin) => pin.snapshot_ts));
-  return Math.max(horizonTs, bounds.createdTs);
+  const horizonTs = bounds.horizonTs ?? getLatestTs() - DEFAULT_RETENTION_MICROS;
+  const marginMicros = Math.min(HORIZON_MARGIN_MICROS, (getLatestTs() - horizonTs) / 2);
+  return Math.max(Math.min(horizonTs + marginMicros, ...bounds.pins.map((pin) => pin.snapshot_ts)), bounds.createdTs);
 }
 
 function renderTimeline() {
   const oldestTs = getOldestTs();
-  const spanMicros = bounds.latestTs - oldestTs;
+  const latestTs = getLatestTs();
+  const shownTs = selectedTs ?? (answeredTs && latestTs - answeredTs > MAX_LATEST_AGE_MICROS ? answeredTs : undefined);
+  const spanMicros = latestTs - oldestTs;
   const getFraction = (/** @type {number} */ timestamp) =>
     Math.min(1, Math.max(0, (timestamp - oldestTs) / spanMicros));
   slider.disabled = oldestTs === 0 || spanMicros <= 0;
-  latestButton.disabled = selectedTs === undefined;
-  const age = selectedTs === undefined ? "Latest" : `${formatDuration((bounds.latestTs - selectedTs) / 1000)} ago`;
+  latestButton.disabled = shownTs === undefined;
+  const age = shownTs === undefined ? "Latest" : `${formatDuration((latestTs - shownTs) / 1000)} ago`;
   getElement("#snapshot-age", HTMLElement).textContent = age;
   slider.ariaValueText = age;
   if (slider.disabled) {
     return;
   }
-  const fraction = selectedTs === undefined ? 1 : getFraction(selectedTs);
+  const fraction = shownTs === undefined ? 1 : getFraction(shownTs);
   slider.valueAsNumber = Math.round(fraction * STEP_COUNT);
   getElement("#oldest-time", HTMLElement).textContent =
     `${formatTime(oldestTs)} (${formatDuration(spanMicros / 1000)} ago)`;

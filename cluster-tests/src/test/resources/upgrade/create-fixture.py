@@ -5,6 +5,7 @@ Usage: create-fixture.py RELEASE_DIRECTORY/bin/tidemark OUTPUT.zip
 It uses the features of the newest release. An older archive came from this script at that archive's commit.
 """
 
+import collections
 import json
 import pathlib
 import random
@@ -130,6 +131,7 @@ def list_requests(timestamps, pin_id):
                 yield "POST", path + "/get", {"ids": ids[start : start + 1000], **common}
             if collection == "tenant":
                 yield "POST", path + "/scan", common
+            yield "POST", path + "/scan", {"limit": 5, **common}
             for mode in ["keyword", "vector", "hybrid"]:
                 search = {"query": "refund charges café 請求", "mode": mode, "exact": True, "limit": 5, **common}
                 if mode != "keyword" and "vector_dimensions" in COLLECTIONS[collection]:
@@ -144,11 +146,16 @@ def list_requests(timestamps, pin_id):
 def record_exchanges(url, timestamps):
     exchanges = []
     pin_id = send_request(url, "GET", "/v1/pins")[1]["pins"][0]["pin_id"]
-    for method, path, body in list_requests(timestamps, pin_id):
+    requests = collections.deque(list_requests(timestamps, pin_id))
+    while requests:
+        method, path, body = requests.popleft()
         status, response = send_request(url, method, path, body)
         assert status in (200, 404), response
         if path == "/v1/status":
             response = {name: response[name] for name in TOPOLOGY_FIELDS}
+        if body and "cursor" not in body and response.get("next_cursor"):
+            next_body = {name: value for name, value in body.items() if name != "snapshot_ts"}
+            requests.append((method, path, next_body | {"cursor": response["next_cursor"]}))
         for volatile_field in ["next_cursor", "expires_ts"]:
             response.pop(volatile_field, None)
         exchanges.append({"method": method, "path": path, "body": body, "status": status, "response": response})

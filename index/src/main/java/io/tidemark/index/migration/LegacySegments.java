@@ -7,16 +7,19 @@ import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.InputStreamDataInput;
 
-/** Recognizes and decodes the segments of release 0.3.0. */
+/** Recognizes and decodes the segments that release 0.3.0 reads, which include those of 0.1.0 and 0.2.0. */
 public final class LegacySegments {
-    private static final int ROWS_FORMAT_VERSION = 3;
-    private static final int TEXT_FORMAT_VERSION = 2;
+    record VersionedBody(MemorySegment content, int formatVersion) {}
 
     private LegacySegments() {}
 
@@ -37,11 +40,35 @@ public final class LegacySegments {
     public static Iterator<Mutation> decodeMutations(
             Path directory, SegmentInfo segment, List<IndexComponent<?>> components, Arena arena) throws IOException {
         SegmentFiles.verifyFiles(directory, segment, components);
-        MemorySegment rowsBody =
-                SegmentFiles.mapBody(directory, segment, SegmentObject.ROWS_EXTENSION, ROWS_FORMAT_VERSION, arena);
+        VersionedBody rowsBody = mapVersionedBody(
+                directory,
+                segment,
+                SegmentObject.ROWS_EXTENSION,
+                LegacyRowsFile.PLAIN_VERSION,
+                LegacyRowsFile.PACKED_VERSION,
+                arena);
         LegacyTextFile text = components.isEmpty() || segment.getRowCount() == 0
                 ? null
-                : new LegacyTextFile(SegmentFiles.mapBody(directory, segment, "text", TEXT_FORMAT_VERSION, arena));
+                : new LegacyTextFile(
+                        mapVersionedBody(
+                                directory,
+                                segment,
+                                "text",
+                                LegacyTextFile.PLAIN_VERSION,
+                                LegacyTextFile.PACKED_VERSION,
+                                arena),
+                        segment.getRowCount());
         return new LegacyRowsFile(rowsBody, arena).decodeMutations(text);
+    }
+
+    private static VersionedBody mapVersionedBody(
+            Path directory, SegmentInfo segment, String extension, int minVersion, int maxVersion, Arena arena)
+            throws IOException {
+        try (InputStream content =
+                Files.newInputStream(directory.resolve(SegmentObject.formatKey(segment.getName(), extension)))) {
+            int version = CodecUtil.checkHeader(
+                    new InputStreamDataInput(content), "tidemark." + extension, minVersion, maxVersion);
+            return new VersionedBody(SegmentFiles.mapBody(directory, segment, extension, version, arena), version);
+        }
     }
 }

@@ -187,7 +187,8 @@ def main(launcher, output_path):
             archive.writestr("exchanges.json", json.dumps(exchanges))
             for path in sorted(directory.rglob("*")):
                 name = path.relative_to(directory).as_posix()
-                if not name.startswith(("logs/", "cluster.json", "nodes/indexer-0/indexer/")):
+                is_omitted = name.startswith(("logs/", "cluster.json", "nodes/indexer-0/indexer/"))
+                if not is_omitted and path.name != "disk-reserve":
                     archive.write(path, name)
 
 

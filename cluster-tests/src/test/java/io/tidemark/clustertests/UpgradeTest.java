@@ -22,7 +22,7 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,8 +40,9 @@ class UpgradeTest {
     private URI broker;
 
     @ParameterizedTest
-    @ValueSource(strings = "0.3.0")
-    void everySnapshotOfAReleaseSurvivesOpeningAndMerging(String release) throws Exception {
+    @CsvSource({"0.1.0, true, true", "0.3.0, true, true", "0.4.0, false, false"})
+    void everySnapshotOfAReleaseSurvivesOpeningAndMerging(
+            String release, boolean needsMigration, boolean hasEqualWeights) throws Exception {
         extractArchive("/upgrade/release-" + release + ".zip");
         JsonNode exchanges = JsonMapper.shared().readTree(directory.resolve("exchanges.json"));
         // The directory fixes the RPC ports, so builds on one machine take turns.
@@ -50,7 +51,7 @@ class UpgradeTest {
                 FileLock _ = channel.lock();
                 LocalCluster cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 2, 1, 3, SETTINGS))) {
             broker = cluster.getBrokers().getFirst();
-            verifyExchanges(exchanges);
+            verifyExchanges(exchanges, hasEqualWeights);
             for (String reader : List.of("keyword-reader-0", "vector-reader-0")) {
                 assertThat(directory.resolve("logs").resolve(reader + ".log"))
                         .content()
@@ -58,17 +59,16 @@ class UpgradeTest {
                         .doesNotContain("downloading it again");
             }
             // Indexing is still paused.
-            assertThat(directory.resolve("logs/indexer-0.log"))
-                    .content()
-                    .contains("Migrating segment")
-                    .doesNotContain("MIGRATION of partition");
+            String indexerLog = Files.readString(directory.resolve("logs/indexer-0.log"));
+            assertThat(indexerLog).doesNotContain("MIGRATION of partition");
+            assertThat(indexerLog.contains("Migrating segment")).isEqualTo(needsMigration);
 
             long mergeCount = getStatus().get("merge_count").asLong();
             assertThat(sendRequest("POST", "/v1/admin/indexing", "{\"paused\": false}")
                             .statusCode())
                     .isEqualTo(200);
             await("the delta is flushed and merged").atMost(TIMEOUT).until(() -> isMerged(getStatus(), mergeCount));
-            verifyExchanges(exchanges);
+            verifyExchanges(exchanges, hasEqualWeights);
         }
     }
 
@@ -90,10 +90,10 @@ class UpgradeTest {
         }
     }
 
-    private void verifyExchanges(JsonNode exchanges) throws Exception {
+    private void verifyExchanges(JsonNode exchanges, boolean hasEqualWeights) throws Exception {
         for (JsonNode exchange : exchanges) {
             JsonNode body = exchange.get("body");
-            if (body.path("mode").asString("").equals("hybrid") && !body.has("weights")) {
+            if (hasEqualWeights && body.path("mode").asString("").equals("hybrid") && !body.has("weights")) {
                 // The changelog's upgrade step for clients that need unchanged hybrid scores.
                 body.withObjectProperty("weights").put("keyword", 1).put("vector", 1);
             }
@@ -101,6 +101,10 @@ class UpgradeTest {
                     exchange.get("method").asString(),
                     exchange.get("path").asString(),
                     body.isNull() ? "" : body.toString());
+            if (body.has("cursor") && body.has("sort")) {
+                assertThat(response.body()).contains("cursor_expired", "an earlier release");
+                continue;
+            }
             assertThat(response.statusCode())
                     .as(response.body())
                     .isEqualTo(exchange.get("status").asInt());

@@ -25,6 +25,9 @@ final class CursorCodec {
     /** The plain format with the last hit as a serialized message in place of its id; for the other types of sort key. */
     private static final byte MESSAGE_FORMAT = 3;
 
+    /** Set in the format byte of every cursor that a release after 0.4.0 issues. */
+    private static final int REVISION_FLAG = 0x10;
+
     private static final int FIXED_BYTES = 1 + 7 * Long.BYTES + Integer.BYTES + Float.BYTES;
     private static final int SIGNATURE_BYTES = 16;
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
@@ -104,7 +107,7 @@ final class CursorCodec {
                         + (hasSortValue ? Long.BYTES : 0)
                         + tail.size()
                         + SIGNATURE_BYTES)
-                .put(format)
+                .put((byte) (format | REVISION_FLAG))
                 .putLong(cursor.collectionId())
                 .putLong(cursor.snapshotTs())
                 .putLong(cursor.manifestVersion())
@@ -123,6 +126,16 @@ final class CursorCodec {
         return ENCODER.encodeToString(buffer.array());
     }
 
+    /** Release 0.4.0 changed the order of sorted hits and the matches of a prefix, but its cursors look like those of 0.3.0. */
+    Cursor decodeCursor(String token, SearchRequest request) {
+        Cursor cursor = decodeCursor(token);
+        if ((request.sort() != null || request.syntax().hasPrefix())
+                && (Base64.getUrlDecoder().decode(token)[0] & REVISION_FLAG) == 0) {
+            throw Cursor.createExpiryFailure("an earlier release issued it, and may have ordered the hits differently");
+        }
+        return cursor;
+    }
+
     Cursor decodeCursor(String token) {
         byte[] bytes;
         try {
@@ -135,8 +148,8 @@ final class CursorCodec {
         if (payloadBytes < FIXED_BYTES
                 || !MessageDigest.isEqual(
                         computeSignature(bytes, payloadBytes), Arrays.copyOfRange(bytes, payloadBytes, bytes.length))
-                || bytes[0] < PLAIN_FORMAT
-                || bytes[0] > MESSAGE_FORMAT
+                || readFormat(bytes) < PLAIN_FORMAT
+                || readFormat(bytes) > MESSAGE_FORMAT
                 || !ENCODER.encodeToString(bytes).equals(token)) {
             throw createInvalidCursorFailure();
         }
@@ -150,7 +163,11 @@ final class CursorCodec {
                 buffer.getLong(),
                 buffer.getLong(),
                 parseMessage(Statistics.parser(), ByteString.copyFrom(buffer, buffer.getInt())),
-                readLastHit(buffer, bytes[0]));
+                readLastHit(buffer, readFormat(bytes)));
+    }
+
+    private static byte readFormat(byte[] bytes) {
+        return (byte) (bytes[0] & ~REVISION_FLAG);
     }
 
     private static SearchAfter readLastHit(ByteBuffer buffer, byte format) {

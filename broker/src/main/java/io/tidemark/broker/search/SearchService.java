@@ -39,7 +39,7 @@ public final class SearchService {
         long queryDigest = CursorCodec.computeQueryDigest(name, request);
         List<Lane> lanes = request.mode().getRequiredLanes();
         if (request.cursor() != null) {
-            Cursor cursor = codec.decodeCursor(request.cursor());
+            Cursor cursor = codec.decodeCursor(request.cursor(), request);
             cursor.checkRequest(queryDigest, request.snapshot());
             if (freshness.estimateRunningMicros() > cursor.expiresTs()) {
                 throw Cursor.createExpiryFailure("its cursor_ttl_ms or snapshot_retention has passed");

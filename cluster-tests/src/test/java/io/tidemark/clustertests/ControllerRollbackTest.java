@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -60,6 +61,47 @@ class ControllerRollbackTest {
 
             assertThat(cluster.getLogFile(INDEXER)).content().contains("has newer manifests than the controllers");
             assertThat(marker.findFiles(store)).anyMatch(key -> key.endsWith(".text"));
+        }
+    }
+
+    @Test
+    void theStoreAloneProvesThatTwoEmptyControllersCopiedAThirdThatIsBehind() throws IOException {
+        try (ManagedCluster cluster =
+                        ManagedCluster.start(TestLauncher.writeScript(directory), directory, OPTIONS, List.of());
+                TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers());
+                JsonApi api = new JsonApi(cluster.getBrokers().getFirst());
+                ObjectStore objects =
+                        ObjectStore.open(directory.resolve("objects").toString())) {
+            client.createCollection("tickets");
+            await().atMost(TIMEOUT)
+                    .until(() -> api.sendRequest("POST", "/v1/admin/indexing", Map.of("paused", true))
+                            .has("paused"));
+            CommandResult.runCommand(cluster.getBrokers().getFirst(), "wait-healthy")
+                    .requireSuccess();
+            cluster.killNode("log-2");
+            long commitTs = client.write(
+                    "tickets", WriteRequest.ofDeletes(List.of("old")).withTimeoutMs(30_000));
+            await().atMost(TIMEOUT).until(() -> {
+                CatalogBackup backup = CatalogBackups.readNewest(objects, _ -> {});
+                return backup != null && backup.getLastWrite().getTs() >= commitTs;
+            });
+
+            List<String> names =
+                    cluster.listNodes().stream().map(node -> node.name()).toList();
+            names.forEach(cluster::killNode);
+            for (String name : names) {
+                if (!name.equals("log-2")) {
+                    MoreFiles.deleteRecursively(directory.resolve("nodes", name), RecursiveDeleteOption.ALLOW_INSECURE);
+                }
+                Files.delete(cluster.getLogFile(name));
+                cluster.restartNode(name);
+            }
+            for (String name : List.of(INDEXER, "keyword-reader-0", "vector-reader-0", "broker-0")) {
+                await().atMost(TIMEOUT)
+                        .untilAsserted(() ->
+                                assertThat(cluster.getLogFile(name)).content().contains("has seen later writes"));
+                assertThat(cluster.getLogFile(name)).content().doesNotContain("is running as");
+            }
         }
     }
 

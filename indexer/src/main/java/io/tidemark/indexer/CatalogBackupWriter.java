@@ -56,9 +56,11 @@ final class CatalogBackupWriter {
                         .toList())
                 .setGcHorizonTs(view.getGcHorizonTs())
                 .addAllCollections(view.listCollections(""))
+                .setLastWrite(view.getLastWrite())
                 .build();
         if (written != null
                 && ts - writtenTs < REWRITE_INTERVAL_MICROS
+                && written.getLastWrite().equals(current.getLastWrite())
                 && written.getCollectionsList().equals(current.getCollectionsList())
                 && written.getManifestsList().equals(current.getManifestsList())) {
             return;

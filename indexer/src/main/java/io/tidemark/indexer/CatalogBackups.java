@@ -61,7 +61,7 @@ public final class CatalogBackups {
     }
 
     /** Returns the keys from oldest to newest. */
-    static List<String> listKeys(ObjectStore store) throws IOException {
+    public static List<String> listKeys(ObjectStore store) throws IOException {
         return store.listKeys(KEY_PREFIX).stream()
                 .filter(key -> key.matches(KEY_PREFIX + "[0-9]{16}"))
                 .toList();

@@ -5,8 +5,11 @@ import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.DiskShortage;
+import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.PartitionManifest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,24 @@ public interface ClusterView {
     boolean isIndexingPaused();
 
     ErasurePlan getErasurePlan();
+
+    default ObjectStoreBinding getObjectStore() {
+        return ObjectStoreBinding.getDefaultInstance();
+    }
+
+    default EpochHistory getEpochHistory() {
+        return EpochHistory.getDefaultInstance();
+    }
+
+    /** Returns the latest cut with a record, or with the creation or drop of a collection. */
+    default HistoryPosition getLastWrite() {
+        return HistoryPosition.getDefaultInstance();
+    }
+
+    /** Returns the name of a node that has seen a write which the controllers lack, or an empty string. */
+    default String getRollbackReporter() {
+        return "";
+    }
     /** Returns the low disks that stop writes, as of the latest heartbeats. */
     default List<DiskShortage> getDiskShortages() {
         return List.of();

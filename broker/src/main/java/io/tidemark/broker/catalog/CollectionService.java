@@ -10,6 +10,7 @@ import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
 import io.tidemark.api.proto.DropCollection;
+import io.tidemark.broker.admission.RollbackGate;
 import io.tidemark.query.Deadline;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,12 +27,14 @@ public final class CollectionService {
 
     /** The view may lag a creation that another broker acknowledged, so a miss is confirmed at a fresh cut. */
     public Collection getCollection(String name, Deadline deadline) {
+        RollbackGate.checkView(controller.getView());
         Collection collection = controller.getView().findCollection(name);
         return collection != null ? collection : getCurrentCollection(name, deadline);
     }
 
     /** Returns the collection as of a cut that follows this call. */
     public Collection getCurrentCollection(String name, Deadline deadline) {
+        RollbackGate.checkView(controller.getView());
         Futures.awaitController(controller.requestFreshCut(), deadline);
         Collection collection = controller.getView().findCollection(name);
         if (collection == null) {
@@ -44,6 +47,7 @@ public final class CollectionService {
 
     /** Returns the visible collections after {@code afterName} by name, as of a cut that follows this call. */
     public CollectionPage listCollections(String afterName, int limit, Predicate<String> isVisible, Deadline deadline) {
+        RollbackGate.checkView(controller.getView());
         Futures.awaitController(controller.requestFreshCut(), deadline);
         List<Collection> collections = Streams.stream(controller.getView().listCollections(afterName))
                 .filter(collection -> isVisible.test(collection.getName()))
@@ -57,6 +61,7 @@ public final class CollectionService {
     }
 
     public Collection createCollection(CreateCollection settings, Deadline deadline) {
+        RollbackGate.checkView(controller.getView());
         Command command = Command.newBuilder().setCreateCollection(settings).build();
         return Futures.awaitController(controller.submitCommand(command), deadline)
                 .getCollection();

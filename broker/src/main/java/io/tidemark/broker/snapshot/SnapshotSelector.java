@@ -6,6 +6,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
+import io.tidemark.broker.admission.RollbackGate;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.route.PartitionReplicas;
 import io.tidemark.query.route.ReaderPool;
@@ -86,6 +87,7 @@ public final class SnapshotSelector {
 
     /** Throws a refusal that names the cause unless a hybrid search of every partition could run now. */
     public void checkReady() {
+        RollbackGate.checkView(view);
         if (view.getLogShards().isEmpty()) {
             throw new TidemarkException(ErrorCode.UNAVAILABLE, "The log has no shards yet; start three log nodes");
         }

@@ -1,36 +1,47 @@
 package io.tidemark.cli.identity;
 
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Changes a store only while it has the cluster's marker: a volume can be unmounted or replaced under a running node. */
+/**
+ * Changes a store only while it has the cluster's marker: a volume can be unmounted or replaced under a running node, and
+ * the store can move. An object that the old location lacks is then not reported as absent, because it is not damaged.
+ */
 final class MarkedObjectStore implements ObjectStore {
     private static final Logger LOG = LoggerFactory.getLogger(MarkedObjectStore.class);
 
     private final ObjectStore delegate;
     private final CompletableFuture<StoreMarker> verifiedMarker;
     private final NodeConfig config;
+    private final ClusterView view;
     private final @Nullable Object verifiedLocationKey;
+    private volatile @Nullable StoreMarker lastSeenMarker;
 
     /** @param verifiedMarker completes once the location has proved to be the cluster's store */
-    MarkedObjectStore(ObjectStore delegate, CompletableFuture<StoreMarker> verifiedMarker, NodeConfig config)
+    MarkedObjectStore(
+            ObjectStore delegate, CompletableFuture<StoreMarker> verifiedMarker, NodeConfig config, ClusterView view)
             throws IOException {
         this.delegate = delegate;
         this.verifiedMarker = verifiedMarker;
         this.config = config;
+        this.view = view;
         this.verifiedLocationKey = readLocationKey(config.objectStore());
     }
 
@@ -62,13 +73,27 @@ final class MarkedObjectStore implements ObjectStore {
     }
 
     private void checkMarker() throws IOException {
-        if (!verifiedMarker.isDone()) {
+        if (verifiedMarker.state() != Future.State.SUCCESS) {
             throw new IOException("The owner of --object-store " + config.objectStore() + " is not verified yet");
         }
-        StoreMarker marker = verifiedMarker.resultNow();
-        if (!marker.existsIn(delegate)) {
+        ObjectStoreBinding binding = view.getObjectStore();
+        StoreMarker marker = new StoreMarker(verifiedMarker.resultNow().clusterId(), binding.getId());
+        if (marker.existsIn(delegate)) {
+            lastSeenMarker = marker;
+        } else if (marker.equals(lastSeenMarker) || StoreLocations.isBound(config, binding)) {
             restoreMarker(marker);
+        } else {
+            throw new IOException("The object store has moved from " + config.objectStore() + " to "
+                    + binding.getLocation() + "; restart this node with the new --object-store");
         }
+    }
+
+    private NoSuchFileException confirmAbsence(NoSuchFileException absence) throws IOException {
+        ObjectStoreBinding binding = view.getObjectStore();
+        if (binding.getId() != 0 && !StoreLocations.isBound(config, binding)) {
+            checkMarker();
+        }
+        return absence;
     }
 
     /** The bucket or directory that was verified at the start has only lost objects, which repair can write again. */
@@ -98,17 +123,29 @@ final class MarkedObjectStore implements ObjectStore {
 
     @Override
     public InputStream openObject(String key) throws IOException {
-        return delegate.openObject(key);
+        try {
+            return delegate.openObject(key);
+        } catch (NoSuchFileException absence) {
+            throw confirmAbsence(absence);
+        }
     }
 
     @Override
     public void getObject(String key, Path target) throws IOException {
-        delegate.getObject(key, target);
+        try {
+            delegate.getObject(key, target);
+        } catch (NoSuchFileException absence) {
+            throw confirmAbsence(absence);
+        }
     }
 
     @Override
     public void getObjectInBackground(String key, Path target) throws IOException {
-        delegate.getObjectInBackground(key, target);
+        try {
+            delegate.getObjectInBackground(key, target);
+        } catch (NoSuchFileException absence) {
+            throw confirmAbsence(absence);
+        }
     }
 
     @Override

@@ -2,21 +2,16 @@ package io.tidemark.cli.identity;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
-import io.tidemark.api.cluster.Assignments;
 import io.tidemark.api.cluster.ClusterId;
-import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
-import io.tidemark.api.cluster.ManifestOrder;
-import io.tidemark.api.cluster.Role;
-import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ObjectStoreBinding;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
-import io.tidemark.indexer.CatalogBackups;
 import io.tidemark.indexer.ObjectKeys;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
@@ -25,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +37,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether {@code --object-store} is the cluster's store. The first indexer writes a {@link StoreMarker} and
  * commits its id in the controller. A store without that marker is accepted only if it has a file of the manifests.
+ * Another location than the recorded one must have all of them. An indexer then makes it the store, under a new marker
+ * that the old location lacks.
  */
 public final class StoreOwnership {
     private static final Logger LOG = LoggerFactory.getLogger(StoreOwnership.class);
@@ -53,6 +49,7 @@ public final class StoreOwnership {
     private final NodeConfig config;
     private final ControllerClient controller;
     private final ClusterId clusterId;
+    private final StoreComparison comparison;
     private final RateLimiter warningRate = RateLimiter.create(0.1);
     private final CompletableFuture<StoreMarker> verifiedMarker = new CompletableFuture<>();
     private boolean hasFoundReferencedFile;
@@ -62,6 +59,11 @@ public final class StoreOwnership {
         boolean tryOnce() throws IOException, ExecutionException, InterruptedException;
     }
 
+    private interface BindingCheck {
+        /** Returns false to be called again. */
+        boolean tryOnce(ObjectStoreBinding binding) throws IOException, ExecutionException, InterruptedException;
+    }
+
     private interface Inspection {
         void inspectStore(ObjectStore store) throws IOException;
     }
@@ -69,6 +71,7 @@ public final class StoreOwnership {
     public StoreOwnership(NodeConfig config, ControllerClient controller) {
         this.config = config;
         this.controller = controller;
+        this.comparison = new StoreComparison(config, controller);
         this.clusterId = ClusterId.fromCursorKey(controller.getView().getCursorKey());
     }
 
@@ -112,30 +115,17 @@ public final class StoreOwnership {
     /** Blocks until the store is marked as this cluster's. The result refuses changes while the marker is absent. */
     public ObjectStore openForWriting() throws IOException, InterruptedException {
         ObjectStore store = openStore();
-        repeatAttempt(() -> tryMarkStore(store));
+        repeatAttempt(() -> tryWithBinding(binding -> tryMarkStore(store, binding)));
         repeatAttempt(() -> {
             checkNotRolledBack(store);
             return true;
         });
-        return new MarkedObjectStore(store, verifiedMarker, config);
+        return new MarkedObjectStore(store, verifiedMarker, config, controller.getView());
     }
 
-    /** To controllers on old copies of their disks, every later segment is an orphan, and merges have deleted the earlier ones. */
     private void checkNotRolledBack(ObjectStore store) throws IOException, ExecutionException, InterruptedException {
-        CatalogBackup backup = CatalogBackups.readNewest(store, _ -> {});
-        if (backup == null) {
-            return;
-        }
-        // In this order, the view includes everything that another indexer had seen when it wrote the backup.
-        controller.requestFreshCut().get();
-        ClusterView view = controller.getView();
-        if (backup.getManifestsCount() != view.getPartitionCount()
-                || backup.getManifestsList().stream()
-                        .anyMatch(stored -> ManifestOrder.isNewer(stored, view.getManifest(stored.getPartition())))) {
-            throw new IdentityException("--object-store " + config.objectStore()
-                    + " has newer manifests than the controllers of cluster " + clusterId
-                    + ", which therefore run on old copies of their disks. Stop the cluster, and give them their current"
-                    + " disks. If those are lost, see \"All controllers are lost\" in docs/operations.md");
+        if (comparison.isAhead(store)) {
+            throw new IdentityException(comparison.describeRollback());
         }
     }
 
@@ -152,7 +142,7 @@ public final class StoreOwnership {
         Thread.ofPlatform().name("store-ownership").daemon().start(() -> {
             try {
                 repeatAttempt(() -> {
-                    boolean isConfirmed = tryConfirmStore(store);
+                    boolean isConfirmed = tryWithBinding(binding -> tryConfirmStore(store, binding));
                     firstCheck.countDown();
                     return isConfirmed;
                 });
@@ -167,7 +157,7 @@ public final class StoreOwnership {
         if (firstCheck.await(timeout.toMillis(), TimeUnit.MILLISECONDS) && verifiedMarker.isCompletedExceptionally()) {
             throw (IdentityException) verifiedMarker.exceptionNow();
         }
-        return new MarkedObjectStore(store, verifiedMarker, config);
+        return new MarkedObjectStore(store, verifiedMarker, config, controller.getView());
     }
 
     /** Opening creates a missing directory, which only a new cluster may do. */
@@ -186,9 +176,24 @@ public final class StoreOwnership {
         return ObjectStore.open(config.objectStore());
     }
 
-    private boolean tryConfirmStore(ObjectStore store) throws IOException, ExecutionException, InterruptedException {
+    /** A refusal does not count if another indexer has replaced the binding and its marker meanwhile. */
+    private boolean tryWithBinding(BindingCheck check) throws IOException, ExecutionException, InterruptedException {
         ObjectStoreBinding binding = controller.getStatus().get().getObjectStore();
-        if (isMarked(store, binding) || (binding.getId() != 0 && hasFoundReferencedFile)) {
+        try {
+            return check.tryOnce(binding);
+        } catch (IdentityException refusal) {
+            if (binding.equals(controller.getStatus().get().getObjectStore())) {
+                throw refusal;
+            }
+            return false;
+        }
+    }
+
+    private boolean tryConfirmStore(ObjectStore store, ObjectStoreBinding binding) throws IOException {
+        if (isOtherLocation(binding)) {
+            checkOtherLocation(store, binding);
+        }
+        if (isOtherLocation(binding) || (binding.getId() != 0 && (hasFoundReferencedFile || hasOwnMarker(store)))) {
             verifiedMarker.complete(new StoreMarker(clusterId, binding.getId()));
             return true;
         }
@@ -204,8 +209,11 @@ public final class StoreOwnership {
     }
 
     /** Returns false after losing a race for the store or for the binding. */
-    private boolean tryMarkStore(ObjectStore store) throws IOException, ExecutionException, InterruptedException {
-        ObjectStoreBinding binding = controller.getStatus().get().getObjectStore();
+    private boolean tryMarkStore(ObjectStore store, ObjectStoreBinding binding)
+            throws IOException, ExecutionException, InterruptedException {
+        if (isOtherLocation(binding)) {
+            return tryMoveStore(store, binding);
+        }
         if (isMarked(store, binding)) {
             checkSoleOwner(store);
             verifiedMarker.complete(new StoreMarker(clusterId, binding.getId()));
@@ -217,8 +225,9 @@ public final class StoreOwnership {
         List<String> keys = listSegmentKeys(store);
         List<StoreMarker> markers = StoreMarker.listMarkers(store);
         checkMarkers(config.objectStore(), clusterId, markers);
-        boolean isFirstStore = !isBound && (!markers.isEmpty() || (keys.isEmpty() && referencedFiles.isEmpty()));
-        if (!isFirstStore && !hasReferencedFile(store, keys, referencedFiles)) {
+        boolean isFirstStore = !isBound && keys.isEmpty() && referencedFiles.isEmpty();
+        // A backup from before a move has an earlier marker.
+        if (!isFirstStore && markers.isEmpty() && !hasReferencedFile(store, keys, referencedFiles)) {
             throw createUnknownStoreFailure(describeContent(keys), binding);
         }
 
@@ -228,13 +237,69 @@ public final class StoreOwnership {
         // Of two clusters that write and then list, at least one sees the other's marker.
         if (StoreMarker.listMarkers(store).stream()
                         .allMatch(other -> other.clusterId().equals(clusterId))
-                && bindStore(marker).getId() == marker.storeId()) {
+                && bindStore(marker, 0).getId() == marker.storeId()) {
             LOG.info("Marked --object-store {} with {}", config.objectStore(), marker.getKey());
             verifiedMarker.complete(marker);
             return true;
         }
         store.deleteObjects(List.of(marker.getKey()));
         return false;
+    }
+
+    private boolean isOtherLocation(ObjectStoreBinding binding) {
+        return binding.getId() != 0 && !StoreLocations.isBound(config, binding);
+    }
+
+    /** Only the operator can tell a stale copy from a backup that replaces a lost store. */
+    private void checkOtherLocation(ObjectStore store, ObjectStoreBinding binding) throws IOException {
+        StoreMarker replacementMarker = createReplacementMarker(binding);
+        // A copy would have a catalog backup beside the marker.
+        if (replacementMarker.existsIn(store)
+                || (isMarked(store, binding)
+                        && store.listKeys("").size()
+                                == StoreMarker.listMarkers(store).size())) {
+            return;
+        }
+        if (!isMarked(store, binding)) {
+            checkMarkers(config.objectStore(), clusterId, StoreMarker.listMarkers(store));
+            List<String> keys = listSegmentKeys(store);
+            boolean isPreviousLocation = new StoreMarker(clusterId, binding.getReplacedId()).existsIn(store);
+            if (!isPreviousLocation && !hasReferencedFile(store, keys, listReferencedFiles())) {
+                throw createUnknownStoreFailure(describeContent(keys), binding);
+            }
+        }
+        List<String> missingKeys = comparison.listMissingKeys(store);
+        if (!missingKeys.isEmpty()) {
+            throw new IdentityException("--object-store " + config.objectStore() + " lacks " + missingKeys.size()
+                    + " objects, such as " + missingKeys.getFirst() + ", so it is a stale copy of the store at "
+                    + binding.getLocation() + ". Correct the option, or copy all objects while the indexers are"
+                    + " stopped. If the store is lost and this copy replaces it, create an empty object named "
+                    + replacementMarker.getKey() + " in the copy");
+        }
+    }
+
+    /** Only an operator writes this marker; those of indexers have random ids. */
+    private StoreMarker createReplacementMarker(ObjectStoreBinding binding) {
+        return new StoreMarker(clusterId, binding.getId() + 1);
+    }
+
+    private boolean tryMoveStore(ObjectStore store, ObjectStoreBinding binding)
+            throws IOException, ExecutionException, InterruptedException {
+        checkOtherLocation(store, binding);
+        checkSoleOwner(store);
+        checkNotRolledBack(store);
+        StoreMarker marker = new StoreMarker(clusterId, new SecureRandom().nextLong(1, MAX_STORE_ID));
+        marker.writeTo(store, config.dataDirectory());
+        if (bindStore(marker, binding.getId()).getId() != marker.storeId()) {
+            store.deleteObjects(List.of(marker.getKey()));
+            return false;
+        }
+        LOG.info("The object store has moved from {} to {}", binding.getLocation(), config.objectStore());
+        store.deleteObjects(List.of(
+                new StoreMarker(clusterId, binding.getId()).getKey(),
+                createReplacementMarker(binding).getKey()));
+        verifiedMarker.complete(marker);
+        return true;
     }
 
     /** A backup that was copied into another cluster's store brings its marker along. */
@@ -249,9 +314,12 @@ public final class StoreOwnership {
         }
     }
 
-    private ObjectStoreBinding bindStore(StoreMarker marker) throws ExecutionException, InterruptedException {
-        ObjectStoreBinding.Builder binding =
-                ObjectStoreBinding.newBuilder().setId(marker.storeId()).setLocation(config.objectStore());
+    private ObjectStoreBinding bindStore(StoreMarker marker, long replacedId)
+            throws ExecutionException, InterruptedException {
+        ObjectStoreBinding.Builder binding = ObjectStoreBinding.newBuilder()
+                .setId(marker.storeId())
+                .setReplacedId(replacedId)
+                .setLocation(StoreLocations.normalizeLocation(config.objectStore()));
         return controller
                 .submitCommand(Command.newBuilder().setBindObjectStore(binding).build())
                 .get()
@@ -260,6 +328,11 @@ public final class StoreOwnership {
 
     private boolean isMarked(ObjectStore store, ObjectStoreBinding binding) throws IOException {
         return binding.getId() != 0 && new StoreMarker(clusterId, binding.getId()).existsIn(store);
+    }
+
+    private boolean hasOwnMarker(ObjectStore store) throws IOException {
+        return StoreMarker.listMarkers(store).stream()
+                .anyMatch(marker -> marker.clusterId().equals(clusterId));
     }
 
     private static void checkMarkers(String location, ClusterId clusterId, List<StoreMarker> markers) {
@@ -274,13 +347,9 @@ public final class StoreOwnership {
 
     /** Returns the rows files by key. They have commit timestamps, so no other cluster writes the same bytes. */
     private Map<String, SegmentFile> listReferencedFiles() {
-        ClusterView view = controller.getView();
-        BitSet partitions = new BitSet();
-        partitions.set(0, config.roles().contains(Role.INDEXER) ? view.getPartitionCount() : 0);
-        config.roles().forEach(role -> partitions.or(Assignments.getPartitions(view, config.name(), role)));
         Map<String, SegmentFile> files = new HashMap<>();
-        for (int partition : partitions.stream().toArray()) {
-            for (SegmentInfo segment : view.getManifest(partition).getSegmentsList()) {
+        for (PartitionManifest manifest : comparison.listManifests()) {
+            for (SegmentInfo segment : manifest.getSegmentsList()) {
                 SegmentFiles.listRequiredFiles(segment, List.of())
                         .forEach(file -> files.put(SegmentFiles.getFileName(segment, file), file));
             }
@@ -329,7 +398,7 @@ public final class StoreOwnership {
     private IdentityException createUnknownStoreFailure(String finding, ObjectStoreBinding binding) {
         return new IdentityException("--object-store " + config.objectStore() + " " + finding
                 + ", so it is not the store of cluster " + clusterId
-                + (binding.getId() == 0 ? "" : ", which was first used at " + binding.getLocation())
+                + (binding.getId() == 0 ? "" : ", which was last used at " + binding.getLocation())
                 + ". Correct the option, or mount or restore the store. If the store is lost and this location"
                 + " replaces it, create an empty object named " + new StoreMarker(clusterId, binding.getId()).getKey()
                 + " there; segments that are in no manifest are then deleted");

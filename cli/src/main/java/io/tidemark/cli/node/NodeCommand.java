@@ -6,6 +6,7 @@ import io.tidemark.api.log.LogClient;
 import io.tidemark.broker.Broker;
 import io.tidemark.cli.identity.ClusterHandshake;
 import io.tidemark.cli.identity.IdentityException;
+import io.tidemark.cli.identity.RollbackGuard;
 import io.tidemark.cli.identity.StoreOwnership;
 import io.tidemark.controller.ControllerAddresses;
 import io.tidemark.controller.ControllerServer;
@@ -21,6 +22,7 @@ import io.tidemark.node.Settings;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.reader.ReaderServer;
 import io.tidemark.security.NodeCredentials;
+import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,6 +166,8 @@ public final class NodeCommand implements Callable<Integer> {
         ControllerClient controller = RemoteControllerClient.connect(context);
         controller.addReportContributor(raftHost::addReports);
         handshake.confirmCluster(controller.getView());
+        RollbackGuard rollbackGuard = new RollbackGuard(context.getConfig(), controller);
+        rollbackGuard.awaitCurrentControllers(STORE_CHECK_TIMEOUT);
         UnusedCaches.deleteCaches(context.getConfig().dataDirectory(), roles);
         StoreOwnership storeOwnership = new StoreOwnership(context.getConfig(), controller);
         diskMonitor.startMonitoring(controller);
@@ -172,7 +176,9 @@ public final class NodeCommand implements Callable<Integer> {
         }
         LogClient log = new RemoteLogClient(context, controller);
         if (roles.contains(Role.INDEXER)) {
-            Indexer.start(context, controller, log, storeOwnership.openForWriting());
+            ObjectStore store = storeOwnership.openForWriting();
+            rollbackGuard.awaitStoreCheck();
+            Indexer.start(context, controller, log, store);
         }
         if (isReader(roles)) {
             ReaderServer reader = ReaderServer.start(

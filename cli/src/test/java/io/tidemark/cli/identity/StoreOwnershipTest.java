@@ -2,6 +2,7 @@ package io.tidemark.cli.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -28,6 +29,7 @@ import io.tidemark.storage.ObjectStore;
 import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -161,6 +163,58 @@ class StoreOwnershipTest {
         Files.delete(marker);
         putObject(openStores.getFirst());
         assertThat(marker).exists();
+    }
+
+    @Test
+    void aStaleCopyIsRefusedUntilTheOperatorMarksItAsTheReplacement() throws Exception {
+        putObject(openForWriting(own, store));
+        Path copy = copyStore();
+        commitSegment(own, store, 1);
+
+        Throwable refusal = catchThrowable(() -> openForWriting(own, copy));
+        assertThat(refusal).hasMessageContainingAll("stale copy", store.toString());
+
+        Files.createFile(copy.resolve(refusal.getMessage().replaceFirst(".* named (\\S+) .*", "$1")));
+        putObject(openForWriting(own, copy));
+        assertThat(own.getView().getObjectStore().getLocation()).isEqualTo(copy.toString());
+    }
+
+    @Test
+    void afterAMoveTheOldLocationIsNeitherChangedNorReportedAsDamaged() throws Exception {
+        List<ObjectStore> oldStores = List.of(openForWriting(own, store), openForReading(store));
+        putObject(oldStores.getFirst());
+        Path copy = copyStore();
+        ObjectStore newStore = openForWriting(own, copy);
+        commitSegment(own, copy, 1);
+
+        for (ObjectStore oldStore : oldStores) {
+            assertThatThrownBy(() -> putObject(oldStore)).hasMessageContaining("has moved");
+            assertThatThrownBy(() -> oldStore.readObject("a1-p0-0.rows"))
+                    .isNotInstanceOf(NoSuchFileException.class)
+                    .hasMessageContaining(copy.toString());
+        }
+        assertThatThrownBy(() -> newStore.readObject("absent")).isInstanceOf(NoSuchFileException.class);
+        assertThatThrownBy(() -> openForWriting(own, store)).hasMessageContaining("stale copy");
+    }
+
+    @Test
+    void nodesMayReachOneStoreByDifferentPaths() throws Exception {
+        ObjectStore first = openForWriting(own, store);
+        commitSegment(own, store, 1);
+        ObjectStore second = openForWriting(own, Files.createSymbolicLink(directory.resolve("link"), store));
+
+        for (ObjectStore openStore : List.of(first, second, openForReading(store))) {
+            putObject(openStore);
+            assertThatThrownBy(() -> openStore.readObject("absent")).isInstanceOf(NoSuchFileException.class);
+        }
+    }
+
+    private Path copyStore() throws IOException {
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        for (Path object : MoreFiles.listFiles(store)) {
+            Files.copy(object, copy.resolve(object.getFileName()));
+        }
+        return copy;
     }
 
     private void verifyRefusals(Path location, String... messageParts) {

@@ -73,9 +73,16 @@ public final class ClientProtocol {
 
     /** A member ignores a stream until its first heartbeat. */
     public ClientMessage buildHeartbeat(NodeReport report) {
+        LocalView current = view;
+        boolean knowsLostWrites = current != null && current.knowsLostWrites();
         return ClientMessage.newBuilder()
                 .setHeartbeat(Heartbeat.newBuilder()
-                        .setReport(report)
+                        .setReport(
+                                knowsLostWrites
+                                        ? report.toBuilder()
+                                                .setKnowsLostWrites(true)
+                                                .build()
+                                        : report)
                         .setKnownTs(getKnownTs())
                         .setKnownTsAgeMicros(view == null ? 0 : monotonicMicros.getAsLong() - latestCutMicros))
                 .build();

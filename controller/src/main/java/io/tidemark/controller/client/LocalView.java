@@ -2,13 +2,17 @@ package io.tidemark.controller.client;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.ManifestOrder;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.DiskShortage;
+import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.ErasurePlan;
+import io.tidemark.api.proto.HistoryPosition;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.proto.Genesis;
@@ -37,6 +41,7 @@ final class LocalView implements ClusterView {
     private final Map<Long, Long> droppedTsById = new ConcurrentHashMap<>();
     private final Map<Integer, PartitionManifest> manifests = new ConcurrentHashMap<>();
     private long dropsExpiredTs;
+    private boolean knowsLostWrites;
     private volatile long gcHorizonTs;
     private volatile long logTruncatedTs;
     private volatile long nextCollectionId;
@@ -45,6 +50,10 @@ final class LocalView implements ClusterView {
     private volatile List<LogShard> logShards = List.of();
     private volatile List<Assignment> assignments = List.of();
     private volatile List<DiskShortage> diskShortages = List.of();
+    private volatile EpochHistory epochHistory = EpochHistory.getDefaultInstance();
+    private volatile long lastWriteTs;
+    private volatile ObjectStoreBinding objectStore = ObjectStoreBinding.getDefaultInstance();
+    private volatile String rollbackReporter = "";
     private volatile Cut latestCut = Cut.getDefaultInstance();
 
     LocalView(Genesis genesis) {
@@ -53,6 +62,10 @@ final class LocalView implements ClusterView {
 
     /** Returns false, and changes nothing, if the view already includes the update's cut. */
     boolean applyUpdate(ViewUpdate update) {
+        if (update.hasGenesis() && hasDiverged(update)) {
+            knowsLostWrites = Epochs.lacksPosition(update.getEpochHistory(), getLastWrite());
+            throw createRollbackFailure(update);
+        }
         if (update.getCut().getTs() <= latestCut.getTs()) {
             return false;
         }
@@ -60,10 +73,17 @@ final class LocalView implements ClusterView {
                 ? !update.getGenesis().equals(genesis)
                         || update.getManifestsList().stream().anyMatch(this::isRolledBack)
                 : update.getCut().getPreviousTs() != latestCut.getTs()) {
-            throw new IllegalStateException("Cut " + update.getCut().getTs() + " does not continue the view at "
-                    + latestCut.getTs() + ", so the controllers run on old copies of their disks; see"
-                    + " \"All controllers are lost\" in docs/operations.md");
+            throw createRollbackFailure(update);
         }
+        if (update.hasEpochHistory()) {
+            epochHistory = update.getEpochHistory();
+        }
+        if (update.hasObjectStore()) {
+            objectStore = update.getObjectStore();
+        }
+        lastWriteTs = update.getLastWriteTs();
+        knowsLostWrites = false;
+        rollbackReporter = update.getRollbackReporter();
         gcHorizonTs = update.getGcHorizonTs();
         logTruncatedTs = update.getLogTruncatedTs();
         isIndexingPaused = update.getIsIndexingPaused();
@@ -81,6 +101,26 @@ final class LocalView implements ClusterView {
         }
         latestCut = update.getCut();
         return true;
+    }
+
+    /** Of two views of one history, one includes the other, however far a member lags. */
+    private boolean hasDiverged(ViewUpdate fullView) {
+        EpochHistory received = fullView.getEpochHistory();
+        return Epochs.lacksPosition(received, Epochs.getPosition(epochHistory, latestCut.getTs()))
+                && Epochs.lacksPosition(
+                        epochHistory,
+                        Epochs.getPosition(received, fullView.getCut().getTs()));
+    }
+
+    private IllegalStateException createRollbackFailure(ViewUpdate update) {
+        return new IllegalStateException("Cut " + update.getCut().getTs() + " does not continue the view at "
+                + latestCut.getTs() + ", so the controllers run on old copies of their disks; see"
+                + " \"All controllers are lost\" in docs/operations.md");
+    }
+
+    /** Returns true if the controllers have sent a view that lacks the last write of this one. */
+    boolean knowsLostWrites() {
+        return knowsLostWrites;
     }
 
     /** A node that adopted an older manifest would delete the segments of the newer one. */
@@ -135,6 +175,28 @@ final class LocalView implements ClusterView {
     @Override
     public List<DiskShortage> getDiskShortages() {
         return diskShortages;
+    }
+
+    @Override
+    public ObjectStoreBinding getObjectStore() {
+        return objectStore;
+    }
+
+    @Override
+    public EpochHistory getEpochHistory() {
+        return epochHistory;
+    }
+
+    @Override
+    public HistoryPosition getLastWrite() {
+        // Read first, so that the history has its epoch.
+        long ts = lastWriteTs;
+        return Epochs.getPosition(epochHistory, ts);
+    }
+
+    @Override
+    public String getRollbackReporter() {
+        return rollbackReporter;
     }
 
     @Override

@@ -62,6 +62,7 @@ public final class ControllerMember {
     private final NodeRegistry registry;
     private final GroupCoordinator groups;
     private final DiskShortages diskShortages = new DiskShortages();
+    private final RollbackReports rollbackReports = new RollbackReports();
     private final CutPacer pacer = new CutPacer();
     /** The latest heartbeat of each session. */
     private final Map<Session, Heartbeat> sessions = new LinkedHashMap<>();
@@ -307,7 +308,7 @@ public final class ControllerMember {
                             .setFreshTs(committed.getLatestTs())
                             .build());
         }
-        ViewUpdate changes = diskShortages.addToUpdate(transition.changes());
+        ViewUpdate changes = rollbackReports.addToUpdate(diskShortages.addToUpdate(transition.changes()));
         long nowMicros = environment.readMonotonicMicros();
         current.subscribers.forEach((session, subscriber) ->
                 subscriber.publishChanges(changes, committed, replies.getOrDefault(session, List.of()), nowMicros));
@@ -320,6 +321,8 @@ public final class ControllerMember {
         }
         groups.recordHeartbeat(heartbeat.getReport());
         boolean isNewNode = registry.recordHeartbeat(heartbeat.getReport(), state == null ? 0 : state.getLatestTs());
+        rollbackReports.recordHeartbeat(
+                heartbeat.getReport(), () -> registry.listNodes(Placement.getDefaultInstance()));
         diskShortages.recordHeartbeat(heartbeat.getReport(), () -> registry.listNodes(Placement.getDefaultInstance()));
         if (leadership != null && leadership.isConfirmed && state != null) {
             subscribeSession(leadership, state, session, heartbeat);

@@ -47,6 +47,7 @@ public final class ControllerState {
     private final LogRetention logRetention;
     private final Erasures erasures;
     private final CommandOutcomes outcomes;
+    private final EpochLog epochs;
     private final AttributeGrowthHistory growthHistory;
     private long term;
     private Cut latestCut;
@@ -69,6 +70,7 @@ public final class ControllerState {
         logRetention = new LogRetention(snapshot, manifests, cutLog, retention);
         erasures = new Erasures(snapshot);
         outcomes = new CommandOutcomes(snapshot);
+        epochs = new EpochLog(view);
         growthHistory = new AttributeGrowthHistory(snapshot);
         term = view.getTerm();
         latestCut = view.getCut();
@@ -116,6 +118,7 @@ public final class ControllerState {
             erasures.removeDrainedNodes(topology, placement);
         }
         erasures.advanceErasures(retention.getGcHorizonTs(), manifests, ts, changes);
+        epochs.recordCut(entry, entryTerm != term, cut, changes);
         term = entryTerm;
         latestCut = cut.toBuilder().setManifestVersion(manifests.getVersion()).build();
         cutLog.retainCut(latestCut);
@@ -133,6 +136,8 @@ public final class ControllerState {
                 .addAllManifests(manifests.listManifests())
                 .addAllLogShards(cutLog.listShards())
                 .setErasurePlan(erasures.getPlan())
+                .setEpochHistory(epochs.getHistory())
+                .setObjectStore(ledger.getObjectStore())
                 .setPlacement(placement);
         catalog.writeView(view, knownTs);
         return buildUpdate(view);
@@ -281,7 +286,11 @@ public final class ControllerState {
                         .forEach(result::setCollection);
             }
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
-            case BIND_OBJECT_STORE -> result.setObjectStore(ledger.bindObjectStore(command.getBindObjectStore()));
+            case BIND_OBJECT_STORE -> {
+                result.setObjectStore(ledger.bindObjectStore(command.getBindObjectStore()));
+                changes.setObjectStore(result.getObjectStore());
+            }
+            case CONFIRM_RESTORE -> epochs.confirmRestore(command.getConfirmRestore(), changes);
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(
                         ledger.beginAttempt(command.getBeginAttempt().getNodeName()));
@@ -339,6 +348,7 @@ public final class ControllerState {
         catalog.writeScalars(update);
         return update.setTerm(term)
                 .setCut(latestCut)
+                .setLastWriteTs(epochs.getLastWriteTs())
                 .setGcHorizonTs(retention.getGcHorizonTs())
                 .setLogTruncatedTs(cutLog.getTruncatedTs())
                 .setIsIndexingPaused(isIndexingPaused)

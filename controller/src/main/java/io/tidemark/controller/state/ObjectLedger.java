@@ -28,9 +28,9 @@ final class ObjectLedger {
         deletedFileCount = snapshot.getDeletedFileCount();
     }
 
-    /** Returns the binding in effect; the first call decides. */
+    /** Returns the binding in effect. Of several calls that replace one binding, the first decides. */
     ObjectStoreBinding bindObjectStore(ObjectStoreBinding binding) {
-        if (objectStore.getId() == 0) {
+        if (objectStore.getId() == binding.getReplacedId()) {
             objectStore = binding;
         }
         return objectStore;

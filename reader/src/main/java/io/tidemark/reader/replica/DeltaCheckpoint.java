@@ -2,6 +2,7 @@ package io.tidemark.reader.replica;
 
 import com.google.common.hash.Hashing;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import java.io.IOException;
@@ -13,11 +14,12 @@ import java.util.List;
 
 /**
  * The list of a partition's runs, in a file beside them, so that a restarted reader replays only the log after them. It
- * is a cache and is not fsynced. An old one is still right, because the log never changes.
+ * is a cache and is not fsynced. An old one is still right, because the log never changes, unless the cluster returns to
+ * a backup. The checksum therefore covers the epoch of the checkpoint's cut.
  */
 final class DeltaCheckpoint {
     static final String FILE_NAME = "checkpoint";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private final int partition;
     private final ClusterView view;
@@ -32,9 +34,10 @@ final class DeltaCheckpoint {
 
     /** Stores a checksum and a manifest whose segments are the runs and whose version is the view's latest cut. */
     void writeRuns(Path runDirectory, long flushedTs, List<SegmentInfo> runs) throws IOException {
+        long ts = view.getLatestCut().getTs();
         byte[] content = PartitionManifest.newBuilder()
                 .setPartition(partition)
-                .setVersion(view.getLatestCut().getTs())
+                .setVersion(ts)
                 .setFlushedTs(flushedTs)
                 .setLossTs(lossTs)
                 .addAllSegments(runs)
@@ -45,7 +48,7 @@ final class DeltaCheckpoint {
         Files.write(
                 runDirectory.resolve(FILE_NAME),
                 ByteBuffer.allocate(Long.BYTES + content.length)
-                        .putLong(computeChecksum(content))
+                        .putLong(computeChecksum(content, ts))
                         .put(content)
                         .array());
     }
@@ -55,10 +58,12 @@ final class DeltaCheckpoint {
         Path file = runDirectory.resolve(FILE_NAME);
         byte[] bytes = Files.readAllBytes(file);
         byte[] content = Arrays.copyOfRange(bytes, Math.min(bytes.length, Long.BYTES), bytes.length);
-        if (content.length == 0 || ByteBuffer.wrap(bytes).getLong() != computeChecksum(content)) {
-            throw new IOException(file + " is damaged, or belongs to another cluster, partition or format version");
-        }
         PartitionManifest checkpoint = PartitionManifest.parseFrom(content);
+        if (content.length == 0
+                || ByteBuffer.wrap(bytes).getLong() != computeChecksum(content, checkpoint.getVersion())) {
+            throw new IOException(
+                    file + " is damaged, or belongs to another cluster, history, partition or format version");
+        }
         // The runs lack what a newer view had flushed, dropped or expired.
         if (checkpoint.getFlushedTs() > flushedTs
                 || checkpoint.getVersion() > view.getLatestCut().getTs()) {
@@ -70,11 +75,12 @@ final class DeltaCheckpoint {
         return checkpoint.getSegmentsList();
     }
 
-    private long computeChecksum(byte[] content) {
+    private long computeChecksum(byte[] content, long ts) {
         return Hashing.hmacSha256(view.getCursorKey().toByteArray())
                 .newHasher()
                 .putInt(FORMAT_VERSION)
                 .putInt(partition)
+                .putLong(Epochs.findEpochId(view.getEpochHistory(), ts))
                 .putBytes(content)
                 .hash()
                 .asLong();

@@ -1,0 +1,22 @@
+package io.tidemark.cli.identity;
+
+import com.google.common.base.CharMatcher;
+import io.tidemark.api.proto.ObjectStoreBinding;
+import io.tidemark.node.NodeConfig;
+import java.nio.file.Path;
+
+/** Compares {@code --object-store} with the location that the controllers have recorded. */
+final class StoreLocations {
+    private StoreLocations() {}
+
+    /** Any other location is a copy of the store, or another path to it. */
+    static boolean isBound(NodeConfig config, ObjectStoreBinding binding) {
+        return normalizeLocation(config.objectStore()).equals(normalizeLocation(binding.getLocation()));
+    }
+
+    static String normalizeLocation(String location) {
+        return location.contains("://")
+                ? CharMatcher.is('/').trimTrailingFrom(location)
+                : Path.of(location).toAbsolutePath().normalize().toString();
+    }
+}

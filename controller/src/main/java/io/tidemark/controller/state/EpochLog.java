@@ -1,0 +1,54 @@
+package io.tidemark.controller.state;
+
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.Epoch;
+import io.tidemark.api.proto.EpochHistory;
+import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.ViewUpdate;
+
+/** The epochs and the last write, by which nodes recognize controllers that run on old copies of their disks. */
+final class EpochLog {
+    private static final int MAX_EPOCH_COUNT = 1024;
+
+    private EpochHistory history;
+    private long lastWriteTs;
+
+    EpochLog(ViewUpdate view) {
+        history = view.getEpochHistory();
+        lastWriteTs = view.getLastWriteTs();
+    }
+
+    /** @param changes has the effects of the entry's commands */
+    void recordCut(Entry entry, boolean isNewTerm, Cut cut, ViewUpdate.Builder changes) {
+        // Members replay legacy entries from different snapshots.
+        if (StoredFormat.isLegacy(entry)) {
+            return;
+        }
+        if (isNewTerm) {
+            EpochHistory.Builder extended = history.toBuilder()
+                    .addEpochs(Epoch.newBuilder().setId(entry.getProposalId()).setAfterTs(cut.getPreviousTs()));
+            history = (extended.getEpochsCount() > MAX_EPOCH_COUNT ? extended.removeEpochs(0) : extended).build();
+            changes.setEpochHistory(history);
+        }
+        if (changes.getCollectionsCount() + changes.getDropsCount() > 0
+                || cut.getRangesList().stream().anyMatch(range -> range.getRecordCount() > 0)) {
+            lastWriteTs = cut.getTs();
+        }
+    }
+
+    /** Unix time orders two restores of one backup, which a counter would not. */
+    void confirmRestore(long unixTimeMicros, ViewUpdate.Builder changes) {
+        history = history.toBuilder()
+                .setRestoreVersion(Math.max(unixTimeMicros, history.getRestoreVersion() + 1))
+                .build();
+        changes.setEpochHistory(history);
+    }
+
+    EpochHistory getHistory() {
+        return history;
+    }
+
+    long getLastWriteTs() {
+        return lastWriteTs;
+    }
+}

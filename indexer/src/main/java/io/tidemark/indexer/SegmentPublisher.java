@@ -34,9 +34,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentPublisher {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentPublisher.class);
 
-    /** A flush reads only a few rows of its older segments, so it leaves their larger files to the scrub. */
-    private static final long MAX_VERIFIED_FLUSH_INPUT_BYTES = 8 << 20;
-
+    private final TaskHeapBudget heapBudget = TaskHeapBudget.PROCESS;
     private final SegmentCache cache;
     private final ClusterView view;
     private final VerifiedStore store;
@@ -76,10 +74,6 @@ final class SegmentPublisher {
                                     getRetention(),
                                     olderSources,
                                     merge));
-            cache.verifyCopies(SegmentObject.listObjects(partition, merge.inputs()));
-            cache.verifyCopies(SegmentObject.listObjects(partition, olderSegments).stream()
-                    .filter(object -> object.file().getSizeBytes() <= MAX_VERIFIED_FLUSH_INPUT_BYTES)
-                    .toList());
             return uploadSegments(partition, outputs);
         } catch (RuntimeException | InternalError e) {
             // A mapped file may have been damaged. The retry opens and verifies it again.
@@ -100,8 +94,7 @@ final class SegmentPublisher {
                 partition,
                 merge.inputs(),
                 SegmentCache.COMPONENTS,
-                () -> createWriter(partition).mergeSegments(name, merge, retention));
-        cache.verifyCopies(SegmentObject.listObjects(partition, merge.inputs()));
+                () -> heapBudget.runMerge(merge, () -> createWriter(partition).mergeSegments(name, merge, retention)));
         return uploadSegments(partition, outputs);
     }
 
@@ -188,7 +181,8 @@ final class SegmentPublisher {
     }
 
     private SegmentWriter createWriter(int partition) throws IOException {
-        return new SegmentWriter(Files.createDirectories(cache.getDirectory(partition)), SegmentCache.COMPONENTS);
+        return new SegmentWriter(Files.createDirectories(cache.getDirectory(partition)), SegmentCache.COMPONENTS)
+                .limitFlushHeap(heapBudget.getFlushHeapBytes());
     }
 
     SegmentCache getCache() {

@@ -8,30 +8,32 @@ import java.util.List;
 final class Task {
     /** Each kind has its own threads, so that a long merge delays neither flushes nor small merges. */
     enum Kind {
-        FLUSH(2, 2),
-        SMALL_MERGE(1, 4),
-        LARGE_MERGE(1, 2),
-        REPAIR(2, 4),
-        MIGRATION(1, 1);
-
-        /** Unlike merges, the migrations of all the largest segments are due at once. */
-        private static final long HEAP_BYTES_PER_MIGRATION = 768 << 20;
+        FLUSH(2, 2, 192),
+        SMALL_MERGE(1, 4, 256),
+        LARGE_MERGE(1, 2, 256),
+        REPAIR(2, 4, 768),
+        MIGRATION(1, 1, 768);
 
         private final int minThreadCount;
         private final int processorDivisor;
+        /** The process needs this much heap for each thread, of which the thread's task takes a share. */
+        private final long heapMibPerThread;
 
-        Kind(int minThreadCount, int processorDivisor) {
+        Kind(int minThreadCount, int processorDivisor, long heapMibPerThread) {
             this.minThreadCount = minThreadCount;
             this.processorDivisor = processorDivisor;
+            this.heapMibPerThread = heapMibPerThread;
         }
 
         int getThreadCount() {
-            Runtime runtime = Runtime.getRuntime();
-            int threadCount = runtime.availableProcessors() / processorDivisor;
-            if (this == MIGRATION) {
-                threadCount = (int) Math.min(threadCount, runtime.maxMemory() / HEAP_BYTES_PER_MIGRATION);
-            }
-            return Math.max(minThreadCount, threadCount);
+            return computeThreadCount(
+                    Runtime.getRuntime().availableProcessors(),
+                    Runtime.getRuntime().maxMemory());
+        }
+
+        int computeThreadCount(int processorCount, long heapBytes) {
+            return (int) Math.max(
+                    minThreadCount, Math.min(processorCount / processorDivisor, (heapBytes >> 20) / heapMibPerThread));
         }
     }
 

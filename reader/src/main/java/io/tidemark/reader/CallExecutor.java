@@ -12,6 +12,7 @@ import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.filter.FieldTypeFinder;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.KeywordSearch;
 import io.tidemark.index.partition.PartitionIndex;
@@ -69,7 +70,7 @@ public final class CallExecutor {
                                 + response.getCandidates().size());
                         call.complete(response.addAllFieldTypes(fieldTypes).build());
                     }
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | InternalError e) {
                     failCall(call, e);
                 }
             }
@@ -194,7 +195,7 @@ public final class CallExecutor {
         try {
             results = VectorSearch.searchBatch(
                     calls.stream().map(VectorCall::query).toList());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | InternalError e) {
             if (calls.size() == 1) {
                 failCall(calls.getFirst().call(), e);
             } else {
@@ -227,9 +228,16 @@ public final class CallExecutor {
         return rowCount;
     }
 
-    private static void failCall(Call call, RuntimeException failure) {
+    private static void failCall(Call call, Throwable failure) {
         if (failure instanceof TidemarkException refusal) {
             call.fail(refusal.getCode(), String.valueOf(refusal.getMessage()));
+        } else if (failure instanceof InternalError) {
+            LOG.error(
+                    "A call of kind {} cannot read a mapped file",
+                    call.getRequest().getKindCase(),
+                    failure);
+            BlockVerifier.detectTruncatedFiles();
+            call.fail(ErrorCode.UNAVAILABLE, "The reader cannot read a local file: " + failure.getMessage());
         } else {
             LOG.error("A call of kind {} failed", call.getRequest().getKindCase(), failure);
             call.fail(ErrorCode.INTERNAL, "The reader failed: " + failure);

@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.memory.Prefetcher;
@@ -70,14 +71,19 @@ sealed interface KeyDictionary {
     }
 
     /** @param buckets a linear-probing table of ordinals plus one, in which 0 is an empty bucket */
-    record Strings(MemorySegment bytes, PackedColumn offsets, UnsignedColumn buckets) implements KeyDictionary {
+    record Strings(BlockVerifier verifier, MemorySegment bytes, PackedColumn offsets, UnsignedColumn buckets)
+            implements KeyDictionary {
         /** A key that finds this many buckets occupied is left to a binary search, so colliding keys cannot slow a merge. */
         static final int MAX_PROBE_COUNT = 16;
 
         static Strings readDictionary(PartReader reader) {
             MemorySegment bytes = reader.readPart();
             PackedColumn offsets = reader.readPackedColumn();
-            return new Strings(bytes, offsets, reader.readColumn(UnsignedColumn.computeWidthBytes(offsets.size() - 1)));
+            return new Strings(
+                    BlockVerifier.forMemory(bytes),
+                    bytes,
+                    offsets,
+                    reader.readColumn(UnsignedColumn.computeWidthBytes(offsets.size() - 1)));
         }
 
         static long computeFirstBucket(int hash, UnsignedColumn buckets) {
@@ -128,12 +134,15 @@ sealed interface KeyDictionary {
         }
 
         private int compareKey(int ordinal, byte[] key) {
-            return Columns.compareBytes(bytes, offsets.getLong(ordinal), offsets.getLong(ordinal + 1), key);
+            long start = offsets.getLong(ordinal);
+            long end = offsets.getLong(ordinal + 1);
+            verifier.verifyRange(bytes, start, end - start);
+            return Columns.compareBytes(bytes, start, end, key);
         }
 
         @Override
         public void copyKey(int ordinal, BytesRefBuilder destination) {
-            Columns.copyBytes(bytes, offsets.getLong(ordinal), offsets.getLong(ordinal + 1), destination);
+            verifier.copyRange(bytes, offsets.getLong(ordinal), offsets.getLong(ordinal + 1), destination);
         }
     }
 }

@@ -1,9 +1,8 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import org.apache.lucene.store.ByteArrayDataInput;
 
 /** Reads the numbers and parts of a {@link PartWriter}, in the order in which they were written. */
@@ -15,8 +14,9 @@ final class PartReader {
     PartReader(MemorySegment data) {
         this.data = data;
         long end = data.byteSize() - 1;
-        int length = Byte.toUnsignedInt(data.get(ValueLayout.JAVA_BYTE, end));
-        trailer = new ByteArrayDataInput(Columns.copyBytes(data, end - length, end));
+        BlockVerifier verifier = BlockVerifier.forMemory(data);
+        int length = Byte.toUnsignedInt(verifier.copyRange(data, end, end + 1)[0]);
+        trailer = new ByteArrayDataInput(verifier.copyRange(data, end - length, end));
     }
 
     long readLong() {

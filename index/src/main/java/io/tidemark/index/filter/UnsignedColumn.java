@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.memory.Prefetcher;
 import java.io.IOException;
@@ -10,8 +11,8 @@ import java.util.Objects;
 import org.apache.lucene.store.IndexOutput;
 
 /**
- * Unsigned numbers of 1 to 4 or of 8 bytes in native memory. An access checks only its index, and not that the memory is still
- * open, which would double the cost of a candidate test. A query's snapshot or a writer's arena keeps it open.
+ * Unsigned numbers of 1 to 4 or of 8 bytes in native memory. An access checks its index and its block, but not that the memory is
+ * still open. A query's snapshot or a writer's arena keeps it open.
  */
 final class UnsignedColumn {
     /** A whole word can be read at any number and at the end, so this many bytes must follow the column. */
@@ -26,6 +27,7 @@ final class UnsignedColumn {
     private static final int COPY_BUFFER_BYTES = 1 << 14;
 
     private final MemorySegment data;
+    private final BlockVerifier verifier;
     private final long address;
     private final long size;
     private final int widthBytes;
@@ -37,6 +39,7 @@ final class UnsignedColumn {
             throw new IllegalArgumentException("Cannot open a column of " + size + " numbers in " + memory);
         }
         data = memory.asSlice(0, Math.multiplyExact(size, widthBytes) + PADDING_BYTES);
+        verifier = BlockVerifier.forMemory(data);
         address = data.address();
         this.size = size;
         this.widthBytes = widthBytes;
@@ -69,7 +72,9 @@ final class UnsignedColumn {
 
     /** Returns a number with the following bytes above it. */
     long getWord(long index) {
-        return MEMORY.get(Columns.LONG, getAddress(index));
+        long wordAddress = getAddress(index);
+        verifier.verifyRange(data, index * widthBytes, Long.BYTES);
+        return MEMORY.get(Columns.LONG, wordAddress);
     }
 
     long getLong(long index) {
@@ -124,7 +129,9 @@ final class UnsignedColumn {
 
     /** Returns the address in {@link #MEMORY} of {@code count} numbers from {@code index}. */
     long getRangeAddress(long index, long count) {
-        return address + Objects.checkFromIndexSize(index, count, size) * widthBytes;
+        long offset = Objects.checkFromIndexSize(index, count, size) * widthBytes;
+        verifier.verifyRange(data, offset, count * widthBytes + PADDING_BYTES);
+        return address + offset;
     }
 
     /** Returns number {@code index} of a range that {@link #getRangeAddress} has checked. */
@@ -147,6 +154,7 @@ final class UnsignedColumn {
 
     /** Copies {@code count} numbers of 8 bytes from {@code index}. */
     void copyLongs(long index, long[] destination, int count) {
+        verifier.verifyRange(data, index * Long.BYTES, (long) count * Long.BYTES);
         MemorySegment.copy(data, Columns.LONG, index * Long.BYTES, destination, 0, count);
     }
 
@@ -155,7 +163,7 @@ final class UnsignedColumn {
         byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, sizeBytes)];
         for (long offset = 0; offset < sizeBytes; offset += buffer.length) {
             int length = (int) Math.min(buffer.length, sizeBytes - offset);
-            MemorySegment.copy(data, ValueLayout.JAVA_BYTE, offset, buffer, 0, length);
+            verifier.copyBytes(data, offset, buffer, length);
             output.writeBytes(buffer, length);
         }
     }

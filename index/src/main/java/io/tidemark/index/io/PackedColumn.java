@@ -8,7 +8,7 @@ import org.apache.lucene.util.BitUtil;
 
 /**
  * Longs stored as their distances from a straight line, in 0 to 8 bytes each. The identity and a constant take no space,
- * and a read is one load without a branch.
+ * and a read is one load after its {@linkplain BlockVerifier verification}.
  */
 public final class PackedColumn {
     /** The base and the slope as longs, then the size and the width as ints. */
@@ -18,33 +18,37 @@ public final class PackedColumn {
     private static final int BUFFER_BYTES = 4096;
 
     private final MemorySegment data;
+    private final BlockVerifier verifier;
+    private final boolean readsInPlace;
     private final long base;
     private final long slope;
     private final int size;
     private final int widthBytes;
     private final long mask;
 
-    private PackedColumn(MemorySegment data, long base, long slope, int size, int widthBytes) {
+    private PackedColumn(MemorySegment column, boolean readsInPlace) {
+        this.readsInPlace = readsInPlace;
+        verifier = BlockVerifier.forMemory(column);
+        data = column.asSlice(HEADER_BYTES);
+        base = verifier.readLong(column, 0);
+        slope = verifier.readLong(column, Long.BYTES);
+        size = verifier.readInt(column, 2 * Long.BYTES);
+        widthBytes = verifier.readInt(column, 2 * Long.BYTES + Integer.BYTES);
         if (size < 0 || widthBytes < 0 || widthBytes > Long.BYTES || (long) size * widthBytes > data.byteSize()) {
             throw new IllegalArgumentException("A column of " + size + " values of " + widthBytes
                     + " bytes does not fit into " + data.byteSize() + " bytes");
         }
-        this.data = data;
-        this.base = base;
-        this.slope = slope;
-        this.size = size;
-        this.widthBytes = widthBytes;
-        this.mask = widthBytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * widthBytes);
+        mask = widthBytes == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * widthBytes);
     }
 
-    /** Opens the column at the start of {@code data}. */
+    /** Opens the column at the start of {@code data}, for reads in place. */
     public static PackedColumn openColumn(MemorySegment data) {
-        return new PackedColumn(
-                data.asSlice(HEADER_BYTES),
-                Columns.getLong(data, 0),
-                Columns.getLong(data, 1),
-                Columns.getInt(data, 4),
-                Columns.getInt(data, 5));
+        return new PackedColumn(data, /* readsInPlace= */ true);
+    }
+
+    /** As {@link #openColumn}, for reads from verified copies. */
+    public static PackedColumn openExactColumn(MemorySegment data) {
+        return new PackedColumn(data, /* readsInPlace= */ false);
     }
 
     /** @param isAscending true to fit a line through the first and the last value; the result is exact either way */
@@ -89,7 +93,15 @@ public final class PackedColumn {
     }
 
     public long getLong(int index) {
-        return base + computeRise(slope, index) + (data.get(Columns.LONG, (long) index * widthBytes) & mask);
+        return base + computeRise(slope, index) + (readWord((long) index * widthBytes) & mask);
+    }
+
+    private long readWord(long offset) {
+        if (readsInPlace || widthBytes == 0) {
+            verifier.verifyRange(data, offset, widthBytes);
+            return data.get(Columns.LONG, offset);
+        }
+        return verifier.readLong(data, offset);
     }
 
     public int getInt(int index) {

@@ -8,6 +8,7 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.index.segment.VerifiedFiles;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import java.io.IOException;
@@ -80,7 +81,7 @@ final class DeltaCompactor {
      * Installs a manifest whose {@code flushed_ts} may fall inside a head. Only a frozen head's later rows become a run,
      * so a row that is flushed before its head is full is never written here.
      */
-    synchronized void splitHeadAtManifest(PartitionManifest manifest) throws IOException {
+    synchronized void splitHeadAtManifest(PartitionManifest manifest, VerifiedFiles verifiedFiles) throws IOException {
         long flushedTs = manifest.getFlushedTs();
         List<HeadSource> straddling = state.listFrozenHeads().stream()
                 .filter(head -> head.isStraddling(flushedTs))
@@ -94,15 +95,16 @@ final class DeltaCompactor {
                                 PartitionState.createSourceName(),
                                 straddling,
                                 flushedTs,
-                                options.retention().get()));
+                                options.retention().get()),
+                verifiedFiles);
     }
 
     /** Calls {@link SourceInstaller#appendBacklogRuns} between two seals, and takes over the files of {@code runs}. */
     void appendBacklogRuns(CollectionBacklog backlog, long firstTs, List<SegmentInfo> runs) throws IOException {
-        try {
-            installer.verifyRuns(runs);
+        try (VerifiedFiles verifiedFiles = new VerifiedFiles()) {
+            installer.verifyRuns(runs, verifiedFiles);
             synchronized (this) {
-                installer.appendBacklogRuns(backlog, firstTs, runs);
+                installer.appendBacklogRuns(backlog, firstTs, runs, verifiedFiles);
             }
         } finally {
             installer.deleteUnusedRuns(runs);

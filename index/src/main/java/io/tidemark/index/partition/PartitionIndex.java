@@ -9,10 +9,14 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.DamagedBlockException;
+import io.tidemark.index.io.VerificationEpoch;
 import io.tidemark.index.segment.HeadSource;
 import io.tidemark.index.segment.ResolvedMutation;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.VerifiedFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -97,9 +101,13 @@ public final class PartitionIndex implements AutoCloseable {
         // A backlog whose task has failed may be too full to append to.
         backlogApplier.scheduleTasks();
         synchronized (applyLock) {
+            // After a failed seal, a repeated call must not add another head.
+            if (!mutations.isEmpty() && isSealOverdue()) {
+                compactor.compactDelta();
+            }
             int index = state.applyMutations(mutations, 0, throughTs, deferredCollectionIds);
             while (index < mutations.size()) {
-                if (state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT || exceedsHeapLimit()) {
+                if (isSealOverdue()) {
                     compactor.compactDelta();
                 } else {
                     compactor.scheduleCompaction();
@@ -116,7 +124,15 @@ public final class PartitionIndex implements AutoCloseable {
 
     /** Adds each mutation's {@linkplain ResolvedMutation#estimateWorkBytes work} to the total of its collection id. */
     public void addWorkBytes(List<Mutation> mutations, Map<Long, Long> totals) {
-        state.addWorkBytes(mutations, totals);
+        try {
+            state.addWorkBytes(mutations, totals);
+        } catch (DamagedBlockException _) {
+            // The file stays marked as damaged. A missing estimate must not stop the caller's other partitions.
+        }
+    }
+
+    private boolean isSealOverdue() {
+        return state.listFrozenHeads().size() >= MAX_FROZEN_HEAD_COUNT || exceedsHeapLimit();
     }
 
     private boolean exceedsHeapLimit() {
@@ -136,11 +152,13 @@ public final class PartitionIndex implements AutoCloseable {
             if (manifest.getFlushedTs() < getFlushedTs()) {
                 return;
             }
-            installer.verifyManifest(manifest);
-            if (state.freezeHeadAt(manifest.getFlushedTs())) {
-                compactor.splitHeadAtManifest(manifest);
-            } else {
-                installer.installManifest(manifest, List.of(), List.of());
+            try (VerifiedFiles verifiedFiles = new VerifiedFiles()) {
+                installer.verifyManifest(manifest, verifiedFiles);
+                if (state.freezeHeadAt(manifest.getFlushedTs())) {
+                    compactor.splitHeadAtManifest(manifest, verifiedFiles);
+                } else {
+                    installer.installManifest(manifest, List.of(), List.of(), verifiedFiles);
+                }
             }
             deferredOperationCount = 0;
         }
@@ -212,6 +230,14 @@ public final class PartitionIndex implements AutoCloseable {
         return snapshotCount.sum();
     }
 
+    /** Returns one for each open file, even a deleted one. Once any has found damage, replace this index with a new one. */
+    public List<BlockVerifier> listVerifiers() {
+        SourceList sources = state.peekSources();
+        return Stream.concat(sources.segments.stream(), sources.runs.stream())
+                .flatMap(segment -> segment.getVerifiers().stream())
+                .toList();
+    }
+
     /** Returns the local files of the installed segments and runs, by path. Any of them can be deleted at any time. */
     public Map<Path, SegmentFile> listFiles() {
         return installer.listFiles();
@@ -241,6 +267,7 @@ public final class PartitionIndex implements AutoCloseable {
                     "snapshot_ts " + snapshotTs + " is below the oldest retained snapshot, " + gcHorizonTs);
         }
         snapshotCount.increment();
+        VerificationEpoch.advanceEpochIfDue();
         return new PartitionSnapshot(sources, snapshotTs);
     }
 

@@ -9,6 +9,7 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.segment.Segment;
 import io.tidemark.index.segment.SegmentFiles;
+import io.tidemark.index.segment.VerifiedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,11 +49,11 @@ final class SourceInstaller {
     }
 
     /** Verifies the files of the manifest's segments that are not open yet. */
-    void verifyManifest(PartitionManifest manifest) throws IOException {
+    void verifyManifest(PartitionManifest manifest, VerifiedFiles verifiedFiles) throws IOException {
         Map<String, Segment> openSegments = indexByName(state.peekSources().segments);
         for (SegmentInfo info : manifest.getSegmentsList()) {
             if (!openSegments.containsKey(info.getName())) {
-                SegmentFiles.verifyFiles(segmentDirectory, info, options.components());
+                verifiedFiles.verifySegment(segmentDirectory, info, options.components());
             }
         }
     }
@@ -61,16 +62,21 @@ final class SourceInstaller {
      * Requires verified segment files. As {@link #replaceRuns}, it replaces {@code straddlingHeads}, which are those with
      * operations on both sides of the manifest's {@code flushed_ts}.
      */
-    void installManifest(PartitionManifest manifest, List<HeadSource> straddlingHeads, List<SegmentInfo> outputs)
+    void installManifest(
+            PartitionManifest manifest,
+            List<HeadSource> straddlingHeads,
+            List<SegmentInfo> outputs,
+            VerifiedFiles verifiedFiles)
             throws IOException {
-        replaceInputs(straddlingHeads, outputs, manifest);
+        replaceInputs(straddlingHeads, outputs, manifest, verifiedFiles);
     }
 
     /** Moves {@code runs} here from {@code directory} under new names, and opens them as the only sources. */
     synchronized void restoreRuns(Path directory, List<SegmentInfo> runs, long flushedTs) throws IOException {
         Files.createDirectories(runDirectory);
         List<SegmentInfo> movedRuns = new ArrayList<>();
-        try (SourceList current = state.acquireSources()) {
+        try (SourceList current = state.acquireSources();
+                VerifiedFiles verifiedFiles = new VerifiedFiles()) {
             for (SegmentInfo run : runs) {
                 SegmentFiles.verifyFiles(directory, run, options.components());
                 movedRuns.add(run.toBuilder()
@@ -82,7 +88,7 @@ final class SourceInstaller {
                             runDirectory.resolve(SegmentFiles.getFileName(movedRuns.getLast(), file)));
                 }
             }
-            replaceSources(current, flushedTs, List.of(), movedRuns, Set.of(), null);
+            replaceSources(current, verifiedFiles, flushedTs, List.of(), movedRuns, Set.of(), null);
         } finally {
             deleteUnusedRuns(movedRuns);
         }
@@ -90,13 +96,15 @@ final class SourceInstaller {
 
     /** Replaces the heads or runs {@code inputs} with the runs written from them, and takes over their files. */
     void replaceRuns(List<? extends RowSource> inputs, List<SegmentInfo> outputs) throws IOException {
-        replaceInputs(inputs, outputs, null);
+        try (VerifiedFiles verifiedFiles = new VerifiedFiles()) {
+            replaceInputs(inputs, outputs, null, verifiedFiles);
+        }
     }
 
     /** Verifies the files of runs that are not open yet. */
-    void verifyRuns(List<SegmentInfo> runs) throws IOException {
+    void verifyRuns(List<SegmentInfo> runs, VerifiedFiles verifiedFiles) throws IOException {
         for (SegmentInfo run : runs) {
-            SegmentFiles.verifyFiles(runDirectory, run, options.components());
+            verifiedFiles.verifySegment(runDirectory, run, options.components());
         }
     }
 
@@ -104,7 +112,8 @@ final class SourceInstaller {
      * Replaces the backlog's first file with the verified {@code outputs}, which follow all other runs. It does nothing if
      * a manifest has reached {@code firstTs}, because that has ended rows while the outputs were resolved against them.
      */
-    synchronized void appendBacklogRuns(CollectionBacklog backlog, long firstTs, List<SegmentInfo> outputs)
+    synchronized void appendBacklogRuns(
+            CollectionBacklog backlog, long firstTs, List<SegmentInfo> outputs, VerifiedFiles verifiedFiles)
             throws IOException {
         try (SourceList current = state.acquireSources()) {
             if (current.flushedTs >= firstTs) {
@@ -117,17 +126,21 @@ final class SourceInstaller {
                         .setThroughTs(Math.max(newestTs, output.getThroughTs()))
                         .build());
             }
-            replaceSources(current, current.flushedTs, listInfos(current.segments), runs, Set.of(), backlog);
+            replaceSources(
+                    current, verifiedFiles, current.flushedTs, listInfos(current.segments), runs, Set.of(), backlog);
         }
     }
 
     /** @param manifest null to keep the installed one */
     private void replaceInputs(
-            List<? extends RowSource> inputs, List<SegmentInfo> outputs, @Nullable PartitionManifest manifest)
+            List<? extends RowSource> inputs,
+            List<SegmentInfo> outputs,
+            @Nullable PartitionManifest manifest,
+            VerifiedFiles verifiedFiles)
             throws IOException {
         Set<String> inputNames = inputs.stream().map(RowSource::getName).collect(Collectors.toSet());
         try {
-            verifyRuns(outputs);
+            verifyRuns(outputs, verifiedFiles);
             synchronized (this) {
                 try (SourceList current = state.acquireSources()) {
                     List<SegmentInfo> runs = new ArrayList<>(listInfos(current.runs));
@@ -136,10 +149,23 @@ final class SourceInstaller {
                     runs.addAll(firstInput < 0 ? runs.size() : firstInput, outputs);
                     runs.removeIf(run -> inputNames.contains(run.getName()));
                     if (manifest == null) {
-                        replaceSources(current, current.flushedTs, listInfos(current.segments), runs, inputNames, null);
+                        replaceSources(
+                                current,
+                                verifiedFiles,
+                                current.flushedTs,
+                                listInfos(current.segments),
+                                runs,
+                                inputNames,
+                                null);
                     } else {
                         replaceSources(
-                                current, manifest.getFlushedTs(), manifest.getSegmentsList(), runs, inputNames, null);
+                                current,
+                                verifiedFiles,
+                                manifest.getFlushedTs(),
+                                manifest.getSegmentsList(),
+                                runs,
+                                inputNames,
+                                null);
                     }
                 }
             }
@@ -150,6 +176,7 @@ final class SourceInstaller {
 
     private void replaceSources(
             SourceList current,
+            VerifiedFiles verifiedFiles,
             long flushedTs,
             List<SegmentInfo> segmentInfos,
             List<SegmentInfo> runInfos,
@@ -171,7 +198,8 @@ final class SourceInstaller {
                 long hiddenThroughTs = info.getAfterTs() < flushedTs ? flushedTs : 0;
                 Segment run = openRuns.get(info.getName());
                 if (run == null || run.getHiddenThroughTs() != hiddenThroughTs) {
-                    run = Segment.mapSegment(runDirectory, info, options.components(), hiddenThroughTs, runs);
+                    run = Segment.mapSegment(
+                            runDirectory, info, options.components(), verifiedFiles, hiddenThroughTs, runs);
                     opened.add(run);
                 }
                 runs.addFirst(run);
@@ -181,7 +209,8 @@ final class SourceInstaller {
                 if (segment == null) {
                     List<Segment> newerSources =
                             Stream.concat(segments.stream(), runs.stream()).toList();
-                    segment = Segment.mapSegment(segmentDirectory, info, options.components(), 0, newerSources);
+                    segment = Segment.mapSegment(
+                            segmentDirectory, info, options.components(), verifiedFiles, 0, newerSources);
                     opened.add(segment);
                 }
                 segments.addFirst(segment);

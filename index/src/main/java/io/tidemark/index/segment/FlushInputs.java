@@ -98,21 +98,6 @@ final class FlushInputs implements AutoCloseable {
         return sources;
     }
 
-    /** Returns {@code outputs}, or deletes them and throws if a run has changed, which their checksums would not show. */
-    List<SegmentInfo> verifyRuns(List<SegmentInfo> outputs) throws IOException {
-        try {
-            for (SegmentInfo run : spilledRuns) {
-                SegmentFiles.verifyFiles(directory, run, components);
-            }
-            return outputs;
-        } catch (IOException e) {
-            for (SegmentInfo output : outputs) {
-                SegmentFiles.deleteFiles(directory, output);
-            }
-            throw e;
-        }
-    }
-
     private void spillLargeHeads() throws IOException {
         if (HeadSource.estimateHeapBytes(heads) < maxHeapBytes) {
             return;

@@ -1,11 +1,10 @@
 package io.tidemark.index.segment;
 
-import static io.tidemark.index.io.Columns.getInt;
-import static io.tidemark.index.io.Columns.getLong;
-
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 final class KeyTable {
     private static final int OPERATION_SAMPLE_COUNT = 256;
 
+    private final BlockVerifier verifier;
     private final MemorySegment collectionIds;
     private final MemorySegment collectionFirstKeys;
     private final MemorySegment idBytes;
@@ -28,6 +28,7 @@ final class KeyTable {
     private final KeySlots slots;
 
     KeyTable(MemorySegment body) {
+        verifier = BlockVerifier.forMemory(body);
         collectionIds = RowsSection.COLLECTION_IDS.sliceBody(body);
         collectionFirstKeys = RowsSection.COLLECTION_FIRST_KEYS.sliceBody(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
@@ -57,9 +58,9 @@ final class KeyTable {
         if (collection < 0) {
             return -1;
         }
-        int end = getInt(collectionFirstKeys, collection + 1L);
-        int first =
-                Columns.findFirst(getInt(collectionFirstKeys, collection), end, index -> compareId(index, key.id) >= 0);
+        int end = verifier.readIntAtIndex(collectionFirstKeys, collection + 1L);
+        int first = Columns.findFirst(
+                verifier.readIntAtIndex(collectionFirstKeys, collection), end, index -> compareId(index, key.id) >= 0);
         return first < end && compareId(first, key.id) == 0 ? first : -1;
     }
 
@@ -76,7 +77,7 @@ final class KeyTable {
     }
 
     long getCollectionId(int collection) {
-        return getLong(collectionIds, collection);
+        return verifier.readLongAtIndex(collectionIds, collection);
     }
 
     /** Returns the collection's index, or -1. */
@@ -87,8 +88,9 @@ final class KeyTable {
     }
 
     private long getKeyCollectionId(int key) {
-        return getCollectionId(
-                Columns.findFirst(1, getCollectionCount(), index -> getInt(collectionFirstKeys, index) > key) - 1);
+        return getCollectionId(Columns.findFirst(
+                        1, getCollectionCount(), index -> verifier.readIntAtIndex(collectionFirstKeys, index) > key)
+                - 1);
     }
 
     int getFirstRow(int key) {
@@ -141,20 +143,20 @@ final class KeyTable {
         if (collection < 0) {
             return Collections.emptyIterator();
         }
-        int end = getInt(collectionFirstKeys, collection + 1L);
-        int start =
-                Columns.findFirst(getInt(collectionFirstKeys, collection), end, key -> compareId(key, after.id) > 0);
+        int end = verifier.readIntAtIndex(collectionFirstKeys, collection + 1L);
+        int start = Columns.findFirst(
+                verifier.readIntAtIndex(collectionFirstKeys, collection), end, key -> compareId(key, after.id) > 0);
         return IntStream.range(start, end)
                 .mapToObj(key -> new DocumentKey(after.collectionId, copyId(key)))
                 .iterator();
     }
 
     private int compareId(int key, byte[] id) {
-        return Columns.compareBytes(idBytes, idOffsets.getLong(key), idOffsets.getLong(key + 1), id);
+        return Arrays.compareUnsigned(copyId(key), id);
     }
 
     private byte[] copyId(int key) {
-        return Columns.copyBytes(idBytes, idOffsets.getLong(key), idOffsets.getLong(key + 1));
+        return verifier.copyRange(idBytes, idOffsets.getLong(key), idOffsets.getLong(key + 1));
     }
 
     Iterator<KeyEntry> iterateKeys() {

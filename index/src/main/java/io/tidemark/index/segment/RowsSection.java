@@ -1,6 +1,6 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.PackedColumn;
 import java.lang.foreign.MemorySegment;
 
@@ -42,12 +42,13 @@ enum RowsSection {
 
     MemorySegment sliceBody(MemorySegment body) {
         MemorySegment bounds = sliceBounds(body);
-        long start = Columns.getLong(bounds, 0);
-        return body.asSlice(start, Columns.getLong(bounds, 1) - start);
+        BlockVerifier verifier = BlockVerifier.forMemory(body);
+        long start = verifier.readLong(bounds, 0);
+        return body.asSlice(start, verifier.readLong(bounds, Long.BYTES) - start);
     }
 
     PackedColumn openColumn(MemorySegment body) {
-        return PackedColumn.openColumn(sliceBody(body));
+        return PackedColumn.openExactColumn(sliceBody(body));
     }
 
     private MemorySegment sliceBounds(MemorySegment body) {

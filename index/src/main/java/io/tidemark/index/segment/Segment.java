@@ -1,14 +1,18 @@
 package io.tidemark.index.segment;
 
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /**
  * A memory-mapped segment. It starts with one reference and is unmapped when the last one is closed. Hold a
@@ -17,14 +21,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Segment extends RowSource implements AutoCloseable {
     private final SegmentInfo info;
     private final Arena arena;
+    private final List<BlockVerifier> verifiers;
     private final SegmentRows rows;
     private final long hiddenThroughTs;
     private final long operationCount;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    private Segment(SegmentInfo info, Arena arena, SegmentRows rows, long hiddenThroughTs) {
+    private Segment(
+            SegmentInfo info, Arena arena, List<BlockVerifier> verifiers, SegmentRows rows, long hiddenThroughTs) {
         this.info = info;
         this.arena = arena;
+        this.verifiers = verifiers;
         this.rows = rows;
         this.hiddenThroughTs = hiddenThroughTs;
         this.operationCount = rows.countOperations(hiddenThroughTs);
@@ -33,12 +40,13 @@ public final class Segment extends RowSource implements AutoCloseable {
     /** Verifies and opens a segment; throws {@link CorruptSegmentException} for a missing or damaged file. */
     public static Segment openSegment(Path directory, SegmentInfo info, List<IndexComponent<?>> components)
             throws IOException {
-        SegmentFiles.verifyFiles(directory, info, components);
-        return mapSegment(directory, info, components, 0, List.of());
+        try (VerifiedFiles verifiedFiles = new VerifiedFiles()) {
+            return mapSegment(directory, info, components, verifiedFiles, 0, List.of());
+        }
     }
 
     /**
-     * Opens files that {@link SegmentFiles#verifyFiles} has accepted.
+     * As {@link #openSegment}, but does not read the files again that {@code verifiedFiles} has.
      *
      * @param hiddenThroughTs rows that committed at or below it are in no snapshot, because another segment has them
      * @param newerSources passed to {@link #resolveEnds} before the components open, so that no query has to catch up
@@ -48,15 +56,21 @@ public final class Segment extends RowSource implements AutoCloseable {
             Path directory,
             SegmentInfo info,
             List<IndexComponent<?>> components,
+            VerifiedFiles verifiedFiles,
             long hiddenThroughTs,
             List<? extends RowSource> newerSources)
             throws IOException {
+        verifiedFiles.verifySegment(directory, info, components);
         Arena arena = Arena.ofShared();
+        List<BlockVerifier> verifiers = new ArrayList<>();
+        BiConsumer<Path, MemorySegment> registrar = (path, content) ->
+                verifiers.add(BlockVerifier.registerFile(path, content, verifiedFiles.getChecksums(path), arena));
         String extension = SegmentFiles.ROWS_EXTENSION;
         try {
-            MemorySegment rowsBody = SegmentFiles.mapRowsBody(directory, info, arena);
-            Segment segment =
-                    new Segment(info, arena, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
+            MemorySegment rowsBody =
+                    SegmentFiles.mapBody(directory, info, extension, RowsSection.FORMAT_VERSION, arena, registrar);
+            Segment segment = new Segment(
+                    info, arena, verifiers, new SegmentRows(rowsBody, hiddenThroughTs, arena), hiddenThroughTs);
             if (segment.rows.getRowCount() != info.getRowCount()) {
                 throw new IllegalArgumentException(
                         "It has " + segment.rows.getRowCount() + " rows, expected " + info.getRowCount());
@@ -66,8 +80,8 @@ public final class Segment extends RowSource implements AutoCloseable {
             if (info.getRowCount() > 0) {
                 for (IndexComponent<?> component : components) {
                     extension = component.getFileExtension();
-                    MemorySegment body =
-                            SegmentFiles.mapBody(directory, info, extension, component.getFormatVersion(), arena);
+                    MemorySegment body = SegmentFiles.mapBody(
+                            directory, info, extension, component.getFormatVersion(), arena, registrar);
 
                     segment.indexes.put(component, component.openSegment(segment.rows, body));
                 }
@@ -121,6 +135,11 @@ public final class Segment extends RowSource implements AutoCloseable {
     public long estimateOperationCount(long throughTs) {
         long totalCount = rows.countOperations(0);
         return Math.max(0, Math.round(rows.sampleOperations(throughTs) * totalCount) - (totalCount - operationCount));
+    }
+
+    /** Returns one for each open file. They can be used without a reference. */
+    public List<BlockVerifier> getVerifiers() {
+        return Collections.unmodifiableList(verifiers);
     }
 
     public SegmentInfo getInfo() {

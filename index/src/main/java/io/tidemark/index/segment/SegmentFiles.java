@@ -19,6 +19,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32;
 import org.apache.lucene.codecs.CodecUtil;
@@ -68,12 +70,17 @@ public final class SegmentFiles {
     public static void verifyFiles(Path directory, SegmentInfo segment, List<IndexComponent<?>> components)
             throws IOException {
         for (SegmentFile file : listRequiredFiles(segment, components)) {
-            Path path = directory.resolve(getFileName(segment, file));
-            try {
-                verifyFile(path, file, _ -> {});
-            } catch (NoSuchFileException _) {
-                throw new CorruptSegmentException(path, MISSING_FILE_REASON);
-            }
+            verifyRequiredFile(directory.resolve(getFileName(segment, file)), file, _ -> {});
+        }
+    }
+
+    /** @param contentConsumer gets all of the file's bytes in order, and must not change a chunk's position */
+    static void verifyRequiredFile(Path path, SegmentFile file, Consumer<ByteBuffer> contentConsumer)
+            throws IOException {
+        try {
+            verifyFile(path, file, _ -> {}, contentConsumer);
+        } catch (NoSuchFileException _) {
+            throw new CorruptSegmentException(path, MISSING_FILE_REASON);
         }
     }
 
@@ -83,10 +90,22 @@ public final class SegmentFiles {
      * @param chunkListener gets the number of bytes read since its last call, and may block
      */
     public static void verifyFile(Path path, SegmentFile file, IntConsumer chunkListener) throws IOException {
+        verifyFile(path, file, chunkListener, _ -> {});
+    }
+
+    private static void verifyFile(
+            Path path, SegmentFile file, IntConsumer chunkListener, Consumer<ByteBuffer> contentConsumer)
+            throws IOException {
         try (FileChannel channel = FileChannel.open(path);
                 Arena arena = Arena.ofConfined()) {
             checkSize(path, channel, file);
-            verifyChunks(path, arena.allocate(getChunkBytes(file)).asByteBuffer(), channel::read, file, chunkListener);
+            verifyChunks(
+                    path,
+                    arena.allocate(getChunkBytes(file)).asByteBuffer(),
+                    channel::read,
+                    file,
+                    chunkListener,
+                    contentConsumer);
         }
     }
 
@@ -103,7 +122,8 @@ public final class SegmentFiles {
                     return count;
                 },
                 file,
-                chunkListener);
+                chunkListener,
+                _ -> {});
     }
 
     private static int getChunkBytes(SegmentFile file) {
@@ -116,20 +136,27 @@ public final class SegmentFiles {
     }
 
     private static void verifyChunks(
-            Path path, ByteBuffer chunk, ChunkReader channel, SegmentFile file, IntConsumer chunkListener)
+            Path path,
+            ByteBuffer chunk,
+            ChunkReader channel,
+            SegmentFile file,
+            IntConsumer chunkListener,
+            Consumer<ByteBuffer> contentConsumer)
             throws IOException {
         long length = file.getSizeBytes() - Long.BYTES;
         int unreportedBytes = 0;
         CRC32 crc = new CRC32();
         for (long offset = 0; offset < length; offset += chunk.limit()) {
-            crc.update(readChunk(path, channel, chunk, (int) Math.min(chunk.capacity(), length - offset)));
+            contentConsumer.accept(readChunk(path, channel, chunk, (int) Math.min(chunk.capacity(), length - offset)));
+            crc.update(chunk);
             unreportedBytes += chunk.limit();
             if (unreportedBytes >= PROGRESS_REPORT_BYTES || offset + chunk.limit() == length) {
                 chunkListener.accept(unreportedBytes);
                 unreportedBytes = 0;
             }
         }
-        long stored = readChunk(path, channel, chunk, Long.BYTES).getLong();
+        contentConsumer.accept(readChunk(path, channel, chunk, Long.BYTES));
+        long stored = chunk.getLong();
         if (crc.getValue() != file.getChecksum() || stored != file.getChecksum()) {
             throw new CorruptSegmentException(
                     path,
@@ -184,6 +211,18 @@ public final class SegmentFiles {
     public static MemorySegment mapBody(
             Path directory, SegmentInfo segment, String extension, int expectedVersion, Arena arena)
             throws IOException {
+        return mapBody(directory, segment, extension, expectedVersion, arena, (_, _) -> {});
+    }
+
+    /** @param mappingListener gets the path and the whole content of the file */
+    static MemorySegment mapBody(
+            Path directory,
+            SegmentInfo segment,
+            String extension,
+            int expectedVersion,
+            Arena arena,
+            BiConsumer<Path, MemorySegment> mappingListener)
+            throws IOException {
         SegmentFile file = segment.getFilesList().stream()
                 .filter(candidate -> candidate.getExtension().equals(extension))
                 .findFirst()
@@ -191,6 +230,7 @@ public final class SegmentFiles {
                         new IOException("Segment " + segment.getName() + " has no file with extension " + extension));
         Path path = directory.resolve(getFileName(segment, file));
         MemorySegment content = Columns.viewAsNative(mapFile(path, file, arena));
+        mappingListener.accept(path, content);
         byte[] header = content.asSlice(0, HEADER_BYTES).toArray(ValueLayout.JAVA_BYTE);
         byte[] prefix = encodeHeaderPrefix(extension);
         if (!Arrays.equals(header, 0, prefix.length, prefix, 0, prefix.length)) {

@@ -1,18 +1,16 @@
 package io.tidemark.index.segment;
 
-import static io.tidemark.index.io.Columns.getInt;
-import static io.tidemark.index.io.Columns.getLong;
-
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.index.filter.AttributeIndex;
 import io.tidemark.index.filter.CompiledFilter;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.stored.ValueColumn;
 import io.tidemark.index.stored.ValueReader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +19,7 @@ import java.util.stream.IntStream;
 final class SegmentRows implements RowTable {
     private static final RowRange EMPTY_RANGE = new RowRange(0, 0);
 
+    private final BlockVerifier verifier;
     private final KeyTable keys;
     private final MemorySegment collectionFirstRows;
     private final MemorySegment idBytes;
@@ -37,6 +36,7 @@ final class SegmentRows implements RowTable {
 
     /** Rows that committed at or below {@code hiddenThroughTs} end at their own commit timestamp: no snapshot has them. */
     SegmentRows(MemorySegment body, long hiddenThroughTs, Arena arena) {
+        verifier = BlockVerifier.forMemory(body);
         keys = new KeyTable(body);
         collectionFirstRows = RowsSection.COLLECTION_FIRST_ROWS.sliceBody(body);
         idBytes = RowsSection.ID_BYTES.sliceBody(body);
@@ -53,8 +53,10 @@ final class SegmentRows implements RowTable {
         attributeIndex = new AttributeIndex(RowsSection.ATTRIBUTE_INDEX.sliceBody(body), rowCount);
         ends = new EndTimestamps(rowCount, collectionCount, arena);
         maxCommitTs = IntStream.rangeClosed(1, collectionCount)
-                .filter(next -> getInt(collectionFirstRows, next) > getInt(collectionFirstRows, next - 1L))
-                .mapToLong(next -> sortedCommitTimestamps.getLong(getInt(collectionFirstRows, next) - 1))
+                .filter(next -> verifier.readIntAtIndex(collectionFirstRows, next)
+                        > verifier.readIntAtIndex(collectionFirstRows, next - 1L))
+                .mapToLong(
+                        next -> sortedCommitTimestamps.getLong(verifier.readIntAtIndex(collectionFirstRows, next) - 1))
                 .max()
                 .orElse(0);
         loadEnds(RowsSection.END_LOG.sliceBody(body), hiddenThroughTs);
@@ -72,9 +74,9 @@ final class SegmentRows implements RowTable {
             hiddenRows.applyEnds(this);
         }
         for (long index = 0; index < Columns.countLongs(storedLog); index += 2) {
-            int row = (int) getLong(storedLog, index + 1);
+            int row = (int) verifier.readLongAtIndex(storedLog, index + 1);
             if (getEndTs(row) == NOT_ENDED) {
-                endRow(row, getLong(storedLog, index));
+                endRow(row, verifier.readLongAtIndex(storedLog, index));
             }
         }
     }
@@ -98,7 +100,8 @@ final class SegmentRows implements RowTable {
     }
 
     private int getCollection(int row) {
-        return Columns.findFirst(1, collectionCount, index -> getInt(collectionFirstRows, index) > row) - 1;
+        return Columns.findFirst(1, collectionCount, index -> verifier.readIntAtIndex(collectionFirstRows, index) > row)
+                - 1;
     }
 
     @Override
@@ -106,21 +109,27 @@ final class SegmentRows implements RowTable {
         int collection = keys.findCollection(collectionId);
         return collection < 0
                 ? EMPTY_RANGE
-                : new RowRange(getInt(collectionFirstRows, collection), getInt(collectionFirstRows, collection + 1L));
+                : new RowRange(
+                        verifier.readIntAtIndex(collectionFirstRows, collection),
+                        verifier.readIntAtIndex(collectionFirstRows, collection + 1L));
     }
 
     @Override
     public ByteString getId(int row) {
+        return UnsafeByteOperations.unsafeWrap(copyId(row));
+    }
+
+    private byte[] copyId(int row) {
         long start = idOffsets.getLong(row);
-        return Columns.copyByteString(idBytes, start, start + idLengths.getInt(row));
+        return verifier.copyRange(idBytes, start, start + idLengths.getInt(row));
     }
 
     @Override
     public int compareId(int row, ByteString id) {
-        long start = idOffsets.getLong(row);
-        int length = idLengths.getInt(row);
+        byte[] rowId = copyId(row);
+        int length = rowId.length;
         for (int index = 0, commonLength = Math.min(length, id.size()); index < commonLength; index++) {
-            int order = Byte.compareUnsigned(idBytes.get(ValueLayout.JAVA_BYTE, start + index), id.byteAt(index));
+            int order = Byte.compareUnsigned(rowId[index], id.byteAt(index));
             if (order != 0) {
                 return order;
             }
@@ -180,7 +189,7 @@ final class SegmentRows implements RowTable {
         int collection = keys.findCollection(collectionId);
         return collection < 0
                 ? 0
-                : ends.countEndedRows(collection, getInt(collectionFirstRows, collection), snapshotTs);
+                : ends.countEndedRows(collection, verifier.readIntAtIndex(collectionFirstRows, collection), snapshotTs);
     }
 
     @Override
@@ -194,8 +203,8 @@ final class SegmentRows implements RowTable {
         if (collection < 0) {
             return 0;
         }
-        int startRow = getInt(collectionFirstRows, collection);
-        int endIndex = getInt(collectionFirstRows, collection + 1L);
+        int startRow = verifier.readIntAtIndex(collectionFirstRows, collection);
+        int endIndex = verifier.readIntAtIndex(collectionFirstRows, collection + 1L);
         if (snapshotTs < maxCommitTs) {
             endIndex =
                     Columns.findFirst(startRow, endIndex, index -> sortedCommitTimestamps.getLong(index) > snapshotTs);
@@ -257,7 +266,7 @@ final class SegmentRows implements RowTable {
     @Override
     public void endRow(int row, long endTs) {
         int collection = getCollection(row);
-        ends.endRow(row, endTs, collection, getInt(collectionFirstRows, collection));
+        ends.endRow(row, endTs, collection, verifier.readIntAtIndex(collectionFirstRows, collection));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tidemark.index.segment;
 import com.google.common.collect.Iterables;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +56,11 @@ public final class SegmentWriter {
         this.directory = directory;
         this.components = List.copyOf(components);
         this.minHistoryRowCount = minHistoryRowCount;
+    }
+
+    /** Returns a writer whose flushes spill at {@code heapBytes}, if that is below this writer's limit. */
+    public SegmentWriter limitFlushHeap(long heapBytes) {
+        return new SegmentWriter(directory, components, minHistoryRowCount, Math.min(maxFlushHeapBytes, heapBytes));
     }
 
     /** As the overload with older sources, for a partition's first mutations or for ones that are not conditional. */
@@ -111,7 +117,7 @@ public final class SegmentWriter {
                     ? afterTs
                     : mergedSegments.getFirst().getAfterTs();
             Job job = new Job(name, sources, mergedAfterTs, throughTs, merge.includesOldest() ? 0 : 1, retention);
-            return sources.isEmpty() ? List.of() : inputs.verifyRuns(writeSegments(job));
+            return sources.isEmpty() ? List.of() : writeSegments(job);
         } finally {
             mergedSegments.forEach(Segment::close);
         }
@@ -169,9 +175,7 @@ public final class SegmentWriter {
             inputs.appendDecodedMutations(mutations);
             Job job = new Job(
                     name, inputs.listSources(), info.getAfterTs(), info.getThroughTs(), operationsPerKey, retention);
-            return job.inputs().isEmpty()
-                    ? List.of()
-                    : inputs.verifyRuns(writeSegments(job, MergeFilter.KEEP_ALL, isHistory));
+            return job.inputs().isEmpty() ? List.of() : writeSegments(job, MergeFilter.KEEP_ALL, isHistory);
         }
     }
 
@@ -232,12 +236,19 @@ public final class SegmentWriter {
             if (history != null && endedRows.getRowCount() > 0) {
                 segments.add(
                         history.finishSegment(job.afterTs(), job.throughTs(), endedRows.getMaxEndTs(), gcHorizonTs));
+            }
+            job.verifyInputs();
+            if (history != null && endedRows.getRowCount() > 0) {
                 history.keepFiles();
             }
             if (liveRows.getKeyCount() > 0) {
                 ordinary.keepFiles();
             }
             return segments;
+        } catch (RuntimeException | InternalError failure) {
+            // A damaged input can also fail to decode.
+            job.verifyInputs();
+            throw failure;
         }
     }
 
@@ -320,6 +331,18 @@ public final class SegmentWriter {
                     .mapToLong(RowSource::getThroughTs)
                     .findFirst()
                     .orElse(RowTable.NOT_ENDED);
+        }
+
+        /** Indexes are read in place, so a bit that flipped during the job could be in its output, under a valid checksum. */
+        void verifyInputs() throws CorruptSegmentException {
+            for (Segment input : Iterables.filter(inputs, Segment.class)) {
+                for (BlockVerifier verifier : input.getVerifiers()) {
+                    verifier.scrubFile(_ -> true);
+                    if (verifier.findDamage() != null) {
+                        throw new CorruptSegmentException(verifier.getPath(), "it has changed since it was opened");
+                    }
+                }
+            }
         }
 
         VersionMerger createMerger() {

@@ -1,15 +1,15 @@
 package io.tidemark.index.stored;
 
-import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.BlockVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
 import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.compress.LZ4;
 import org.jspecify.annotations.Nullable;
@@ -37,20 +37,24 @@ final class BlockDecompressor {
 
     private record Key(long columnId, long dictionaryStart) {}
 
-    private BlockDecompressor(MemorySegment data, long dictionaryStart, @Nullable BlockDecompressor evicted) {
-        dictionaryBytes = Short.toUnsignedInt(data.get(Columns.SHORT, dictionaryStart));
+    private BlockDecompressor(
+            BlockVerifier verifier, MemorySegment data, long dictionaryStart, @Nullable BlockDecompressor evicted) {
+        dictionaryBytes = Short.toUnsignedInt((short)
+                BitUtil.VH_LE_SHORT.get(verifier.copyRange(data, dictionaryStart, dictionaryStart + Short.BYTES), 0));
         int capacity = dictionaryBytes + REUSED_BLOCK_BYTES;
         buffer = evicted != null && evicted.buffer.length >= capacity ? evicted.buffer : new byte[capacity];
-        MemorySegment.copy(data, ValueLayout.JAVA_BYTE, dictionaryStart + Short.BYTES, buffer, 0, dictionaryBytes);
+        verifier.copyBytes(data, dictionaryStart + Short.BYTES, buffer, dictionaryBytes);
     }
 
     /** Returns the calling thread's instance, which is valid until its next call. */
-    static BlockDecompressor forDictionary(long columnId, MemorySegment data, long dictionaryStart) {
+    static BlockDecompressor forDictionary(
+            long columnId, BlockVerifier verifier, MemorySegment data, long dictionaryStart) {
         SequencedMap<Key, BlockDecompressor> cache = CACHES.get();
         Key key = new Key(columnId, dictionaryStart);
         BlockDecompressor decompressor = cache.get(key);
         if (decompressor == null) {
             decompressor = new BlockDecompressor(
+                    verifier,
                     data,
                     dictionaryStart,
                     cache.size() < MAX_CACHED_COUNT
@@ -63,6 +67,7 @@ final class BlockDecompressor {
 
     /** @param isSequential true to decompress the whole block for the next calls, and not only through the value */
     void copyValue(
+            BlockVerifier verifier,
             MemorySegment data,
             long blockStart,
             int offset,
@@ -72,24 +77,25 @@ final class BlockDecompressor {
         int valueStart = dictionaryBytes + offset;
         byte[] output = buffer;
         if (blockStart != bufferedBlockStart || sizeBytes > bufferedEnd - valueStart) {
-            MemorySegment compressed = data.asSlice(blockStart + BLOCK_HEADER_BYTES, data.get(Columns.INT, blockStart));
-            int blockBytes = data.get(Columns.INT, blockStart + Integer.BYTES);
+            MemorySegment compressed =
+                    data.asSlice(blockStart + BLOCK_HEADER_BYTES, verifier.readInt(data, blockStart));
+            int blockBytes = verifier.readInt(data, blockStart + Integer.BYTES);
             // A malformed block must not cause a large allocation.
             Objects.checkIndex(blockBytes, MAX_LZ4_EXPANSION * compressed.byteSize());
             Objects.checkFromIndexSize(offset, sizeBytes, blockBytes);
             output = blockBytes <= REUSED_BLOCK_BYTES ? buffer : Arrays.copyOf(buffer, dictionaryBytes + blockBytes);
             bufferedBlockStart = -1;
             bufferedEnd = dictionaryBytes + (isSequential ? blockBytes : offset + sizeBytes);
-            decompressBlock(compressed, output);
+            decompressBlock(verifier, compressed, output);
             bufferedBlockStart = blockBytes <= REUSED_BLOCK_BYTES ? blockStart : -1;
         }
         destination.copyBytes(output, valueStart, sizeBytes);
     }
 
-    private void decompressBlock(MemorySegment compressed, byte[] output) {
+    private void decompressBlock(BlockVerifier verifier, MemorySegment compressed, byte[] output) {
         int length = (int) compressed.byteSize();
         byte[] input = length <= REUSED_BLOCK_BYTES ? INPUT_BUFFERS.get() : new byte[length];
-        MemorySegment.copy(compressed, ValueLayout.JAVA_BYTE, 0, input, 0, length);
+        verifier.copyBytes(compressed, 0, input, length);
         try {
             LZ4.decompress(
                     new ByteArrayDataInput(input, 0, length), bufferedEnd - dictionaryBytes, output, dictionaryBytes);

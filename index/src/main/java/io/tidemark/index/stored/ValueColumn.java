@@ -2,7 +2,7 @@ package io.tidemark.index.stored;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.PackedColumn;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -25,6 +25,7 @@ public final class ValueColumn implements ValueReader {
 
     private final long id = NEXT_ID.getAndIncrement();
 
+    final BlockVerifier verifier;
     final MemorySegment data;
     final PackedColumn locations;
     private final PackedColumn sizes;
@@ -35,15 +36,17 @@ public final class ValueColumn implements ValueReader {
     final long dictionaryCount;
 
     public ValueColumn(MemorySegment content) {
+        BlockVerifier verifier = BlockVerifier.forMemory(content);
+        this.verifier = verifier;
         MemorySegment trailer = content.asSlice(content.byteSize() - Long.BYTES * (PACKED_COLUMN_COUNT + 1L));
         IntFunction<PackedColumn> opener =
-                index -> PackedColumn.openColumn(content.asSlice(Columns.getLong(trailer, index)));
-        data = content.asSlice(0, Columns.getLong(trailer, 0));
+                index -> PackedColumn.openExactColumn(content.asSlice(verifier.readLongAtIndex(trailer, index)));
+        data = content.asSlice(0, verifier.readLongAtIndex(trailer, 0));
         locations = opener.apply(0);
         sizes = opener.apply(1);
         blockStarts = opener.apply(2);
         blockDictionaryStarts = opener.apply(3);
-        dictionaryCount = Columns.getLong(trailer, PACKED_COLUMN_COUNT);
+        dictionaryCount = verifier.readLongAtIndex(trailer, PACKED_COLUMN_COUNT);
     }
 
     public static void writeColumn(MergedValues values, Compression compression, IndexOutput output)
@@ -78,12 +81,13 @@ public final class ValueColumn implements ValueReader {
         if (sizeBytes == 0) {
             destination.clear();
         } else if (dictionaryCount == 0) {
-            Columns.copyBytes(data, location, location + sizeBytes, destination);
+            verifier.copyRange(data, location, location + sizeBytes, destination);
         } else {
             int block = (int) (location >>> OFFSET_BITS);
             int offset = (int) location & ((1 << OFFSET_BITS) - 1);
-            BlockDecompressor.forDictionary(id, data, blockDictionaryStarts.getLong(block))
-                    .copyValue(data, blockStarts.getLong(block), offset, sizeBytes, isSequential, destination);
+            BlockDecompressor.forDictionary(id, verifier, data, blockDictionaryStarts.getLong(block))
+                    .copyValue(
+                            verifier, data, blockStarts.getLong(block), offset, sizeBytes, isSequential, destination);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.index.stored;
 
-import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.io.PackedColumn;
 import java.io.IOException;
@@ -109,7 +108,8 @@ final class ValueColumnWriter {
             blockDictionaryStarts.add(getPosition() + column.blockDictionaryStarts.getLong(block));
         }
         for (long offset = 0; offset < column.data.byteSize(); offset += COPY_CHUNK_BYTES) {
-            Columns.copyBytes(column.data, offset, Math.min(column.data.byteSize(), offset + COPY_CHUNK_BYTES), value);
+            column.verifier.copyRange(
+                    column.data, offset, Math.min(column.data.byteSize(), offset + COPY_CHUNK_BYTES), value);
             output.writeBytes(value.bytes(), value.length());
         }
         dictionaryCount += column.dictionaryCount;

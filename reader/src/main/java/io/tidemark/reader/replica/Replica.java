@@ -6,6 +6,8 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.DamagedBlockException;
 import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
@@ -166,6 +168,7 @@ final class Replica {
 
     /** Starts to install the view's manifest, unless that changes nothing, is deferred, or an installation is running. */
     void refreshManifest(Executor installExecutor, Runnable loadListener) {
+        retireIfDamaged();
         if (isInstalling || isRetired || System.nanoTime() - nextInstallNanos < 0) {
             return;
         }
@@ -197,6 +200,17 @@ final class Replica {
         }
         isInstalling = true;
         installExecutor.execute(() -> runInstallation(loadListener));
+    }
+
+    /** The next replica verifies the cached segment files, downloads a damaged one again, and replays the log for the runs. */
+    private void retireIfDamaged() {
+        for (BlockVerifier verifier : index.listVerifiers()) {
+            DamagedBlockException damage = verifier.findDamage();
+            if (damage != null && !isRetired) {
+                LOG.error("Reloading partition {}: {}", partition, damage.getMessage());
+                retire();
+            }
+        }
     }
 
     private void runInstallation(Runnable loadListener) {

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.segment;
 
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -24,18 +25,21 @@ record BlockFooter(
     private static final int LONG_COUNT = 6;
 
     static BlockFooter readFooter(MemorySegment body, long offset) {
+        BlockVerifier verifier = BlockVerifier.forMemory(body);
         MemorySegment longs = body.asSlice(offset);
         MemorySegment ints = longs.asSlice(Long.BYTES * LONG_COUNT);
+        MemorySegment rangeStarts =
+                ints.asSlice(2 * Integer.BYTES, (long) Integer.BYTES * verifier.readIntAtIndex(ints, 1));
+        verifier.verifyRange(rangeStarts, 0, rangeStarts.byteSize());
         return new BlockFooter(
-                Columns.getLong(longs, 0),
-                Columns.getLong(longs, 1),
-                Columns.getLong(longs, 2),
-                Columns.getLong(longs, 3),
-                Columns.getLong(longs, 4),
-                Columns.getLong(longs, 5),
-                Columns.getInt(ints, 0),
-                ints.asSlice(2 * Integer.BYTES, (long) Integer.BYTES * Columns.getInt(ints, 1))
-                        .toArray(Columns.INT));
+                verifier.readLongAtIndex(longs, 0),
+                verifier.readLongAtIndex(longs, 1),
+                verifier.readLongAtIndex(longs, 2),
+                verifier.readLongAtIndex(longs, 3),
+                verifier.readLongAtIndex(longs, 4),
+                verifier.readLongAtIndex(longs, 5),
+                verifier.readIntAtIndex(ints, 0),
+                rangeStarts.toArray(Columns.INT));
     }
 
     /** Writes at least {@link MappedPostings#PADDING_BYTES}, so the sections before it need no padding. */

@@ -1,6 +1,6 @@
 package io.tidemark.index.keyword.segment;
 
-import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.term.TermBatch;
@@ -37,6 +37,7 @@ public final class KeywordFile {
 
     private final Rows rows;
     private final MemorySegment body;
+    private final BlockVerifier verifier;
     private final long hashSeed;
     private final long entriesOffset;
     private final int[] startRows;
@@ -51,13 +52,14 @@ public final class KeywordFile {
     public KeywordFile(Rows rows, MemorySegment body) throws IOException {
         this.rows = rows;
         this.body = body;
+        verifier = BlockVerifier.forMemory(body);
         MemorySegment trailer = body.asSlice(body.byteSize() - FIXED_TRAILER_BYTES);
-        int blockCount = Objects.checkIndex(Columns.getInt(trailer, 0), rows.getRowCount() + 1);
-        new UnicodeVersion(Columns.getInt(trailer, 1), Columns.getInt(trailer, 2)).checkCurrent();
-        hashSeed = trailer.get(Columns.LONG, 3 * Integer.BYTES);
+        int blockCount = Objects.checkIndex(verifier.readIntAtIndex(trailer, 0), rows.getRowCount() + 1);
+        new UnicodeVersion(verifier.readIntAtIndex(trailer, 1), verifier.readIntAtIndex(trailer, 2)).checkCurrent();
+        hashSeed = verifier.readLong(trailer, 3 * Integer.BYTES);
         entriesOffset = body.byteSize() - FIXED_TRAILER_BYTES - (long) BLOCK_ENTRY_BYTES * blockCount;
         startRows = new int[blockCount];
-        Arrays.setAll(startRows, index -> body.get(Columns.INT, entriesOffset + (long) BLOCK_ENTRY_BYTES * index));
+        Arrays.setAll(startRows, index -> verifier.readInt(body, entriesOffset + (long) BLOCK_ENTRY_BYTES * index));
         blocks = new AtomicReferenceArray<>(blockCount);
     }
 
@@ -108,7 +110,7 @@ public final class KeywordFile {
         int index = Arrays.binarySearch(startRows, range.startRow());
         if (blocks.get(index) == null) {
             long footerOffset =
-                    body.get(Columns.LONG, entriesOffset + (long) BLOCK_ENTRY_BYTES * index + Integer.BYTES);
+                    verifier.readLong(body, entriesOffset + (long) BLOCK_ENTRY_BYTES * index + Integer.BYTES);
             blocks.compareAndSet(
                     index,
                     null,

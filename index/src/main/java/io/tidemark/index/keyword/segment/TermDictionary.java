@@ -1,6 +1,7 @@
 package io.tidemark.index.keyword.segment;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.keyword.block.TermCursor;
@@ -38,6 +39,7 @@ final class TermDictionary {
     static final int SAMPLE_INTERVAL = 32;
 
     private final MemorySegment data;
+    private final BlockVerifier verifier;
     private final LengthRange[] ranges;
     private final long hashSeed;
     private final long recordsOffset;
@@ -49,6 +51,7 @@ final class TermDictionary {
 
     TermDictionary(MemorySegment data, BlockFooter footer, LengthRange[] ranges, long hashSeed) {
         this.data = data;
+        verifier = BlockVerifier.forMemory(data);
         this.ranges = ranges;
         this.hashSeed = hashSeed;
         recordsOffset = footer.recordsOffset();
@@ -106,7 +109,9 @@ final class TermDictionary {
         int hash = keys.computeHash(term, hashSeed);
         long tag = SlotFormat.createTag(hash, offsetBits);
         int slot = TermBatch.getFirstSlot(hash, slotCount);
+        int slotBytes = SlotFormat.computeSlotBytes(offsetBits);
         for (int remaining = slotCount; remaining > 0; remaining--) {
+            verifier.verifyRange(data, slotsOffset + (long) slot * slotBytes, slotBytes);
             long value = SlotFormat.readSlot(data, slotsOffset, slot, offsetBits);
             if (value == 0) {
                 break;
@@ -125,35 +130,46 @@ final class TermDictionary {
         boolean isEqual = readNumber(record) == byteCount;
         long offset = record + countNumberBytes(byteCount);
         for (int i = 0; isEqual && i < TermBatch.countWords(byteCount); i++) {
-            isEqual = (data.get(Columns.LONG, offset + (long) Long.BYTES * i) & TermBatch.createWordMask(byteCount, i))
+            isEqual = (readWord(offset + (long) Long.BYTES * i) & TermBatch.createWordMask(byteCount, i))
                     == keys.getWord(term, i);
         }
         return isEqual;
     }
 
     private ShortList readShortList(long headerOffset, long header) {
-        return new ShortList(
+        ShortList list = new ShortList(
                 data,
                 headerOffset + countNumberBytes(header),
                 getPostingCount(header),
                 SegmentBlock.computeRowBits(rowCount),
                 (int) header & (MAPPED_FORM - 1));
+        verifier.verifyRange(data, list.offset(), list.getEndOffset() - list.offset());
+        return list;
     }
 
     private MappedPostings readMappedPostings(long headerOffset, long header) {
         long offset = headerOffset + countNumberBytes(header);
         // The index sizes an array, and a valid one is below the number of earlier bytes.
         int counterIndex = Math.toIntExact(Objects.checkIndex(readNumber(offset), offset - recordsOffset));
-        return new MappedPostings(
-                data, offset + countNumberBytes(counterIndex), getPostingCount(header), counterIndex, ranges);
+        long start = offset + countNumberBytes(counterIndex);
+        // The constructor reads the directory, which has the size of the rest.
+        verifier.verifyRange(data, start, (long) Integer.BYTES * ranges.length);
+        MappedPostings postings = new MappedPostings(data, start, getPostingCount(header), counterIndex, ranges);
+        verifier.verifyRange(data, start, postings.getEndOffset() - start);
+        return postings;
     }
 
     private int getPostingCount(long header) {
         return (int) Objects.checkIndex(header >>> FORM_BITS, rowCount + 1L);
     }
 
+    private long readWord(long offset) {
+        verifier.verifyRange(data, offset, Long.BYTES);
+        return data.get(Columns.LONG, offset);
+    }
+
     private long readNumber(long offset) {
-        long word = data.get(Columns.LONG, offset);
+        long word = readWord(offset);
         long value = word & 0x7F;
         for (int shift = 7; (word & 0x80) != 0; shift += 7) {
             word >>>= Byte.SIZE;
@@ -173,7 +189,7 @@ final class TermDictionary {
         Objects.checkFromIndexSize(start, byteCount, slotsOffset);
         term.resize(Math.toIntExact(byteCount));
         for (int i = 0; i < term.getWordCount(); i++) {
-            term.setWord(i, data.get(Columns.LONG, start + (long) Long.BYTES * i));
+            term.setWord(i, readWord(start + (long) Long.BYTES * i));
         }
         return start + byteCount;
     }

@@ -160,6 +160,7 @@ final class CodeScan implements TableScan {
             scannedEndBlock = endBlock;
         }
         if (matchingBlocks != 0 && minimumLevel < QueryCode.END_LEVEL) {
+            source.view().table().verifyCodes(firstBlock, matchingBlocks);
             scanner.collectCandidates(codes, firstBlock, matchingBlocks, isMasked, queryCode, minimumLevel, candidates);
             if (candidates.getCount() >= reportCount) {
                 collector.processCandidates();

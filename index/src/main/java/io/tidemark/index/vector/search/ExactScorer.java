@@ -35,6 +35,7 @@ final class ExactScorer {
         long address = NativeMemory.getAddress(table.getRecords());
         long recordBytes = table.getSpace().getRecordBytes();
         table.getOrder().findRecords(buffer.rows, buffer.count, buffer.indexes);
+        table.verifyRecords(buffer.indexes, buffer.count);
         buffer.prefetchChecksum = loadRecords(address, recordBytes, table.getSlotCount(), buffer.indexes, buffer.count);
         if (embedding != null) {
             DotProductKernels.computeEmbeddingProducts(

@@ -3,6 +3,7 @@ package io.tidemark.index.vector.store;
 import static io.tidemark.index.vector.code.ListScores.LIST_COUNT;
 import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.Columns;
 import io.tidemark.index.vector.kernel.NativeMemory;
 import java.io.IOException;
@@ -22,6 +23,7 @@ public final class ListOrder extends SlotOrder {
     private final int slotCount;
     private final int valueBytes;
     private final MemorySegment columns;
+    private final BlockVerifier verifier;
     private final int[] firstSlots;
     /** The list of every slot that is a multiple of {@link #SAMPLE_INTERVAL}. */
     private final char[] sampledLists;
@@ -30,6 +32,8 @@ public final class ListOrder extends SlotOrder {
         this.firstRow = firstRow;
         this.slotCount = slotCount;
         valueBytes = computeValueBytes(slotCount);
+        verifier = BlockVerifier.forMemory(memory);
+        verifier.verifyRange(memory, 0, DIRECTORY_BYTES);
         firstSlots = memory.asSlice(0, DIRECTORY_BYTES).toArray(Columns.INT);
         columns = memory.asSlice(DIRECTORY_BYTES, computeSizeBytes(slotCount) - DIRECTORY_BYTES);
         sampledLists = new char[Math.ceilDiv(slotCount, SAMPLE_INTERVAL)];
@@ -143,9 +147,9 @@ public final class ListOrder extends SlotOrder {
         int length = slotCount;
         int mask = -1 >>> (Integer.SIZE - Byte.SIZE * valueBytes);
         for (int i = 0; i < count; i++) {
-            values[i] = valueBase
-                    + (NativeMemory.getInt(address + Objects.checkIndex(values[i] - indexBase, length) * stride)
-                            & mask);
+            long offset = Objects.checkIndex(values[i] - indexBase, length) * stride;
+            verifier.verifyRange(columns, columnOffset + offset, stride);
+            values[i] = valueBase + (NativeMemory.getInt(address + offset) & mask);
         }
     }
 

@@ -1,0 +1,245 @@
+package io.tidemark.index.partition;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.KeywordRequest;
+import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.ScanRequest;
+import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.io.VerificationEpoch;
+import io.tidemark.index.keyword.KeywordComponent;
+import io.tidemark.index.keyword.KeywordSearch;
+import io.tidemark.index.segment.CorruptSegmentException;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.Segment;
+import io.tidemark.index.segment.SegmentWriter;
+import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.index.stored.StoredTextComponent;
+import io.tidemark.index.vector.VectorComponent;
+import io.tidemark.index.vector.VectorQuery;
+import io.tidemark.index.vector.VectorSearch;
+import io.tidemark.text.Analyzer;
+import io.tidemark.text.Embedding;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IORunnable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damages the files of a segment after it was verified and opened. */
+class OpenFileDamageTest {
+    private static final List<IndexComponent<?>> COMPONENTS =
+            List.of(KeywordComponent.INSTANCE, VectorComponent.INSTANCE, StoredTextComponent.INSTANCE);
+    private static final int SEED_COUNT = Integer.getInteger("tidemark.seedCount", 100);
+    private static final int LAST_TS = 3000;
+    private static final int QUERY_COUNT = 41;
+    private static final int WORD_COUNT = 100;
+    private static final ByteString TARGET_ID = ByteString.copyFromUtf8("target-id");
+    private static final ByteString TARGET_TEXT = ByteString.copyFromUtf8("IBAN7Q4ZK81XW93MJ5VT");
+
+    @TempDir
+    Path directory;
+
+    private SegmentWriter writer;
+    private SegmentInfo segment;
+
+    @BeforeEach
+    void writeSegment() throws IOException {
+        Random random = new Random(1);
+        List<Mutation> mutations = new ArrayList<>();
+        for (int commitTs = 1; commitTs < LAST_TS; commitTs++) {
+            String text = random.ints(random.nextInt(1, 30), 1, WORD_COUNT)
+                    .mapToObj(bound -> "w" + random.nextInt(bound))
+                    .collect(Collectors.joining(" "));
+            Operation upsert = RandomData.createUpsert(random, commitTs, 1, "d" + random.nextInt(10_000))
+                    .operation();
+            mutations.add(new Mutation(
+                    commitTs,
+                    1,
+                    upsert.toBuilder()
+                            .setText(ByteString.copyFromUtf8(text))
+                            .setVersion(commitTs)
+                            .build()));
+        }
+        mutations.add(new Mutation(
+                LAST_TS,
+                1,
+                Operation.newBuilder().setId(TARGET_ID).setText(TARGET_TEXT).build()));
+        writer = new SegmentWriter(directory, COMPONENTS);
+        segment = writer.flushMutations("s", mutations, 0, LAST_TS, Retention.KEEP_ALL)
+                .getFirst();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s.rows", "s.keyword", "s.vec", "s.text"})
+    void everyQueryIsRightOrRefused(String fileName) throws IOException {
+        List<Object> expected;
+        try (PartitionIndex index = openIndex()) {
+            expected = IntStream.range(0, QUERY_COUNT)
+                    .mapToObj(query -> runQuery(index, query))
+                    .toList();
+        }
+        Random random = new Random(2);
+        int refusalCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            long offset = random.nextLong(Files.size(directory.resolve(fileName)));
+            int firstQuery = random.nextInt(QUERY_COUNT);
+            try (PartitionIndex index = openIndex()) {
+                // Blocks that were verified before the damage must be verified again.
+                assertThat(runQuery(index, firstQuery)).isEqualTo(expected.get(firstQuery));
+                flipBit(fileName, offset);
+                VerificationEpoch.advanceEpoch();
+                try {
+                    for (int step = 0; step < QUERY_COUNT; step++) {
+                        int query = (firstQuery + step) % QUERY_COUNT;
+                        assertThat(runQuery(index, query))
+                                .withFailMessage("Query %d is wrong after a bit flip at offset %d", query, offset)
+                                .isEqualTo(expected.get(query));
+                    }
+                } catch (TidemarkException refusal) {
+                    assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+                    refusalCount++;
+                }
+                flipBit(fileName, offset);
+            }
+        }
+        assertThat(refusalCount).isGreaterThan(SEED_COUNT / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s.rows", "s.vec", "s.text"})
+    void flushOfAPatchRefusesADamagedRow(String fileName) throws IOException {
+        try (Segment older = Segment.openSegment(directory, segment, COMPONENTS)) {
+            damageTarget(fileName);
+            List<Mutation> patch = createMutations(Operation.newBuilder().setIsPatch(true));
+            assertThatThrownBy(() -> runOnNewThread(() -> writer.flushMutations(
+                            "output", patch, LAST_TS, LAST_TS + 1, Retention.KEEP_ALL, List.of(older))))
+                    .hasMessageContaining(fileName + " is damaged");
+        }
+    }
+
+    @Test
+    void deleteDoesNotMissARowWithADamagedId() throws IOException {
+        try (PartitionIndex index = openIndex()) {
+            damageTarget("s.rows");
+            List<Mutation> delete = createMutations(Operation.newBuilder().setIsDelete(true));
+            assertThatThrownBy(() -> runOnNewThread(() -> index.applyMutations(delete, LAST_TS + 1)))
+                    .hasMessageContaining("s.rows is damaged");
+            assertThat(index.getAppliedTs()).isEqualTo(LAST_TS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s.rows", "s.keyword", "s.vec", "s.text"})
+    void runMergeRefusesADamagedInput(String fileName) throws IOException {
+        try (Segment input = Segment.openSegment(directory, segment, COMPONENTS)) {
+            // The second merge then finds every block verified in the current epoch.
+            assertThat(writer.writeRun("intact", List.of(input), 0, Retention.KEEP_ALL))
+                    .isNotEmpty();
+            flipBit(fileName, Files.size(directory.resolve(fileName)) / 2);
+            assertThatThrownBy(() -> writer.writeRun("output", List.of(input), 0, Retention.KEEP_ALL))
+                    .isInstanceOf(CorruptSegmentException.class)
+                    .hasMessageContaining(fileName);
+            assertThat(directory).isDirectoryNotContaining("glob:**/output*");
+        }
+    }
+
+    /** The thread that opened a segment still has verified copies of some of its blocks. */
+    private static void runOnNewThread(IORunnable action) throws Exception {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            executor.submit(() -> {
+                        action.run();
+                        return true;
+                    })
+                    .get();
+        }
+    }
+
+    private static List<Mutation> createMutations(Operation.Builder operation) {
+        return List.of(new Mutation(LAST_TS + 1, 1, operation.setId(TARGET_ID).build()));
+    }
+
+    private PartitionIndex openIndex() throws IOException {
+        PartitionIndex index = new PartitionIndex(
+                directory,
+                directory.resolve("runs"),
+                new PartitionOptions(COMPONENTS, () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, 16));
+        index.installManifest(PartitionManifest.newBuilder()
+                .setFlushedTs(LAST_TS)
+                .addSegments(segment)
+                .build());
+        return index;
+    }
+
+    /** The last query is a scan. The others alternate between the lanes, and together have every word. */
+    private static Object runQuery(PartitionIndex index, int query) {
+        Random random = new Random(query * 0x9E3779B97F4A7C15L);
+        long snapshotTs = query % 3 == 0 ? LAST_TS / 2 : LAST_TS;
+        ByteString text = ByteString.copyFromUtf8(IntStream.range(0, 5)
+                .mapToObj(word -> "w" + (query / 2 * 5 + word))
+                .collect(Collectors.joining(" ")));
+        KeywordRequest.Builder keyword = KeywordRequest.newBuilder()
+                .addAllTerms(Analyzer.listDistinctTokens(text))
+                .setHitCount(500);
+        VectorRequest.Builder vector = VectorRequest.newBuilder()
+                .setVector(ByteString.copyFrom(Embedding.embedText(text)))
+                .setHitCount(50)
+                .setCollectionPartitionCount(1);
+        if (random.nextBoolean()) {
+            keyword.setFilter(RandomData.createFilter(random, 2));
+            vector.setFilter(keyword.getFilter());
+        }
+        try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
+            if (query == QUERY_COUNT - 1) {
+                return snapshot.scanDocuments(
+                        1, ScanRequest.newBuilder().setMaxDocumentCount(LAST_TS).build());
+            }
+            return query % 2 == 0
+                    ? KeywordSearch.searchHits(
+                            List.of(snapshot.getSources(KeywordComponent.INSTANCE)), 1, snapshotTs, keyword.build())
+                    : VectorSearch.searchBatch(List.of(new VectorQuery(
+                            List.of(snapshot.getSources(VectorComponent.INSTANCE)), 1, snapshotTs, vector.build())));
+        }
+    }
+
+    private void damageTarget(String fileName) throws IOException {
+        ByteString marker = switch (fileName) {
+            case "s.rows" -> TARGET_ID;
+            case "s.text" -> TARGET_TEXT;
+            default -> ByteString.copyFrom(Embedding.embedText(TARGET_TEXT));
+        };
+        flipBit(
+                fileName,
+                Files.readString(directory.resolve(fileName), ISO_8859_1).lastIndexOf(marker.toString(ISO_8859_1)));
+    }
+
+    private void flipBit(String fileName, long offset) throws IOException {
+        try (RandomAccessFile file =
+                new RandomAccessFile(directory.resolve(fileName).toFile(), "rw")) {
+            file.seek(offset);
+            int value = file.read();
+            file.seek(offset);
+            file.write(value ^ 1);
+        }
+    }
+}

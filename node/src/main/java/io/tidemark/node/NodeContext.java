@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import com.google.common.net.UrlEscapers;
 import com.google.protobuf.Empty;
@@ -14,6 +15,8 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollChannelOption;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.util.MutableHandlerRegistry;
@@ -38,6 +41,10 @@ public final class NodeContext implements AutoCloseable {
     /** A name is resolved again only after a connection attempt fails, and a vacated IP address sends no reset. */
     private static final int CONNECT_TIMEOUT_MS = 3_500;
 
+    private static final int TCP_PROBE_INTERVAL_SECONDS = 2;
+    /** HTTP/2 interleaves streams only above the socket, so a heartbeat waits for all bytes that the socket holds. */
+    private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
+
     private static final Duration CERTIFICATE_CHECK_TIMEOUT = Duration.ofMinutes(2);
 
     private final NodeConfig config;
@@ -58,7 +65,7 @@ public final class NodeContext implements AutoCloseable {
         this.config = config;
         this.credentials = credentials;
         InetAddress address = ListenAddress.resolveHost(config.host(), credentials != null);
-        this.server = NettyServerBuilder.forAddress(new InetSocketAddress(address, config.rpcPort()))
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(new InetSocketAddress(address, config.rpcPort()))
                 .sslContext(credentials == null ? null : credentials.getRpcServerContext())
                 .fallbackHandlerRegistry(namespace.restrictServices(services))
                 .directExecutor()
@@ -66,8 +73,10 @@ public final class NodeContext implements AutoCloseable {
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
-                .build()
-                .start();
+                .permitKeepAliveWithoutCalls(true)
+                .addStreamTracerFactory(InboundProgress.FACTORY);
+        setSocketOptions(builder::withChildOption);
+        this.server = builder.build().start();
         if (credentials != null) {
             checkOwnCertificate();
         }
@@ -118,6 +127,15 @@ public final class NodeContext implements AutoCloseable {
         return channel;
     }
 
+    /** Sends later calls for {@code address} to {@code proxyAddress}, and cancels the running ones. */
+    @VisibleForTesting
+    public void redirectChannel(String address, String proxyAddress) {
+        ManagedChannel previous = channels.put(address, getChannel(proxyAddress));
+        if (previous != null) {
+            previous.shutdownNow();
+        }
+    }
+
     /** Opens a plaintext channel. */
     public static ManagedChannel openChannel(String address) {
         return openChannel(address, null);
@@ -131,6 +149,7 @@ public final class NodeContext implements AutoCloseable {
     private static NettyChannelBuilder configureChannel(String address, @Nullable NodeCredentials credentials) {
         NettyChannelBuilder builder = NettyChannelBuilder.forTarget(
                 "dns:///" + UrlEscapers.urlPathSegmentEscaper().escape(address));
+        setSocketOptions(builder::withOption);
         return (credentials == null ? builder.usePlaintext() : builder.sslContext(credentials.getRpcClientContext()))
                 .proxyDetector(target -> null)
                 .disableServiceConfigLookUp()
@@ -140,7 +159,24 @@ public final class NodeContext implements AutoCloseable {
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                // A connection has no calls during its handshake, which gRPC does not otherwise bound.
+                .keepAliveWithoutCalls(true)
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+    }
+
+    private interface OptionSetter {
+        <T> void setOption(ChannelOption<T> option, T value);
+    }
+
+    /** gRPC pings at most every 10 s. TCP probes find a peer that has lost the connection sooner. */
+    private static void setSocketOptions(OptionSetter setter) {
+        if (Epoll.isAvailable()) {
+            setter.setOption(ChannelOption.SO_KEEPALIVE, true);
+            setter.setOption(EpollChannelOption.TCP_KEEPIDLE, TCP_PROBE_INTERVAL_SECONDS);
+            setter.setOption(EpollChannelOption.TCP_KEEPINTVL, TCP_PROBE_INTERVAL_SECONDS);
+            setter.setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_SECONDS / TCP_PROBE_INTERVAL_SECONDS);
+            setter.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
+        }
     }
 
     /** Calls this node as a peer would, so that a wrong host name, authority or expiry fails at start-up. */

@@ -1,0 +1,87 @@
+package io.tidemark.testsupport;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+
+/** A slow or interrupted link to a loopback port. Thread-safe. */
+public final class TcpProxy implements Closeable {
+    private static final int RECEIVE_BUFFER_BYTES = 128 << 10;
+
+    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final int targetPort;
+    private volatile long bytesPerSecond = Long.MAX_VALUE;
+    private volatile boolean isDropping;
+
+    public TcpProxy(String targetAddress) throws IOException {
+        targetPort = URI.create("tcp://" + targetAddress).getPort();
+        // The kernel would otherwise queue megabytes ahead of the rate limit.
+        listener.setReceiveBufferSize(RECEIVE_BUFFER_BYTES);
+        executor.execute(this::acceptConnections);
+    }
+
+    public String getAddress() {
+        return "127.0.0.1:" + listener.getLocalPort();
+    }
+
+    /** Limits each direction of each connection. */
+    public void setBytesPerSecond(long bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** While {@code isDropping}, connections are accepted and stay open, but their bytes are discarded. */
+    public void setDropping(boolean isDropping) {
+        this.isDropping = isDropping;
+    }
+
+    private void acceptConnections() {
+        try {
+            while (true) {
+                Socket client = listener.accept();
+                executor.execute(() -> serveConnection(client));
+            }
+        } catch (IOException | RejectedExecutionException _) {
+            // The proxy was closed.
+        }
+    }
+
+    private void serveConnection(Socket client) {
+        try (client;
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+            executor.execute(() -> copyBytes(server, client));
+            copyBytes(client, server);
+        } catch (IOException | RejectedExecutionException _) {
+            // The client sees a closed connection.
+        }
+    }
+
+    private void copyBytes(Socket source, Socket target) {
+        byte[] buffer = new byte[16 << 10];
+        try (source;
+                target) {
+            target.setTcpNoDelay(true);
+            for (int byteCount; (byteCount = source.getInputStream().read(buffer)) >= 0; ) {
+                if (!isDropping) {
+                    target.getOutputStream().write(buffer, 0, byteCount);
+                    Thread.sleep(Duration.ofSeconds(byteCount).dividedBy(bytesPerSecond));
+                }
+            }
+        } catch (IOException | InterruptedException _) {
+            // Both ends see a closed connection.
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        executor.shutdownNow();
+    }
+}

@@ -1,20 +1,58 @@
 package io.tidemark.raft;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogCache;
+import org.jspecify.annotations.Nullable;
 
 /** Corrections that the public interface of Ratis does not allow. Each has a test that fails if Ratis changes. */
 final class RatisInternals {
+    private static final Method GET_SEGMENT = getMethod(SegmentedRaftLogCache.class, "getSegment", long.class);
+    private static final Method GET_FILE = getMethod(LogSegment.class, "getFile");
+    private static final Method GET_CACHED_ENTRY = getMethod(LogSegment.class, "getEntryFromCache", TermIndex.class);
+    private static final Method GET_RECORD = getMethod(LogSegment.class, "getLogRecord", long.class);
+    private static final Method GET_OFFSET = getMethod(GET_RECORD.getReturnType(), "getOffset");
+
+    /** @param cachedEntry if it is null, the entry has been written to {@code file} */
+    record EntryLocation(TermIndex termIndex, @Nullable LogEntryProto cachedEntry, File file, long offset) {}
+
     private RatisInternals() {}
+
+    /** Returns null if the log has no entry at {@code index}. */
+    static @Nullable EntryLocation findEntry(RaftLog log, long index) {
+        try (var _ = ((RaftLogBase) log).readLock()) {
+            TermIndex termIndex = log.getTermIndex(index);
+            if (termIndex == null) {
+                return null;
+            }
+            Object segment = GET_SEGMENT.invoke(readField(log, "cache"), index);
+            Object record = segment == null ? null : GET_RECORD.invoke(segment, index);
+            return record == null
+                    ? null
+                    : new EntryLocation(
+                            termIndex,
+                            (LogEntryProto) GET_CACHED_ENTRY.invoke(segment, termIndex),
+                            (File) GET_FILE.invoke(segment),
+                            (long) GET_OFFSET.invoke(record));
+        } catch (ReflectiveOperationException failure) {
+            throw new IllegalStateException("Cannot locate entry " + index + " in " + log, failure);
+        }
+    }
 
     /**
      * Closes {@code server} if it fails to start. Ratis does not close a log that it failed to open, whose cache
@@ -66,6 +104,16 @@ final class RatisInternals {
             return division.getInfo().isCandidate()
                     && Arrays.stream(threads, 0, group.enumerate(threads))
                             .noneMatch(thread -> thread.getName().contains("LeaderElection"));
+        }
+    }
+
+    private static Method getMethod(Class<?> type, String name, Class<?>... parameterTypes) {
+        try {
+            Method method = type.getDeclaredMethod(name, parameterTypes);
+            method.setAccessible(true);
+            return method;
+        } catch (NoSuchMethodException failure) {
+            throw new LinkageError(type.getName() + " has no method " + name, failure);
         }
     }
 

@@ -421,7 +421,7 @@ final class RatisMember implements AutoCloseable {
     }
 
     ByteString readCommand(long index) throws IOException {
-        LogEntryProto entry = division.getRaftLog().get(index);
+        LogEntryProto entry = EntryReader.readEntry(division.getRaftLog(), index);
         if (entry == null) {
             throw new IOException("Entry " + index + " is not in the log of " + division.getMemberId());
         }

@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.tidemark.node.InboundProgress;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,11 @@ public final class CallStreams<Q, R> {
         };
     }
 
+    /** Sends {@code message} periodically while a request of the current stream is arriving. */
+    static <R> void reportProgress(StreamObserver<R> replies, R message) {
+        InboundProgress.setListener(() -> sendReply(CompletableFuture.completedFuture(message), replies, false));
+    }
+
     /** Answers a unary call with {@code result}. */
     public static <R> void serveCall(CompletableFuture<R> result, StreamObserver<R> replies) {
         sendReply(result, replies, true);
@@ -75,15 +82,20 @@ public final class CallStreams<Q, R> {
 
     /** The call has no timeout: the caller must cancel the result to end it. The result completes on an event loop. */
     public CompletableFuture<R> sendRequest(String address, Q request) {
+        return sendRequest(address, request, _ -> false);
+    }
+
+    /** @param progressHandler gets each message on an event loop, and returns true if it is not yet the reply */
+    CompletableFuture<R> sendRequest(String address, Q request, Predicate<R> progressHandler) {
         Deque<CallStream> idleStreams =
                 idleStreamsByAddress.computeIfAbsent(address, _ -> new ConcurrentLinkedDeque<>());
-        PendingCall<Q, R> call = new PendingCall<>(request, new CompletableFuture<>());
+        PendingCall<Q, R> call = new PendingCall<>(request, progressHandler, new CompletableFuture<>());
         CallStream stream = idleStreams.pollFirst();
         (stream == null ? new CallStream(address, idleStreams) : stream).startCall(call);
         return call.result();
     }
 
-    private record PendingCall<Q, R>(Q request, CompletableFuture<R> result) {}
+    private record PendingCall<Q, R>(Q request, Predicate<R> progressHandler, CompletableFuture<R> result) {}
 
     private final class CallStream implements StreamObserver<R> {
         private final Deque<CallStream> idleStreams;
@@ -122,8 +134,8 @@ public final class CallStreams<Q, R> {
 
         @Override
         public void onNext(R reply) {
-            PendingCall<Q, R> call = pendingCall.getAndSet(null);
-            if (call != null) {
+            PendingCall<Q, R> call = pendingCall.get();
+            if (call != null && !call.progressHandler().test(reply) && pendingCall.compareAndSet(call, null)) {
                 idleStreams.addFirst(this);
                 call.result().complete(reply);
             }

@@ -190,7 +190,7 @@ final class FollowerAppender extends LogAppenderBase {
         resetHeartbeatTrigger();
         Timestamp sendTime = Timestamp.currentTime();
         follower.updateLastRpcSendTime(entries.isEmpty());
-        // No heartbeat runs beside the request, so a slow fsync would otherwise make the leader step down.
+        // A slow link or fsync would otherwise make the leader step down.
         GuardedTransport.AppendOutcome outcome = transport.appendEntries(request, follower::updateLastRpcResponseTime);
         AppendEntriesReplyProto reply = outcome.reply();
         isLeaderUnreachable = outcome.isLeaderUnreachable();
@@ -226,7 +226,8 @@ final class FollowerAppender extends LogAppenderBase {
                 return;
             }
             getFollower().updateLastRpcSendTime(false);
-            InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(request);
+            InstallSnapshotReplyProto reply =
+                    transport.installSnapshot(request, getFollower()::updateLastRpcResponseTime);
             getFollower().updateLastRpcResponseTime();
             if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
                 rejectTerm(reply.getTerm());

@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -44,13 +45,16 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedRunnable;
 
 /** Sends one member's Raft messages over the node's own channels. Each request carries the membership. */
 final class GuardedTransport implements RaftServerRpc {
     private static final Duration CONTROL_TIMEOUT = Duration.ofMillis(500);
+    /** Starts again whenever the follower reports that more of the request has arrived. */
     private static final Duration DATA_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(100);
 
@@ -61,6 +65,7 @@ final class GuardedTransport implements RaftServerRpc {
     private final StorageSync storageSync;
     private final CheckedRunnable<IOException> candidacyCheck;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
+    private final CallStreams<RatisMessage, RatisMessage> snapshotStreams;
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
 
     record AppendOutcome(AppendEntriesReplyProto reply, boolean isLeaderUnreachable) {}
@@ -78,6 +83,7 @@ final class GuardedTransport implements RaftServerRpc {
         this.storageSync = storageSync;
         this.candidacyCheck = candidacyCheck;
         this.appendStreams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), context::getChannel);
+        this.snapshotStreams = new CallStreams<>(RaftServiceGrpc.getStreamSnapshotChunksMethod(), context::getChannel);
     }
 
     static ByteString serializeMessage(MessageLite message) {
@@ -143,27 +149,69 @@ final class GuardedTransport implements RaftServerRpc {
     AppendOutcome appendEntries(AppendEntriesRequestProto request, Runnable livenessListener) throws IOException {
         Duration timeout = request.getEntriesCount() == 0 ? CONTROL_TIMEOUT : DATA_TIMEOUT;
         String address = getRecipient(request.getServerRequest());
-        CompletableFuture<RatisMessage> reply = appendStreams.sendRequest(address, wrapRequest(request));
+        RatisMessage reply = transferRequest(appendStreams, address, request, timeout, hasProgressed -> {
+            checkLiveness(address, request.getLeaderTerm(), livenessListener);
+            if (hasProgressed) {
+                sendHeartbeat(address, request);
+            }
+        });
+        return new AppendOutcome(
+                AppendEntriesReplyProto.parseFrom(reply.getPayload().toByteArray()), reply.getIsLeaderUnreachable());
+    }
+
+    /** Only restarts the election timer of a follower that is still receiving {@code request}. It commits nothing. */
+    private void sendHeartbeat(String address, AppendEntriesRequestProto request) {
+        AppendEntriesRequestProto heartbeat = request.toBuilder()
+                .clearEntries()
+                .clearCommitInfos()
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build();
+        var _ = appendStreams
+                .sendRequest(address, wrapRequest(heartbeat), RatisMessage::getIsProgress)
+                .orTimeout(DATA_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private interface WaitListener {
+        /** Called after each {@code LIVENESS_INTERVAL} without a reply. */
+        void handleWait(boolean hasProgressed);
+    }
+
+    /** Fails after {@code timeout} without a reply or a report of progress. */
+    private RatisMessage transferRequest(
+            CallStreams<RatisMessage, RatisMessage> streams,
+            String address,
+            MessageLite request,
+            Duration timeout,
+            WaitListener listener)
+            throws IOException {
+        AtomicLong progressCount = new AtomicLong();
+        CompletableFuture<RatisMessage> reply = streams.sendRequest(address, wrapRequest(request), message -> {
+            if (message.getIsProgress()) {
+                progressCount.incrementAndGet();
+            }
+            return message.getIsProgress();
+        });
         try {
-            for (long waitCount = timeout.dividedBy(LIVENESS_INTERVAL); ; ) {
+            long checkedProgressCount = 0;
+            long silentIntervalCount = 0;
+            while (true) {
                 try {
-                    RatisMessage message = reply.get(LIVENESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
-                    return new AppendOutcome(
-                            AppendEntriesReplyProto.parseFrom(
-                                    message.getPayload().toByteArray()),
-                            message.getIsLeaderUnreachable());
+                    return reply.get(LIVENESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
                 } catch (TimeoutException exception) {
-                    if (--waitCount == 0) {
+                    long latestCount = progressCount.get();
+                    silentIntervalCount = latestCount > checkedProgressCount ? 0 : silentIntervalCount + 1;
+                    checkedProgressCount = latestCount;
+                    if (silentIntervalCount == timeout.dividedBy(LIVENESS_INTERVAL)) {
                         throw exception;
                     }
-                    checkLiveness(address, request.getLeaderTerm(), livenessListener);
+                    listener.handleWait(latestCount > 0);
                 }
             }
         } catch (ExecutionException | TimeoutException exception) {
             throw createCallFailure(address, Throwables.getRootCause(exception));
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while appending to " + groupName + " at " + address);
+            throw new InterruptedIOException("Interrupted while sending to " + groupName + " at " + address);
         } finally {
             reply.cancel(false);
         }
@@ -206,8 +254,20 @@ final class GuardedTransport implements RaftServerRpc {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(sendMessage(
-                request.getServerRequest(), request, DATA_TIMEOUT, RaftServiceBlockingStub::installSnapshot));
+        return installSnapshot(request, () -> {});
+    }
+
+    /** @param livenessListener as for an append */
+    InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request, Runnable livenessListener)
+            throws IOException {
+        String address = getRecipient(request.getServerRequest());
+        RatisMessage reply = transferRequest(
+                snapshotStreams,
+                address,
+                request,
+                DATA_TIMEOUT,
+                _ -> checkLiveness(address, request.getLeaderTerm(), livenessListener));
+        return InstallSnapshotReplyProto.parseFrom(reply.getPayload().toByteArray());
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -53,7 +54,14 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
 
     @Override
     public StreamObserver<RatisMessage> streamAppends(StreamObserver<RatisMessage> observer) {
-        return CallStreams.serveStream(observer, this::handleAppend);
+        return serveTransfers(observer, this::handleAppend);
+    }
+
+    private static StreamObserver<RatisMessage> serveTransfers(
+            StreamObserver<RatisMessage> observer, Function<RatisMessage, CompletableFuture<RatisMessage>> handler) {
+        CallStreams.reportProgress(
+                observer, RatisMessage.newBuilder().setIsProgress(true).build());
+        return CallStreams.serveStream(observer, handler);
     }
 
     private CompletableFuture<RatisMessage> handleAppend(RatisMessage request) {
@@ -68,10 +76,14 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
     }
 
     @Override
-    public void installSnapshot(RatisMessage request, StreamObserver<RatisMessage> observer) {
-        dispatchCall(
-                request,
-                observer,
+    public StreamObserver<RatisMessage> streamSnapshotChunks(StreamObserver<RatisMessage> observer) {
+        return serveTransfers(observer, this::handleSnapshotChunk);
+    }
+
+    private CompletableFuture<RatisMessage> handleSnapshotChunk(RatisMessage request) {
+        return runHandler(
+                request.getGroupName(),
+                request.getMembership(),
                 member -> CompletableFuture.completedFuture(
                         wrapReply(member.handleSnapshot(InstallSnapshotRequestProto.parseFrom(
                                 request.getPayload().toByteArray())))));

@@ -22,6 +22,11 @@ interface ConsumerEnvironment {
 
         boolean hasEvent();
 
+        /** Includes the bytes of a page that is incomplete. It stays 0 if the stream delivers only whole pages. */
+        default long getReceivedBytes() {
+            return 0;
+        }
+
         void cancelCall();
     }
 

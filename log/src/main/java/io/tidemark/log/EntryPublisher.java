@@ -19,10 +19,12 @@ final class EntryPublisher implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryPublisher.class);
 
     private final ShardMember member;
+    private final FeedPageBudget feedPageBudget;
     private final Set<EntryStream> streams = ConcurrentHashMap.newKeySet();
     private final Thread thread;
 
-    private EntryPublisher(ShardMember member) {
+    private EntryPublisher(ShardMember member, FeedPageBudget feedPageBudget) {
+        this.feedPageBudget = feedPageBudget;
         this.member = member;
         this.thread = Thread.ofPlatform()
                 .name("log-publisher-" + member.getShardId())
@@ -30,8 +32,8 @@ final class EntryPublisher implements AutoCloseable {
                 .unstarted(this::runLoop);
     }
 
-    static EntryPublisher start(ShardMember member) {
-        EntryPublisher publisher = new EntryPublisher(member);
+    static EntryPublisher start(ShardMember member, FeedPageBudget feedPageBudget) {
+        EntryPublisher publisher = new EntryPublisher(member, feedPageBudget);
         member.setApplyListener(publisher::publishDuePages);
         publisher.thread.start();
         return publisher;
@@ -40,7 +42,12 @@ final class EntryPublisher implements AutoCloseable {
     void addStream(StreamRequest request, ServerCallStreamObserver<EntryPage> call) {
         EntryStream stream = new EntryStream(request, call);
         // Keepalive guarantees the cancellation for a dead client.
-        call.setOnCancelHandler(() -> removeStream(stream));
+        call.setOnCancelHandler(() -> {
+            removeStream(stream);
+            stream.reservation.close();
+        });
+        // Runs once the last page has been written to the socket.
+        call.setOnCloseHandler(stream.reservation::close);
         call.setOnReadyHandler(() -> {
             if (stream.isBlocked) {
                 LockSupport.unpark(thread);
@@ -88,6 +95,7 @@ final class EntryPublisher implements AutoCloseable {
         private final StreamRequest request;
         private final RecordFilter filter;
         private final ServerCallStreamObserver<EntryPage> call;
+        private final FeedPageBudget.Reservation reservation = feedPageBudget.new Reservation();
         private volatile long position;
         private volatile boolean isCatchingUp;
         /** True while the stream waits for the subscriber to read. */
@@ -109,7 +117,8 @@ final class EntryPublisher implements AutoCloseable {
             }
             if (!isBehind && position < dueIndex) {
                 isBehind = true;
-                if (isWritable()) {
+                // The page of a change feed must not delay those of readers.
+                if (!request.getIsSinglePage() && isWritable()) {
                     sendPage();
                 }
             }
@@ -141,7 +150,10 @@ final class EntryPublisher implements AutoCloseable {
         private void sendPage() {
             try {
                 long appliedIndex = member.getAppliedIndex();
-                EntryPage page = member.readPage(position, filter);
+                EntryPage page = member.readPage(
+                        position,
+                        filter,
+                        sizeBytes -> !request.getIsSinglePage() || reservation.tryAddEntry(sizeBytes));
                 call.onNext(page);
                 if (request.getIsSinglePage() && page.getThroughIndex() > position) {
                     endStream();
@@ -150,9 +162,13 @@ final class EntryPublisher implements AutoCloseable {
                 position = page.getThroughIndex();
                 isBehind = position < appliedIndex;
             } catch (IOException | RuntimeException exception) {
-                LOGGER.warn("Cannot stream entries of log shard {}: {}", request.getShardId(), exception.toString());
+                Status status = Status.fromThrowable(exception);
+                if (status.getCode() != Status.Code.RESOURCE_EXHAUSTED) {
+                    LOGGER.warn(
+                            "Cannot stream entries of log shard {}: {}", request.getShardId(), exception.toString());
+                }
                 endStream();
-                call.onError(Status.fromThrowable(exception).asException());
+                call.onError(status.asException());
             }
         }
 

@@ -1,7 +1,11 @@
 package io.tidemark.log;
 
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientStreamTracer;
+import io.grpc.Metadata;
 import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ClientResponseObserver;
 import io.tidemark.log.proto.EntryPage;
 import io.tidemark.log.proto.ShardServiceGrpc;
@@ -10,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +25,9 @@ record GrpcConsumerEnvironment(Function<String, Channel> channels) implements Co
     @Override
     public PageStream openStream(String member, StreamRequest request) {
         GrpcPageStream stream = new GrpcPageStream();
-        ShardServiceGrpc.newStub(channels.apply(member)).streamEntries(request, stream);
+        CallOptions options = CallOptions.DEFAULT.withStreamTracerFactory(stream.byteCounter);
+        ClientCalls.asyncServerStreamingCall(
+                channels.apply(member).newCall(ShardServiceGrpc.getStreamEntriesMethod(), options), request, stream);
         return stream;
     }
 
@@ -39,9 +46,24 @@ record GrpcConsumerEnvironment(Function<String, Channel> channels) implements Co
         return ThreadLocalRandom.current().nextInt(memberCount);
     }
 
+    private static final class ByteCounter extends ClientStreamTracer.Factory {
+        private final AtomicLong receivedBytes = new AtomicLong();
+
+        @Override
+        public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return new ClientStreamTracer() {
+                @Override
+                public void inboundWireSize(long byteCount) {
+                    receivedBytes.addAndGet(byteCount);
+                }
+            };
+        }
+    }
+
     /** Holds a bounded number of unread pages. */
     private static final class GrpcPageStream implements PageStream, ClientResponseObserver<StreamRequest, EntryPage> {
         private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+        private final ByteCounter byteCounter = new ByteCounter();
         private @Nullable ClientCallStreamObserver<StreamRequest> call;
         private int consumedPageCount;
 
@@ -65,6 +87,11 @@ record GrpcConsumerEnvironment(Function<String, Channel> channels) implements Co
         @Override
         public boolean hasEvent() {
             return !events.isEmpty();
+        }
+
+        @Override
+        public long getReceivedBytes() {
+            return byteCounter.receivedBytes.get();
         }
 
         @Override

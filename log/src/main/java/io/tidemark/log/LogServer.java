@@ -37,6 +37,7 @@ public final class LogServer implements AutoCloseable {
     /** The shards whose files this node has deleted after its removal. Confined to {@code maintainer}. */
     private final Set<Integer> removedShardIds = new HashSet<>();
 
+    private final FeedPageBudget feedPageBudget = new FeedPageBudget();
     private final PauseDetector pauseDetector = new PauseDetector(System.nanoTime());
     private final ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("log-reporter").daemon().factory());
@@ -119,7 +120,7 @@ public final class LogServer implements AutoCloseable {
             }
             ShardMember member = ShardMember.start(shard, raftHost, controller);
             member.setReportCondition(() -> pauseDetector.isRunningSteadily(System.nanoTime()));
-            shards.put(shard.getId(), new HostedShard(member, EntryPublisher.start(member)));
+            shards.put(shard.getId(), new HostedShard(member, EntryPublisher.start(member, feedPageBudget)));
         }
     }
 

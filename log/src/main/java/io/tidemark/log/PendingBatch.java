@@ -12,8 +12,11 @@ import io.tidemark.api.proto.ShardRange;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.BatchId;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Decides the outcome of a batch that was sent to one shard, from the shard's reply and the cuts. Not thread-safe. */
@@ -21,10 +24,16 @@ final class PendingBatch {
     /** Several times a failover of the shard and the sequencer, but below the default write timeout of 5 s. */
     static final long COMMIT_WINDOW_MICROS = 4_000_000;
 
+    /** A deadline that is a whole deduplication window ahead would expire the batches of other writers. */
+    private static final long MAX_COMMIT_WINDOW_MICROS = ShardState.DEDUPLICATION_WINDOW_MICROS / 2;
+    /** Leaves a record the time to learn that its copy is void. */
+    private static final long TIMEOUT_MARGIN_MICROS = 1_000_000;
+
     private final int shardId;
     private final Batch batch;
     private final List<PendingRecord> records;
     private final long createdNanos;
+    private final long windowMicros;
     // The shard's ranges that start by the deadline, from the batch's creation through scannedTs.
     private final List<ShardRange> ranges = new ArrayList<>();
     private long scannedTs;
@@ -38,13 +47,37 @@ final class PendingBatch {
     /** {@code latestTs} is a cut that is already committed, so every record commits above it. */
     PendingBatch(int shardId, BatchId id, List<PendingRecord> records, long latestTs, long createdNanos) {
         this.shardId = shardId;
+        this.windowMicros = computeWindowMicros(records, createdNanos);
         this.batch = LogFormat.buildBatch(
                 id,
-                latestTs + COMMIT_WINDOW_MICROS,
+                latestTs + windowMicros,
                 records.stream().map(PendingRecord::record).toList());
         this.records = records;
         this.createdNanos = createdNanos;
         this.scannedTs = latestTs;
+    }
+
+    /** The window must cover the transfers to the leader and its followers, so it grows with size and with void copies. */
+    private static long computeWindowMicros(List<PendingRecord> records, long nowNanos) {
+        long windowMicros = COMMIT_WINDOW_MICROS;
+        for (PendingRecord record : records) {
+            long sizeFactor = Math.ceilDiv(record.record().getSerializedSize(), LogWriter.MAX_BATCH_BYTES);
+            long neededMicros = COMMIT_WINDOW_MICROS * sizeFactor * (record.voidCount() + 1);
+            long remainingMicros = TimeUnit.NANOSECONDS.toMicros(record.expiryNanos() - nowNanos);
+            windowMicros = Math.max(windowMicros, Math.min(neededMicros, remainingMicros - TIMEOUT_MARGIN_MICROS));
+        }
+        return Math.min(windowMicros, MAX_COMMIT_WINDOW_MICROS);
+    }
+
+    /** A call that ended within the commit window would only make the writer send the same bytes again. */
+    static Duration computeCallTimeout(long windowMicros) {
+        return Duration.of(
+                Math.clamp(windowMicros, COMMIT_WINDOW_MICROS, MAX_COMMIT_WINDOW_MICROS) + TIMEOUT_MARGIN_MICROS,
+                ChronoUnit.MICROS);
+    }
+
+    Duration getCallTimeout() {
+        return computeCallTimeout(windowMicros);
     }
 
     Batch getBatch() {
@@ -112,7 +145,8 @@ final class PendingBatch {
         // Without a reply, the batch could be in any range of its shard that no member has checked.
         boolean isAbsent = ranges.isEmpty() || ranges.getLast().getLastIndex() <= absentThroughIndex;
         if (scannedTs >= batch.getCommitDeadlineTs() && (isApplied || isAbsent)) {
-            records.forEach(hasMetFullDisk ? this::refuseForFullDisk : voidSink);
+            records.forEach(
+                    hasMetFullDisk ? this::refuseForFullDisk : record -> voidSink.accept(record.countVoidCopy()));
             return true;
         }
         records.stream().filter(record -> record.isExpired(nowNanos)).forEach(this::failAsUnknown);
@@ -135,7 +169,7 @@ final class PendingBatch {
                     .completeExceptionally(new TidemarkException(
                             ErrorCode.COLLECTION_NOT_FOUND, "The collection was dropped before the write committed"));
         } else if (commitTs > LogFormat.getCommitDeadlineTs(record.record(), batch.getCommitDeadlineTs())) {
-            voidSink.accept(record);
+            voidSink.accept(record.countVoidCopy());
         } else if (LogFormat.hasPatchConflict(range, commitTs)) {
             record.result().completeExceptionally(new PatchConflictException());
         } else {

@@ -31,7 +31,6 @@ final class ShardAppender {
     private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
 
     /** Calls a member. */
     interface Transport {
@@ -134,7 +133,7 @@ final class ShardAppender {
                         .setShardId(shardId)
                         .setBatch(batch.getBatch())
                         .build();
-                transport.sendRequest(member, request, APPEND_TIMEOUT, reply -> {
+                transport.sendRequest(member, request, batch.getCallTimeout(), reply -> {
                     members.remove(member);
                     handleReply(member, batch, reply);
                 });

@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +45,6 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     private static final int PAGE_BYTES = 512 << 10;
     private static final int MAX_PAGE_READ_BYTES = 4 << 20;
     private static final int MAX_PAGE_ENTRY_COUNT = 4096;
-    private static final int PROPOSAL_TIMEOUT_SECONDS = 5;
 
     private final int shardId;
     private final ControllerClient controller;
@@ -117,16 +117,23 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
     }
 
     private CompletableFuture<AppendReply> proposeBatch(Batch batch) {
+        long windowMicros = batch.getCommitDeadlineTs()
+                - controller.getView().getLatestCut().getTs();
         return CompletableFuture.completedFuture(batch)
                 .thenComposeAsync(_ -> getRaftMember().proposeEntry(batch.toByteString()), proposer)
                 .thenApply(result -> LogFormat.parseAliased(AppendReply.parser(), result).toBuilder()
                         .setIsLeader(true)
                         .build())
-                .orTimeout(PROPOSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                .orTimeout(PendingBatch.computeCallTimeout(windowMicros).toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** Returns a bounded page of the applied entries above {@code afterIndex}. May block on the disk. */
     EntryPage readPage(long afterIndex, RecordFilter filter) throws IOException {
+        return readPage(afterIndex, filter, _ -> true);
+    }
+
+    /** Fails with {@code RESOURCE_EXHAUSTED} if {@code memoryCheck} rejects the size in bytes of an entry. */
+    EntryPage readPage(long afterIndex, RecordFilter filter, IntPredicate memoryCheck) throws IOException {
         List<EntrySummary> entries = state.listEntries(afterIndex, MAX_PAGE_ENTRY_COUNT);
         if (entries == null) {
             throw Status.OUT_OF_RANGE
@@ -146,6 +153,11 @@ final class ShardMember implements ReplicatedStateMachine, AutoCloseable {
                     .setRecordCount(entry.recordCount());
             if (!filter.matchesEntry(entry)) {
                 continue;
+            }
+            if (!memoryCheck.test(entry.sizeBytes())) {
+                throw Status.RESOURCE_EXHAUSTED
+                        .withDescription("This member of log shard " + shardId + " is sending too many large writes")
+                        .asRuntimeException();
             }
             IndexedRecords records = cache.getRecords(entry.index());
             ByteString selected = filter.selectRecords(entry, records);

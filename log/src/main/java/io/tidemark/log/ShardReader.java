@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class ShardReader implements AutoCloseable {
     private static final long SILENCE_TIMEOUT_MS = 300;
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
+    /** The least that an incomplete page must grow by within the longest timeout. */
+    private static final long MIN_PROGRESS_BYTES = 32 << 10;
+    /** After all members were too slow, the reader does not look for a faster one for this long. */
+    private static final long SLOW_LINK_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long FAILED_MEMBER_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_SKIPPED_ENTRY_COUNT = 32;
 
@@ -40,6 +45,7 @@ final class ShardReader implements AutoCloseable {
     private int memberIndex;
     private String preferredMember = "";
     private int failureCount;
+    private long slowLinkEndNanos;
     // Every entry through this index matches its range or is not needed.
     private long verifiedIndex = -1;
     // The sequence number that the entry after `verifiedIndex` must start with.
@@ -53,6 +59,7 @@ final class ShardReader implements AutoCloseable {
         this.shard = latestShard.get();
         this.filter = filter;
         this.environment = environment;
+        this.slowLinkEndNanos = environment.readNanos();
         this.memberIndex = environment.chooseMemberIndex(shard.getMembersCount());
     }
 
@@ -166,10 +173,10 @@ final class ShardReader implements AutoCloseable {
                             .setAfterIndex(throughIndex)
                             .build());
         }
-        // The timeout doubles after each round over all members, so that a page that is merely slow arrives.
+        // The timeout doubles after each round over all members, so that a member that is merely slow can reply.
         long timeoutMs =
                 SILENCE_TIMEOUT_MS << Math.min(failureCount / shard.getMembersCount(), MAX_TIMEOUT_DOUBLING_COUNT);
-        switch (stream.pollEvent(timeoutMs)) {
+        switch (awaitEvent(stream, timeoutMs)) {
             case Event.Page(EntryPage page) -> {
                 preferredMember = page.getPreferredMember();
                 entries.addAll(page.getEntriesList());
@@ -182,6 +189,25 @@ final class ShardReader implements AutoCloseable {
             case Event.Failure(Throwable cause) -> throw abandonMember(member, String.valueOf(cause.getMessage()));
             case null -> throw abandonMember(member, "no entry within " + timeoutMs + " ms");
         }
+    }
+
+    /** Once every member has been tried, a page that is arriving may take longer than {@code timeoutMs}. */
+    private @Nullable Event awaitEvent(PageStream pages, long timeoutMs) throws InterruptedException {
+        long receivedBytes = pages.getReceivedBytes();
+        Event event = pages.pollEvent(timeoutMs);
+        if (event != null || pages.getReceivedBytes() == receivedBytes) {
+            return event;
+        }
+        if (failureCount >= shard.getMembersCount() - 1) {
+            slowLinkEndNanos = environment.readNanos() + SLOW_LINK_NANOS;
+        } else if (environment.readNanos() - slowLinkEndNanos >= 0) {
+            return null;
+        }
+        do {
+            receivedBytes = pages.getReceivedBytes();
+            event = pages.pollEvent(SILENCE_TIMEOUT_MS << MAX_TIMEOUT_DOUBLING_COUNT);
+        } while (event == null && pages.getReceivedBytes() - receivedBytes >= MIN_PROGRESS_BYTES);
+        return event;
     }
 
     private TidemarkException abandonMember(String member, String reason) {

@@ -1,0 +1,63 @@
+package io.tidemark.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.tidemark.log.proto.EntryPage;
+import io.tidemark.log.proto.ShardServiceGrpc;
+import io.tidemark.log.proto.StreamRequest;
+import io.tidemark.testsupport.Polling;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class FeedPageBudgetTest {
+    private static final int STREAM_COUNT = 8;
+
+    @Test
+    void memberRefusesLargePagesWhileOthersAreUnread() throws Exception {
+        try (LogFixture log = new LogFixture()) {
+            long commitTs = log.client
+                    .appendRecord(TestRecords.buildRecord(1, "large", 15 << 20, 0), Duration.ofSeconds(30))
+                    .get();
+            int shardId = LogFormat.getShard(log.controller.getView(), 0).getNextSequence() > 0 ? 0 : 1;
+            AtomicInteger refusalCount = new AtomicInteger();
+            List<ClientCall<StreamRequest, EntryPage>> calls = new ArrayList<>();
+            for (int count = 0; count < STREAM_COUNT; count++) {
+                var call = log.nodes
+                        .getLast()
+                        .getChannel(log.addresses.getFirst())
+                        .newCall(ShardServiceGrpc.getStreamEntriesMethod(), CallOptions.DEFAULT);
+                call.start(
+                        new ClientCall.Listener<>() {
+                            @Override
+                            public void onClose(Status status, Metadata trailers) {
+                                if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+                                    refusalCount.incrementAndGet();
+                                }
+                            }
+                        },
+                        new Metadata());
+                call.sendMessage(new RecordFilter.ByCollection(1)
+                        .toRequest()
+                        .setShardId(shardId)
+                        .setAfterIndex(-1)
+                        .build());
+                call.halfClose();
+                calls.add(call);
+            }
+            Polling.createPoller(Duration.ofSeconds(30), Duration.ofMillis(10))
+                    .until(() -> STREAM_COUNT - refusalCount.get() <= 4);
+
+            calls.forEach(call -> call.cancel("The test releases the page", null));
+            assertThat(log.client.readChanges(1, commitTs - 1, 10).changes()).hasSize(1);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidemark.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.testsupport.TcpProxy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A client whose links to all members need 7 s for one record. */
+@Timeout(120)
+class SlowLinkTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(40);
+
+    private final WriteRecord record = TestRecords.buildRecord(1, "large", 7 << 20, 0);
+    private final Map<String, TcpProxy> proxies = new HashMap<>();
+    private LogFixture log;
+    private RemoteLogClient slowClient;
+
+    @BeforeEach
+    void startLog() throws IOException {
+        log = new LogFixture();
+        for (String address : log.addresses) {
+            proxies.put(address, new TcpProxy(address));
+            proxies.get(address).setBytesPerSecond(1 << 20);
+        }
+        slowClient = new RemoteLogClient(
+                address -> log.nodes.getFirst().getChannel(proxies.get(address).getAddress()), log.controller);
+    }
+
+    @AfterEach
+    void stopLog() throws IOException {
+        slowClient.close();
+        for (TcpProxy proxy : proxies.values()) {
+            proxy.close();
+        }
+        log.close();
+    }
+
+    @Test
+    void largeRecordIsRead() throws Exception {
+        checkTransfer(log.client, slowClient);
+    }
+
+    @Test
+    void largeRecordCommits() throws Exception {
+        checkTransfer(slowClient, log.client);
+    }
+
+    private void checkTransfer(RemoteLogClient writer, RemoteLogClient reader) throws Exception {
+        long commitTs = writer.appendRecord(record, TIMEOUT).get();
+        assertThat(reader.readChanges(1, commitTs - 1, 10).changes())
+                .map(change -> change.commitTs() == commitTs && change.record().equals(record))
+                .containsExactly(true);
+    }
+}

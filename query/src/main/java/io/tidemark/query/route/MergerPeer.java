@@ -25,6 +25,7 @@ final class MergerPeer extends Peer {
     boolean isUsable(long nowNanos) {
         return canMerge
                 && !isSuspected()
+                && !isDeliveryStalled()
                 && getSilenceNanos(nowNanos)
                         < ProgressRelay.RELAY_TIMEOUT_NANOS + jitter.getTimeoutExtensionNanos(nowNanos);
     }

@@ -70,7 +70,8 @@ public final class ReaderPeer extends Peer {
 
     /** Ignores relays. A reader owes no heartbeat for the time before the subscription. */
     boolean hasDirectContact(long nowNanos) {
-        return Math.min(nowNanos - lastMessageNanos, nowNanos - subscriptionNanos) < SILENCE_TIMEOUT_NANOS;
+        return !isDeliveryStalled()
+                && Math.min(nowNanos - lastMessageNanos, nowNanos - subscriptionNanos) < SILENCE_TIMEOUT_NANOS;
     }
 
     long getLastRelayNanos() {

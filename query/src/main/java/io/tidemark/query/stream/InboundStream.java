@@ -39,6 +39,7 @@ public abstract class InboundStream {
     private final List<InboundBatch> answeredBatches = new ArrayList<>();
     private final Map<Long, Long> bufferedBytesByCollection = new HashMap<>();
     private long bufferedBytes;
+    private long receivedBatchCount;
     private boolean isStateDue;
     private boolean isSending;
     private boolean isClosed;
@@ -58,6 +59,7 @@ public abstract class InboundStream {
         message.getBatchesList().forEach(request -> batches.add(new InboundBatch(this, request, nowNanos)));
         List<InboundBatch> cancelled = new ArrayList<>(0);
         synchronized (this) {
+            receivedBatchCount += batches.size();
             batches.forEach(batch -> pendingBatches.put(batch.getBatchId(), batch));
             for (long batchId : message.getCancelledBatchIdsList()) {
                 InboundBatch batch = pendingBatches.remove(batchId);
@@ -154,7 +156,7 @@ public abstract class InboundStream {
         if (!isSending) {
             return null;
         }
-        ExchangeResponse.Builder message = ExchangeResponse.newBuilder();
+        ExchangeResponse.Builder message = ExchangeResponse.newBuilder().setReceivedBatchCount(receivedBatchCount);
         for (InboundBatch batch : answeredBatches) {
             message.addResponses(Objects.requireNonNull(batch.unsentResponse));
             batch.unsentResponse = null;

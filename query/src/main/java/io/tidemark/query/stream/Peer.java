@@ -31,6 +31,9 @@ public class Peer implements BatchTarget {
 
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
+    /** One message may have been in flight while this process was paused. */
+    private static final int MIN_STALLED_MESSAGE_COUNT = 3;
+
     protected final Scheduler scheduler;
     private final NodeInfo node;
     private final Supplier<Link> link;
@@ -41,10 +44,16 @@ public class Peer implements BatchTarget {
     private final Map<Long, BatchRequest> unsentBatches = new LinkedHashMap<>();
     private final List<Long> unsentCancellations = new ArrayList<>();
     private boolean isOpen;
+    private long sentBatchCount;
+    private long deliveredBatchCount;
+    // The latest messages that lacked a sent batch and reported no new one, and the time of the first of them.
+    private long stalledMessageCount;
+    private long stallStartNanos;
 
     private volatile int pendingQueryCount;
     private volatile long lastContactNanos;
     private volatile boolean isSuspected;
+    private volatile boolean isDeliveryStalled;
 
     private static final class SentBatch {
         final Consumer<BatchResponse> listener;
@@ -108,6 +117,22 @@ public class Peer implements BatchTarget {
         return isSuspected;
     }
 
+    /** Returns true if the peer's messages arrive, but show that it receives no batches. */
+    public boolean isDeliveryStalled() {
+        return isDeliveryStalled;
+    }
+
+    private synchronized void recordDelivery(long batchCount, long nowNanos) {
+        if (batchCount > deliveredBatchCount || batchCount >= sentBatchCount) {
+            stalledMessageCount = 0;
+        } else if (stalledMessageCount++ == 0) {
+            stallStartNanos = nowNanos;
+        }
+        deliveredBatchCount = batchCount;
+        isDeliveryStalled =
+                stalledMessageCount >= MIN_STALLED_MESSAGE_COUNT && nowNanos - stallStartNanos >= SILENCE_TIMEOUT_NANOS;
+    }
+
     /** Makes other peers preferred until this one's next message. */
     public void markSuspected() {
         isSuspected = true;
@@ -164,6 +189,8 @@ public class Peer implements BatchTarget {
         List<SentBatch> failed;
         synchronized (this) {
             isOpen = false;
+            sentBatchCount = 0;
+            recordDelivery(0, scheduler.readNanos());
             resetState();
             failed = List.copyOf(pendingBatches.values());
             pendingBatches.clear();
@@ -188,12 +215,15 @@ public class Peer implements BatchTarget {
             batches.remove();
             sizeBytes += batch.getSerializedSize();
             message.addBatches(batch);
+            sentBatchCount++;
         }
         return message.build();
     }
 
     public void receiveMessage(ExchangeResponse message) {
-        recordContact(scheduler.readNanos());
+        long nowNanos = scheduler.readNanos();
+        recordContact(nowNanos);
+        recordDelivery(message.getReceivedBatchCount(), nowNanos);
         receiveState(message);
         for (BatchResponse response : message.getResponsesList()) {
             SentBatch sent = recordResponse(response);

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link SimulatedBroker} checks the invariants of each query. {@code -Dtidemark.seed=N} selects other schedules. */
@@ -42,6 +43,23 @@ class QueryTreeFaultTest {
         cluster.clock.advanceTime(500);
 
         cluster.runLoad(READS_PER_SECOND, 600);
+
+        for (SimulatedBroker root : roots) {
+            assertThat(root.failures).isEmpty();
+            assertThat(root.latenciesMs).isNotEmpty().allMatch(latencyMs -> latencyMs < 150);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CUT_FROM_BROKERS", "CUT_TO_READERS"})
+    void rootsBypassAMergerWithAOneWayCut(SimulatedFault fault) {
+        SimulatedCluster cluster = new SimulatedCluster(SEED);
+        List<SimulatedBroker> roots = new ArrayList<>(cluster.listBrokers());
+        var _ = fault.injectFault(cluster, roots.remove(2));
+        cluster.runLoad(READS_PER_SECOND, 2_000);
+        roots.forEach(root -> root.latenciesMs.clear());
+
+        cluster.runLoad(READS_PER_SECOND, 2_000);
 
         for (SimulatedBroker root : roots) {
             assertThat(root.failures).isEmpty();

@@ -69,6 +69,7 @@ public final class ControllerServer implements AutoCloseable {
         }
         server.raft = raft;
         context.addService(new WatchService(server::dispatchAction, raft::getMembership));
+        context.addService(new RelayService(context, raft));
         server.loop.submitTask(server::runTimers);
         return server;
     }

@@ -39,7 +39,6 @@ import org.slf4j.LoggerFactory;
 /** A process's connection to the controller group. Futures complete on the cut listeners' thread; never block it. */
 public final class RemoteControllerClient implements ControllerClient, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RemoteControllerClient.class);
-    private static final long RECONNECT_INTERVAL_MICROS = 200_000;
     private static final long CONNECT_WARNING_INTERVAL_SECONDS = 10;
     private static final String CLOSED_MESSAGE = "The node is shutting down";
 
@@ -59,6 +58,7 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
             ClientProtocol.MAX_LEADER_READER_COUNT);
     // Confined to `loop`.
     private final Map<String, WatchCall> callsByAddress = new HashMap<>();
+    private final LeaderRelay relay = new LeaderRelay(this::openRelayedCall);
     private NodeReport latestReport;
     private boolean isClosed;
 
@@ -73,7 +73,7 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     /** Blocks until the first view has arrived or the thread is interrupted: nodes may start in any order. */
     public static RemoteControllerClient connect(NodeContext context) throws IOException {
         RemoteControllerClient client = new RemoteControllerClient(context);
-        client.loop.repeatTask(client::maintainCalls, RECONNECT_INTERVAL_MICROS);
+        client.loop.repeatTask(client::maintainCalls, LeaderRelay.CHECK_INTERVAL_MICROS);
         client.reporter.repeatTask(client::sendHeartbeats, ClientProtocol.HEARTBEAT_INTERVAL_MICROS);
         try {
             while (!client.firstView.await(CONNECT_WARNING_INTERVAL_SECONDS, TimeUnit.SECONDS)) {
@@ -160,6 +160,7 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
         loop.submitTask(() -> {
             isClosed = true;
             callsByAddress.values().forEach(call -> call.closeCall(CLOSED_MESSAGE));
+            relay.closeCall(CLOSED_MESSAGE);
             protocol.failAllRequests(CLOSED_MESSAGE);
         });
         loop.close();
@@ -201,6 +202,17 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
                 call.sendMessage(protocol.buildHeartbeat(latestReport));
             }
         }
+        if (!isClosed) {
+            relay.checkStreams(callsByAddress.values().stream()
+                    .filter(call -> controllers.contains(call.getAddress()))
+                    .toList());
+        }
+    }
+
+    private WatchCall openRelayedCall(String address) {
+        WatchCall call = WatchCall.openRelayedCall(context, address, loop, protocol);
+        call.sendMessage(protocol.buildHeartbeat(latestReport));
+        return call;
     }
 
     private Set<String> listControllers() {
@@ -219,6 +231,10 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
                     callsByAddress.values().stream()
                             .filter(call -> !call.isClosed())
                             .toList());
+            WatchCall relayedCall = relay.findCall();
+            if (relayedCall != null) {
+                relayedCall.sendMessage(protocol.buildHeartbeat(latestReport));
+            }
         });
     }
 

@@ -6,6 +6,7 @@ import io.tidemark.controller.client.ClientProtocol;
 import io.tidemark.controller.client.MemberStream;
 import io.tidemark.controller.proto.ClientMessage;
 import io.tidemark.controller.proto.ControllerGrpc;
+import io.tidemark.controller.proto.RelayGrpc;
 import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeContext;
@@ -28,6 +29,7 @@ final class WatchCall implements MemberStream, ClientResponseObserver<ClientMess
     private @Nullable ClientCallStreamObserver<ClientMessage> requests;
     private boolean isClosed;
     private boolean hasFailed;
+    private boolean hasLeaderContact;
 
     private WatchCall(String address, EventLoop loop, ClientProtocol protocol) {
         this.address = address;
@@ -41,6 +43,24 @@ final class WatchCall implements MemberStream, ClientResponseObserver<ClientMess
         return call;
     }
 
+    /** Opens a stream to the leader through the follower at {@code address}. */
+    static WatchCall openRelayedCall(NodeContext context, String address, EventLoop loop, ClientProtocol protocol) {
+        WatchCall call = new WatchCall(address, loop, protocol);
+        RelayGrpc.newStub(context.getChannel(address)).watchLeader(call);
+        return call;
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    /** Returns true if a leader has sent a cut since the previous call. */
+    boolean takeLeaderContact() {
+        boolean hadContact = hasLeaderContact;
+        hasLeaderContact = false;
+        return hadContact;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -50,6 +70,7 @@ final class WatchCall implements MemberStream, ClientResponseObserver<ClientMess
             isClosed = true;
             LOG.debug("Closing the stream to controller {}: {}", address, reason);
             getRequests().cancel(reason, null);
+            protocol.removeStream(this);
         }
     }
 
@@ -93,6 +114,7 @@ final class WatchCall implements MemberStream, ClientResponseObserver<ClientMess
 
     /** After a refused update, such as one of another cluster, the stream's later replies must not be trusted. */
     private void handleMessage(ServerMessage message) {
+        hasLeaderContact |= message.getUpdatesCount() > 0 && !message.getIsFromFollower();
         try {
             protocol.handleMessage(this, message);
         } catch (RuntimeException e) {

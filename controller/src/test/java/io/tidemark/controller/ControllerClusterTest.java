@@ -13,8 +13,11 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.raft.RaftHost;
 import io.tidemark.raft.RaftMember;
 import io.tidemark.raft.RatisHost;
+import io.tidemark.testsupport.Polling;
+import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +129,26 @@ class ControllerClusterTest {
             assertThat(IntStream.range(1, cuts.size()))
                     .as("a gap in the cuts shows the reconnection")
                     .anyMatch(i -> cuts.get(i).getPreviousTs() > cuts.get(i - 1).getTs());
+        }
+    }
+
+    @Test
+    void clientThatIsCutOffFromOnlyTheLeaderIsServed() throws Exception {
+        var poller = Polling.createPoller(Duration.ofSeconds(30), Duration.ofMillis(20))
+                .ignoreExceptions();
+        String leader =
+                poller.until(() -> members.get(ports.getFirst()).raft().findLeader(), address -> address != null);
+        try (TcpProxy proxy = new TcpProxy(leader)) {
+            proxy.setDropping(true);
+            clientContext.redirectChannel(leader, proxy.getAddress());
+            long cutTs = client.getView().getLatestCut().getTs();
+            poller.until(() -> client.requestFreshCut().get() > cutTs);
+        }
+        try (TcpProxy proxy = new TcpProxy(leader)) {
+            clientContext.redirectChannel(leader, proxy.getAddress());
+            // The client closes the relayed stream within this time, and must then use the direct one.
+            long targetTs = client.getView().getLatestCut().getTs() + 2_000_000;
+            poller.until(() -> client.requestFreshCut().get() > targetTs);
         }
     }
 

@@ -141,6 +141,13 @@ public final class ClientProtocol {
         }
     }
 
+    /** A node can have a direct and a relayed stream to one leader. The next to deliver a cut replaces a closed one. */
+    public void removeStream(MemberStream stream) {
+        if (stream.equals(leader)) {
+            leader = null;
+        }
+    }
+
     public void expireRequests() {
         failRequests(
                 monotonicMicros.getAsLong(),
@@ -172,7 +179,7 @@ public final class ClientProtocol {
         view = current;
         if (isFromFollower) {
             followerSelector.recordCut(stream, update.getCut().getTs());
-        } else if (update.hasGenesis() && update.getTerm() >= leaderTerm) {
+        } else if ((update.hasGenesis() || leader == null) && update.getTerm() >= leaderTerm) {
             leader = stream;
             leaderTerm = update.getTerm();
             List.copyOf(latestShardReports.values()).forEach(this::reportShard);

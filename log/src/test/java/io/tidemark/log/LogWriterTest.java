@@ -13,6 +13,7 @@ import io.tidemark.log.WriterSimulation.Commit;
 import io.tidemark.log.WriterSimulation.Shard;
 import io.tidemark.log.WriterSimulation.Write;
 import io.tidemark.log.proto.BatchId;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -144,6 +145,21 @@ class LogWriterTest {
         assertThat(simulation.writes.stream().filter(write -> getLatencyMs(write) > 200))
                 .hasSizeBetween(1, 10);
         assertThat(simulation.listCommits()).hasSameSizeAs(simulation.writes);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "log/k42_paused_shard", message = "the latency of a write that met the paused shard")
+    void pauseOfAWholeShardDelaysNoWriteByTwoSeconds() {
+        WriterSimulation simulation = simulateLoad(5, 1_000);
+        simulation.scheduleAction(500, () -> simulation.shards.getFirst().commitDelayMs = 8_000);
+
+        simulation.runUntil(20_000);
+
+        for (Write write : simulation.writes) {
+            assertThat(getLatencyMs(write))
+                    .as("the latency of a write that met the paused shard")
+                    .isLessThan(2_000);
+        }
     }
 
     @Test

@@ -9,7 +9,7 @@ lost 2,001 acknowledged rows.
 difference: an extension while flushes lagged, a hold of an hour for damage, and a first flush that waited for one attempt to
 list the store. Each could end without any evidence that the store had the records. The other symptoms were
 [a controller outage](controller-outage-during-restore-truncates-log.md), [store errors](store-errors-after-restore-truncate-log.md),
-[a slow restore](log-hold-ends-during-restore.md) and [truncated objects](inventory-misses-truncated-objects.md).
+[a slow restore](log-hold-ends-during-restore.md) and [truncated objects](restore-with-truncated-objects.md).
 
 **Fix.** `LogRetention` has one invariant: the log completes every copy that was taken after `restorable_ts`.
 

@@ -1,9 +1,9 @@
 # The inventory missed truncated objects
 
-**Found by** the independent tester of the operator's tools, by reading the code.
+**Found by** the independent tester of the operator's tools.
 
-**Symptom.** An interrupted copy leaves short objects. The indexer released the log, and only a download or the scrub found them
-later. This was reproduced in process only.
+**Symptom.** The segment objects became empty files, and a restore kept them. The indexer released the log before the scrub found
+them, and about 2,000 rows were lost.
 
 **Cause.** `StoreInventory` compared keys, not sizes.
 

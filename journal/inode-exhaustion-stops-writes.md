@@ -15,12 +15,11 @@ after the inodes were freed both shards were still `unavailable`.
 
 1. `FreeInodes` reads `statvfs` on Linux. A disk is low below 256 free inodes, and flushes and merges stop below 64. Appends to open Raft
    segments go on, so searches stay fresh. A member neither starts, stands for election nor votes below 8.
-2. `GroupSupervisor` opens a member again if it is a candidate without an election thread. We check the thread and not a timeout, because a
-   reopened member needs a reply from every other member, so a false alarm while one is down would stop the group.
+2. A candidate without an election thread [becomes a follower again](failed-vote-stops-candidate.md).
 3. Any file system error in an inbound call is a failure of the member. As for a log write, the member is opened again on a full disk, and
    the node exits otherwise.
 
-**Tests.** `FreeInodesTest`, `FullDiskRecoveryTest.candidateThatCannotStoreItsTermIsOpenedAgain`, and
+**Tests.** `FreeInodesTest`, `FullDiskRecoveryTest.candidateThatCannotStoreItsTermStandsAgain`, and
 `memberRestartsIfItCannotCreateAnyFile`, which restores the removed fault, with and without an election.
 
 **Cost.** One more `statvfs` for each check of the disk.

@@ -13,7 +13,8 @@ A plain timeout on the flush would cause elections whenever all disks are slow, 
 Comparing with the followers fires only if two members have just shown that they can do what the leader cannot. For the same reason a leader
 with one follower down stays: the group could not commit without it.
 
-On real processes with `fsfreeze`, the longest gap between acknowledged writes was 1.1 to 1.4 s in four stalls.
+On real processes with `fsfreeze`, the longest gap between acknowledged writes was 1.1 to 1.4 s in four stalls. In 90 s of bulk load without
+faults, with ten nodes on four shared cores, no leader gave up. The ordinary timeouts of Ratis caused six elections of a leader in that run.
 
 **A second bug.** The test of a stall on all disks showed an election that 0.4.0 had too. While an append is slow, the leader asks the follower
 for its term, so as not to step down. That request had no membership, so the reply had no term and never counted.

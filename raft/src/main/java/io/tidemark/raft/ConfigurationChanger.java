@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.client.impl.ClientProtoUtils;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -15,6 +17,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,6 +109,26 @@ final class ConfigurationChanger {
     /** Makes a leader a follower without naming a successor. Does not wait for that. */
     void stepDown() throws IOException {
         var _ = division.getRaftServer().transferLeadershipAsync(createTransferRequest(null));
+    }
+
+    /**
+     * Makes a candidate a follower, which restarts its election timer and stores its term. A request for the vote that it
+     * has already given to itself does that.
+     */
+    void abandonCandidacy() {
+        long term = division.getInfo().getCurrentTerm();
+        try {
+            division.getRaftServer()
+                    .requestVote(RequestVoteRequestProto.newBuilder()
+                            .setServerRequest(ClientProtoUtils.toRaftRpcRequestProtoBuilder(
+                                    division.getMemberId(), division.getId()))
+                            .setCandidateTerm(term)
+                            .setCandidateLastEntry(
+                                    TermIndex.valueOf(term, Long.MAX_VALUE).toProto())
+                            .build());
+        } catch (IOException | IllegalStateException failure) {
+            LOG.warn("{} cannot store term {}; retrying: {}", division.getMemberId(), term, failure.toString());
+        }
     }
 
     private TransferLeadershipRequest createTransferRequest(@Nullable RaftPeerId successorId) {

@@ -88,13 +88,15 @@ final class GroupSupervisor implements RaftMember {
         if (running != null
                 && (running.getMemberId() != memberId
                         || running.hasLeftConfiguration()
-                        || running.hasFailedElection()
                         || diskRecovery.needsRestart())) {
             closeMember();
             running = null;
         }
         storeMembership(latest);
         if (running != null) {
+            if (running.hasFailedElection()) {
+                running.getConfigurationChanger().abandonCandidacy();
+            }
             running.getConfigurationChanger().startChangeIfNeeded();
         } else if (memberId >= 0) {
             member = memberFactory.openMember(membership, memberId);

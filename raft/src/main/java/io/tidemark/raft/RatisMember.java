@@ -206,7 +206,7 @@ final class RatisMember implements AutoCloseable {
         return hasLeftConfiguration;
     }
 
-    /** Returns true if the member could not store its term as a candidate, so that it must be opened again. */
+    /** Returns true if the member could not store its term as a candidate, so that it must become a follower again. */
     boolean hasFailedElection() {
         return RatisInternals.hasFailedElection(division);
     }

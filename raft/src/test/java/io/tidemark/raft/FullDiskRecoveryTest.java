@@ -97,7 +97,7 @@ class FullDiskRecoveryTest {
     }
 
     @Test
-    void candidateThatCannotStoreItsTermIsOpenedAgain(@TempDir Path directory) throws Exception {
+    void candidateThatCannotStoreItsTermStandsAgain(@TempDir Path directory) throws Exception {
         AtomicLong freeInodeCount = new AtomicLong(1_000);
         DiskSpace disk = new DiskSpace(() -> 1L << 30, 1L << 30, 64 << 20, freeInodeCount::get);
         DiskLimits.registerDirectory(directory, disk, new ReserveFile(directory.resolve("reserve"), disk));
@@ -116,12 +116,19 @@ class FullDiskRecoveryTest {
                         Path.of(group.listFiles(index, "raft-meta").getFirst() + ".tmp"));
             }
 
-            freeInodeCount.set(10);
+            long term = members.getFirst().getStatus().getTerm();
+            freeInodeCount.set(1_000);
             RaftGroupFixture.AWAIT
-                    .alias("the restart of a candidate")
+                    .alias("more failed elections than members")
                     .until(() -> members.stream()
-                            .anyMatch(member -> member.getInboundExecutor().isShutdown()));
-            group.startNode(leader);
+                            .allMatch(member -> member.getStatus().getTerm() > term + 3));
+            // A member that can store its term must not ask one that cannot, which would stop that one.
+            freeInodeCount.set(0);
+            Awaitility.await().during(Duration.ofSeconds(1)).until(() -> group.findLeader() < 0);
+            for (int index : group.listRunningNodes()) {
+                Files.delete(group.listFiles(index, "raft-meta\\.tmp").getFirst());
+            }
+            freeInodeCount.set(1_000);
             group.checkReplication(values);
             assertThat(group.failures).isEmpty();
         }

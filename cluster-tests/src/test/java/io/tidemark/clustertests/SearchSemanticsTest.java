@@ -8,6 +8,8 @@ import com.google.common.collect.ObjectArrays;
 import io.tidemark.api.Limits;
 import io.tidemark.api.SortKey;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.client.CollectionSettings;
+import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
 import io.tidemark.client.Filter;
 import io.tidemark.client.HighlightOptions;
@@ -36,6 +38,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Searches whose wrong answer would look plausible, on one cluster of real processes. Each test has its own collection. */
 class SearchSemanticsTest {
@@ -105,6 +109,62 @@ class SearchSemanticsTest {
         assertThat(sendSearch(SearchRequest.of("broken toaster").withMatch(MatchMode.ALL))
                         .hits())
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            支付失败请重试 | 支付失败，请重试 | 支付失败后请重试
+            网络错误，请 | 网络错误请稍后再试 | 网络，请
+            退款 | 退・款 | 款退
+            ครับ | ขอเงินคืนครับ | สมัคร รับเงินคืน
+            ครับ | ครับผม | โชค รับ
+            ร รับ | สมัคร รับเงิน | ขอ รับ
+            ค | สมัคร | รับ
+            환불 | 환불을 | 교환 불가
+            ID | I'd show my ID | I'd need a refund
+            lune | la lune | l'une
+            obrien | O'Brien | Brien
+            """)
+    void phraseSelectsAndExcludesOnlyTheTextThatContainsIt(String phrase, String matchingText, String otherText) {
+        writeDocuments(List.of(
+                new Document("matching", matchingText + " ticket"), new Document("other", otherText + " ticket")));
+
+        for (MatchMode match : MatchMode.values()) {
+            Map.of("\"%s\"", "matching", "ticket \"%s\"", "matching", "ticket -\"%s\"", "other")
+                    .forEach((format, expectedId) -> assertThat(
+                                    listIds(sendSearch(SearchRequest.of(format.formatted(phrase))
+                                            .withPhrases(true)
+                                            .withExclusions(true)
+                                            .withMatch(match))))
+                            .as("%s with match %s", format, match)
+                            .containsExactly(expectedId));
+        }
+    }
+
+    @Test
+    void reportsAnExhaustedVectorWindowUnderMatchAll() {
+        writeDocuments(List.of(new Document("a", "broken kettle"), new Document("b", "toaster")));
+
+        assertThat(sendSearch(SearchRequest.of("broken kettle")
+                                .withMatch(MatchMode.ALL)
+                                .withRankWindow(1))
+                        .windowExhausted())
+                .isTrue();
+    }
+
+    @Test
+    void hybridQueryWithoutTermsHasNoHitsWithClientVectors() {
+        collection += "-vectors";
+        client.createCollection(collection, CollectionSettings.DEFAULT.withVectorDimensions(2));
+        DenseVector vector = DenseVector.of(1, 0);
+        writeDocuments(List.of(new Document("a", "kettle").withVector(vector)));
+
+        for (String query : List.of("-spam", "😀", "")) {
+            SearchRequest request = SearchRequest.of(query).withExclusions(true).withVector(vector);
+            assertThat(listIds(sendSearch(request))).isEmpty();
+            assertThat(listIds(sendSearch(request.withMatch(MatchMode.ALL)))).isEmpty();
+            assertThat(listIds(sendSearch(request.withMatch(MatchMode.FILTER)))).containsExactly("a");
+        }
     }
 
     @Test

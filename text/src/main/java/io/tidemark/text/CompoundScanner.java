@@ -103,13 +103,22 @@ final class CompoundScanner {
             compoundEnd = end;
             compoundWordCount++;
             // Pairs let an identifier match inside a longer one, such as an address inside a URL.
-            emitJoinedWords(
-                    text[previousEnd] == '\'' ? TokenRole.MINOR_VARIANT : TokenRole.VARIANT, previousStart, end);
+            emitJoinedWords(classifyPair(end), previousStart, end);
         } else if (text[start - 1] == '.'
                 && text[start] >= 'a'
                 && (start == 1 || (text[start - 2] != '.' && text[start - 2] != ')'))) {
             emitVerbatim(start - 1, end);
         }
+    }
+
+    /** Returns the role of the joined form of the previous word and the word that ends at {@code end}. */
+    private TokenRole classifyPair(int end) {
+        if (text[previousEnd] != '\'') {
+            return TokenRole.VARIANT;
+        }
+        return Contractions.isContraction(text, previousStart, previousEnd, end)
+                ? TokenRole.CONTRACTION
+                : TokenRole.MINOR_VARIANT;
     }
 
     private void finishCompound() {

@@ -7,14 +7,13 @@ import io.tidemark.api.proto.TextConditions.Phrase;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 
 /**
  * Checks a text against the required and excluded phrases of a query. It runs the Aho-Corasick algorithm over the
- * tokens, so its time is linear in the text plus the phrases.
+ * {@link PhraseUnits}, so its time is linear in the text plus the phrases.
  */
 public final class PhraseMatcher {
     private final AnalyzerKind analyzer;
@@ -39,10 +38,10 @@ public final class PhraseMatcher {
     /** Uses the analyzer and the phrases of {@code conditions}. Every phrase must have a token. */
     public PhraseMatcher(TextConditions conditions) {
         analyzer = conditions.getAnalyzer();
-        Map<ByteString, Integer> tokenIndexes = new LinkedHashMap<>();
+        TokenIndexes tokenIndexes = new TokenIndexes();
         conditions.getRequiredPhrasesList().forEach(phrase -> requiredNodes.set(insertPhrase(phrase, tokenIndexes)));
         conditions.getExcludedPhrasesList().forEach(phrase -> excludedNodes.set(insertPhrase(phrase, tokenIndexes)));
-        table = new TokenTable(List.copyOf(tokenIndexes.keySet()));
+        table = new TokenTable(tokenIndexes.listTokens());
         linkSuffixes();
     }
 
@@ -52,16 +51,16 @@ public final class PhraseMatcher {
             return true;
         }
         Scan scan = new Scan();
-        Analyzer.splitText(analyzer, utf8, scan);
+        Analyzer.splitText(analyzer, utf8, new PhraseUnits(analyzer, scan));
         return !scan.reachedNodes.intersects(excludedNodes)
                 && requiredNodes.stream().allMatch(scan.reachedNodes::get);
     }
 
     /** Returns the id of the phrase's last node. */
-    private int insertPhrase(Phrase phrase, Map<ByteString, Integer> tokenIndexes) {
+    private int insertPhrase(Phrase phrase, TokenIndexes tokenIndexes) {
         Node node = root;
         for (ByteString token : phrase.getTokensList()) {
-            int tokenIndex = tokenIndexes.computeIfAbsent(token, _ -> tokenIndexes.size());
+            int tokenIndex = tokenIndexes.addToken(token);
             node = node.childrenByToken.computeIfAbsent(tokenIndex, _ -> new Node(nodeCount++));
         }
         return node.id;
@@ -92,9 +91,9 @@ public final class PhraseMatcher {
 
         @Override
         public void acceptToken(TokenRole role, byte[] buffer, int offset, int length, int start, int end) {
-            int token = table.findStem(analyzer, buffer, offset, length);
+            int token = role == TokenRole.CONTRACTION ? -1 : table.findStem(analyzer, buffer, offset, length);
             // A variant has no position, so it can only be a whole phrase.
-            boolean hasPosition = role.hasPosition();
+            boolean hasPosition = role == TokenRole.WORD;
             Node next = token < 0 ? root : followToken(hasPosition ? current : root, token);
             current = hasPosition ? next : current;
             for (Node node = next; !reachedNodes.get(node.id); node = node.suffix) {

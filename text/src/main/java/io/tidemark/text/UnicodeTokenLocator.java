@@ -1,6 +1,5 @@
 package io.tidemark.text;
 
-import java.util.Arrays;
 import java.util.function.ToIntFunction;
 
 /**
@@ -23,6 +22,7 @@ final class UnicodeTokenLocator {
     private final int[] codePointOffsets;
 
     private int segmentCount;
+    private int currentSegment;
 
     /** {@code byteCounter} returns the bytes that a normalized segment takes in the tokenizer's buffer. */
     UnicodeTokenLocator(String text, RangeNormalizer normalizer, ToIntFunction<String> byteCounter) {
@@ -76,8 +76,14 @@ final class UnicodeTokenLocator {
         codePointOffsets[segmentCount] = endCodePoint;
     }
 
+    /** Tokens arrive almost in text order, so the searches of all tokens together take linear time. */
     private int findSegment(int byteOffset) {
-        int index = Arrays.binarySearch(byteOffsets, 0, segmentCount, byteOffset);
-        return index >= 0 ? index : -index - 2;
+        while (byteOffsets[currentSegment] > byteOffset) {
+            currentSegment--;
+        }
+        while (currentSegment + 1 < segmentCount && byteOffsets[currentSegment + 1] <= byteOffset) {
+            currentSegment++;
+        }
+        return currentSegment;
     }
 }

@@ -99,7 +99,7 @@ final class UnicodeTokenizer {
                 : CharacterClass.SPACED;
     }
 
-    private static boolean isUnspaced(int codePoint) {
+    static boolean isUnspaced(int codePoint) {
         return switch (UScript.getScript(codePoint)) {
             case UScript.HAN,
                     UScript.HIRAGANA,

@@ -54,8 +54,10 @@ class MultilingualAnalyzerTest {
         Analyzer.splitText(
                 AnalyzerKind.MULTILINGUAL,
                 ByteString.copyFromUtf8(text),
-                (role, buffer, offset, length, _, _) ->
-                        (role.hasPosition() ? positional : variants).add(new String(buffer, offset, length, UTF_8)));
+                (role, buffer, offset, length, _, _) -> (role == TokenRole.WORD || role == TokenRole.CHARACTER
+                                ? positional
+                                : variants)
+                        .add(new String(buffer, offset, length, UTF_8)));
 
         assertThat(positional).containsExactly(expectedPositional.split(" ", -1));
         assertThat(variants)

@@ -22,13 +22,13 @@ class PhraseMatcherTest {
         for (int round = 0; round < 5000; round++) {
             AnalyzerKind analyzer = round % 2 == 0 ? AnalyzerKind.STANDARD : AnalyzerKind.ENGLISH;
             ByteString text = generateText(random, 1 + random.nextInt(120));
-            List<ByteString> tokens = Analyzer.listTokens(analyzer, text);
+            List<ByteString> tokens = PhraseUnits.listUnits(analyzer, text);
             TextConditions.Builder conditions = TextConditions.newBuilder().setAnalyzer(analyzer);
             boolean expected = true;
             for (int count = random.nextInt(4); count > 0; count--) {
                 List<ByteString> phrase = random.nextBoolean()
                         ? tokens.subList(random.nextInt(tokens.size()), tokens.size())
-                        : Analyzer.listTokens(analyzer, generateText(random, 1 + random.nextInt(4)));
+                        : PhraseUnits.listUnits(analyzer, generateText(random, 1 + random.nextInt(4)));
                 boolean isRequired = random.nextInt(3) > 0;
                 expected &= isRequired == (Collections.indexOfSubList(tokens, phrase) >= 0);
                 Phrase.Builder builder =
@@ -39,6 +39,37 @@ class PhraseMatcherTest {
             matchCount += expected ? 1 : 0;
         }
         assertThat(matchCount).isBetween(1500, 4000);
+    }
+
+    @Test
+    void everyExcerptOfUnspacedTextFindsItAndSatisfiesItsTerms() {
+        String alphabet = "支付失败のロックー환불을กครับน้ำ，・ ";
+        Random random = new Random(2);
+        for (int round = 0; round < 20_000; round++) {
+            AnalyzerKind analyzer = AnalyzerKind.forNumber(round % 4);
+            String text = random.ints(12, 0, alphabet.length())
+                    .mapToObj(index -> alphabet.substring(index, index + 1))
+                    .collect(Collectors.joining())
+                    .replaceAll(Analyzer.isMultilingual(analyzer) ? "ー" : "[환불을]", "ー");
+            int start = random.nextInt(text.length());
+            String excerpt = text.substring(start, random.nextInt(start, text.length()) + 1);
+            List<ByteString> units = PhraseUnits.listUnits(analyzer, ByteString.copyFromUtf8(excerpt));
+            if (units.isEmpty()) {
+                continue;
+            }
+            TextConditions.Builder conditions = TextConditions.newBuilder().setAnalyzer(analyzer);
+            conditions.addRequiredPhrasesBuilder().addAllTokens(units);
+            List<ByteString> tokens = Analyzer.listTokens(analyzer, ByteString.copyFromUtf8(text));
+
+            assertThat(new PhraseMatcher(conditions.build()).matchesText(ByteString.copyFromUtf8(text)))
+                    .as("%s in %s under %s", excerpt, text, analyzer)
+                    .isTrue();
+            assertThat(PhraseTerms.fromUnits(analyzer, units).requirements())
+                    .as("%s in %s under %s", excerpt, text, analyzer)
+                    .allMatch(requirement -> tokens.contains(requirement.term())
+                            || (!requirement.prefix().isEmpty()
+                                    && tokens.stream().anyMatch(token -> token.startsWith(requirement.prefix()))));
+        }
     }
 
     private static ByteString generateText(Random random, int wordCount) {

@@ -18,6 +18,7 @@ final class TextGenerator {
             555-0143 2025550143 1,000 1000 192.0.2.7 fe80::1 환불에서 SIM을 وطلب החשבון בחשבון חשבון हिंदी \
             Đoković djokovic đi Kettloᵀᴹ 1ˢᵗ refund\u200Bfail 555—0143 555ー0143 ｶｷﾞ ｶｷ ﾊﾟｽ ﾊ \
             NL91\u00A0ABNA\u00A00417\u00A01643\u00A000 NL91ABNA0417164300 SW1A\u00A01AA \
+            I'd ID l'une lune O'Brien obrien 手机，壳 パス・ワード สมัคร รับ ครับ ค \
             billing.teams@example.com""".split(" "));
     private static final List<String> SEPARATORS = List.of(", ", ". ", "_", "\n", " - ", " \"");
 

@@ -25,11 +25,19 @@ public final class LargeRequestParser {
     private static final int MIN_JSON_BYTES = 32 << 10;
 
     private static final int MIN_TEXT_BYTES = 4 << 10;
+    private static final int MIN_PAGE_BYTES = 16 << 10;
 
     private static final int THREAD_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     private static final Striped<Semaphore> COLLECTION_PERMITS = Striped.semaphore(1_024, THREAD_COUNT);
     private static final Executor THREADS =
             Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createSearchFactory("large-request-"));
+
+    /** A page of long documents can take seconds, so each collection has threads of its own for them. */
+    private static final Striped<Semaphore> PAGE_PERMITS =
+            Striped.custom(1_024, () -> new Semaphore(2 * THREAD_COUNT, /* fair= */ true));
+
+    private static final Executor PAGE_THREADS =
+            Executors.newCachedThreadPool(BackgroundThreads.createSearchFactory("large-page-"));
 
     private LargeRequestParser() {}
 
@@ -43,8 +51,19 @@ public final class LargeRequestParser {
         return sizeBytes < MIN_TEXT_BYTES ? parser.get() : runParser(collectionName, deadline, parser);
     }
 
+    /** As {@link #parseJson}, for the analysis of the documents of one page of hits. */
+    public static <T> T analyzePage(String collectionName, long sizeBytes, Deadline deadline, Supplier<T> analysis) {
+        return sizeBytes < MIN_PAGE_BYTES
+                ? analysis.get()
+                : runTask(PAGE_PERMITS.get(collectionName), PAGE_THREADS, collectionName, deadline, analysis);
+    }
+
     private static <T> T runParser(String collectionName, Deadline deadline, Supplier<T> parser) {
-        Semaphore permits = COLLECTION_PERMITS.get(collectionName);
+        return runTask(COLLECTION_PERMITS.get(collectionName), THREADS, collectionName, deadline, parser);
+    }
+
+    private static <T> T runTask(
+            Semaphore permits, Executor executor, String collectionName, Deadline deadline, Supplier<T> task) {
         if (!Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofNanos(deadline.getRemainingNanos() / 2))) {
             throw new TidemarkException(
                     ErrorCode.OVERLOADED,
@@ -52,7 +71,7 @@ public final class LargeRequestParser {
                             + "'; retry, or send fewer at a time");
         }
         try {
-            return CompletableFuture.supplyAsync(parser, THREADS).join();
+            return CompletableFuture.supplyAsync(task, executor).join();
         } catch (CompletionException e) {
             Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
             throw e;

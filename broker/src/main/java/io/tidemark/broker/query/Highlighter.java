@@ -54,24 +54,38 @@ public final class Highlighter {
                         .selectSnippets();
     }
 
-    /** A match inside another, such as a word of a matching compound, gets the range of the outer one. */
-    private static SnippetSelector.Matches unpackMatches(long[] sortedMatches) {
+    /**
+     * Gives overlapping matches, such as a compound and its words, one range of at most a snippet's length. A match that
+     * would extend a range beyond that is omitted, so that the later matches inside it get ranges of their own.
+     */
+    private SnippetSelector.Matches unpackMatches(long[] sortedMatches) {
         int mask = (1 << FIELD_BITS) - 1;
         ImmutableIntArray.Builder starts = ImmutableIntArray.builder(sortedMatches.length);
-        ImmutableIntArray.Builder ends = ImmutableIntArray.builder(sortedMatches.length);
+        int[] ends = new int[sortedMatches.length];
+        int matchCount = 0;
+        int firstInRange = 0;
         ImmutableIntArray.Builder terms = ImmutableIntArray.builder(sortedMatches.length);
         int start = 0;
         int end = 0;
         for (long match : sortedMatches) {
             int matchEnd = (int) (match >>> FIELD_BITS) & mask;
-            if (matchEnd > end) {
-                start = (int) (match >>> (2 * FIELD_BITS));
-                end = matchEnd;
+            int matchStart = (int) (match >>> (2 * FIELD_BITS));
+            if (matchStart >= end) {
+                Arrays.fill(ends, firstInRange, matchCount, end);
+                firstInRange = matchCount;
+                start = matchStart;
+                end = Math.min(matchEnd, start + options.snippetLength());
+            } else if (matchEnd - start <= options.snippetLength()) {
+                end = Math.max(end, matchEnd);
+            } else {
+                continue;
             }
             starts.add(start);
-            ends.add(end);
+            matchCount++;
             terms.add((int) match & mask);
         }
-        return new SnippetSelector.Matches(starts.build(), ends.build(), terms.build());
+        Arrays.fill(ends, firstInRange, matchCount, end);
+        return new SnippetSelector.Matches(
+                starts.build(), ImmutableIntArray.copyOf(ends).subArray(0, matchCount), terms.build());
     }
 }

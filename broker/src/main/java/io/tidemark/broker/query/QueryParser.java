@@ -1,6 +1,7 @@
 package io.tidemark.broker.query;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
@@ -10,12 +11,15 @@ import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Phrase;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.KanaVoicing;
+import io.tidemark.text.PhraseUnits;
 import io.tidemark.text.TokenRole;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +27,31 @@ import org.jspecify.annotations.Nullable;
 public final class QueryParser {
     private static final CharMatcher WHITESPACE = CharMatcher.whitespace();
     private static final CharMatcher QUOTES = CharMatcher.anyOf("\"“”");
+    /** Includes the full-width and small forms that East Asian input methods produce. */
+    private static final CharMatcher HYPHENS = CharMatcher.anyOf("-－﹣");
+    /** Bidirectional controls and zero-width characters, which editors insert around a hyphen. */
+    private static final CharMatcher INVISIBLE = CharMatcher.anyOf("\u061C\u2060\uFEFF")
+            .or(CharMatcher.inRange('\u200B', '\u200F'))
+            .or(CharMatcher.inRange('\u202A', '\u202E'))
+            .or(CharMatcher.inRange('\u2066', '\u2069'));
+
+    /** Tokens are kept in trees, because a query can make their hash codes collide. */
+    private static final Comparator<ByteString> TOKEN_ORDER = ByteString.unsignedLexicographicalComparator();
+
+    private static final Comparator<Phrase> PHRASE_ORDER =
+            Comparator.comparing(Phrase::getTokensList, Comparators.lexicographical(TOKEN_ORDER));
 
     private final QuerySyntax syntax;
     private final AnalyzerKind analyzer;
     private final CharMatcher quotes;
     private final QueryTerms terms;
-    private final Set<Phrase> requiredPhrases = new LinkedHashSet<>();
-    private final Set<Phrase> excludedPhrases = new LinkedHashSet<>();
+    private final Set<Phrase> requiredPhrases = new TreeSet<>(PHRASE_ORDER);
+    private final Set<Phrase> excludedPhrases = new TreeSet<>(PHRASE_ORDER);
     private final StringBuilder embeddedText = new StringBuilder();
     /** The indexed form of each distinct word, including the excluded ones. */
-    private final Map<ByteString, ByteString> stemsByWord = new HashMap<>();
+    private final Map<ByteString, ByteString> stemsByWord = new TreeMap<>(TOKEN_ORDER);
+    /** The words of quoted text with an unspaced run. A document can contain that phrase without these pairs. */
+    private final BitSet optionalWords = new BitSet();
     /** The last word before stemming; empty if it is quoted or excluded. */
     private ByteString lastOrdinaryWord = ByteString.EMPTY;
 
@@ -87,9 +106,16 @@ public final class QueryParser {
         }
         if (syntax.match() == TextConditions.Match.ALL) {
             IntStream.range(0, wordCount)
+                    .filter(word -> !optionalWords.get(word))
                     .mapToObj(terms::createClause)
                     .distinct()
                     .forEach(conditions::addRequiredClauses);
+        }
+        boolean requiresClause =
+                syntax.match() == TextConditions.Match.ALL && (hasPrefix || conditions.getRequiredClausesCount() > 0);
+        if (!optionalWords.isEmpty() && !requiresClause) {
+            // The required phrases decide the matches, which need not have a term.
+            conditions.setMatch(TextConditions.Match.FILTER);
         }
         boolean hasConditions = !conditions.build().equals(TextConditions.getDefaultInstance());
         return createQuery(
@@ -103,15 +129,17 @@ public final class QueryParser {
         CharMatcher exclusionEnds = WHITESPACE.or(quotes);
         int ordinaryStart = 0;
         for (int index = 0; index < text.length(); ) {
-            boolean isExcluded = syntax.hasExclusions()
-                    && text.charAt(index) == '-'
-                    && (index == 0 || WHITESPACE.matches(text.charAt(index - 1)));
+            boolean isExcluded =
+                    syntax.hasExclusions() && HYPHENS.matches(text.charAt(index)) && isWordStart(text, index);
             if (!isExcluded && !quotes.matches(text.charAt(index))) {
                 index++;
                 continue;
             }
             addPiece(text.substring(ordinaryStart, index), PieceKind.ORDINARY);
             int start = isExcluded ? index + 1 : index;
+            while (start < text.length() && INVISIBLE.matches(text.charAt(start))) {
+                start++;
+            }
             boolean isQuoted = start < text.length() && quotes.matches(text.charAt(start));
             start += isQuoted ? 1 : 0;
             int end = (isQuoted ? quotes : exclusionEnds).indexIn(text, start);
@@ -123,6 +151,14 @@ public final class QueryParser {
         addPiece(text.substring(ordinaryStart), PieceKind.ORDINARY);
     }
 
+    private static boolean isWordStart(String text, int index) {
+        int start = index;
+        while (start > 0 && INVISIBLE.matches(text.charAt(start - 1))) {
+            start--;
+        }
+        return start == 0 || WHITESPACE.matches(text.charAt(start - 1));
+    }
+
     private void addPiece(String text, PieceKind kind) {
         addTokens(ByteString.copyFromUtf8(text), kind);
         if (kind != PieceKind.EXCLUDED) {
@@ -131,15 +167,12 @@ public final class QueryParser {
     }
 
     private void addTokens(ByteString text, PieceKind kind) {
-        Phrase.Builder phrase = Phrase.newBuilder();
+        int firstWord = terms.countWords();
         Analyzer.splitText(analyzer, text, (role, buffer, offset, length, start, end) -> {
             ByteString unstemmed = ByteString.copyFrom(buffer, offset, length);
             ByteString token = role == TokenRole.WORD ? stemWord(unstemmed) : Analyzer.stemToken(analyzer, unstemmed);
             if (role == TokenRole.WORD) {
                 lastOrdinaryWord = kind == PieceKind.ORDINARY ? unstemmed : ByteString.EMPTY;
-            }
-            if (kind != PieceKind.ORDINARY && role.hasPosition()) {
-                phrase.addTokens(token);
             }
             if (kind != PieceKind.EXCLUDED && role == TokenRole.WORD) {
                 terms.addWord(token, start, end);
@@ -148,8 +181,13 @@ public final class QueryParser {
             }
         });
         terms.finishPiece();
-        if (phrase.getTokensCount() > 0) {
-            (kind == PieceKind.EXCLUDED ? excludedPhrases : requiredPhrases).add(phrase.build());
+        List<ByteString> units = kind == PieceKind.ORDINARY ? List.of() : PhraseUnits.listUnits(analyzer, text);
+        if (!units.isEmpty()) {
+            (kind == PieceKind.EXCLUDED ? excludedPhrases : requiredPhrases)
+                    .add(Phrase.newBuilder().addAllTokens(units).build());
+        }
+        if (kind == PieceKind.QUOTED && units.stream().anyMatch(unit -> PhraseUnits.isUnspaced(analyzer, unit))) {
+            optionalWords.set(firstWord, terms.countWords());
         }
     }
 

@@ -5,11 +5,10 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.TextConditions.Clause;
 import io.tidemark.text.Analyzer;
+import io.tidemark.text.TokenIndexes;
 import io.tidemark.text.TokenRole;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -31,7 +30,7 @@ final class QueryTerms {
     private final List<Word> words = new ArrayList<>();
     private final List<ByteString> variants = new ArrayList<>();
     private final List<ByteString> minorVariants = new ArrayList<>();
-    private final Map<ByteString, Integer> termIndexes = new LinkedHashMap<>();
+    private final TokenIndexes termIndexes = new TokenIndexes();
     private final boolean hasOptionalParticles;
     private int pieceStart;
 
@@ -68,12 +67,12 @@ final class QueryTerms {
     }
 
     void addWord(ByteString token, int start, int end) {
-        termIndexes.putIfAbsent(token, termIndexes.size());
+        termIndexes.addToken(token);
         words.add(new Word(start, end, new ArrayList<>(List.of(token))));
     }
 
     void addVariant(TokenRole role, ByteString token, int start, int end) {
-        (role == TokenRole.MINOR_VARIANT ? minorVariants : variants).add(token);
+        (role == TokenRole.VARIANT ? variants : minorVariants).add(token);
         for (int index = words.size() - 1;
                 index >= pieceStart && words.get(index).end() > start;
                 index--) {
@@ -91,15 +90,15 @@ final class QueryTerms {
 
     /** Returns the distinct words in query order, then a bounded number of other variants in byte order. */
     List<ByteString> finishTerms() {
-        if (termIndexes.size() <= MAX_SHORT_QUERY_WORD_COUNT) {
+        if (termIndexes.countTokens() <= MAX_SHORT_QUERY_WORD_COUNT) {
             variants.addAll(minorVariants);
         }
         variants.sort(ByteString.unsignedLexicographicalComparator());
-        int maxTermCount = termIndexes.size() + Limits.MAX_QUERY_TOKEN_COUNT;
-        for (int index = 0; index < variants.size() && termIndexes.size() < maxTermCount; index++) {
-            termIndexes.putIfAbsent(variants.get(index), termIndexes.size());
+        int maxTermCount = termIndexes.countTokens() + Limits.MAX_QUERY_TOKEN_COUNT;
+        for (int index = 0; index < variants.size() && termIndexes.countTokens() < maxTermCount; index++) {
+            termIndexes.addToken(variants.get(index));
         }
-        return List.copyOf(termIndexes.keySet());
+        return termIndexes.listTokens();
     }
 
     int countWords() {
@@ -110,7 +109,7 @@ final class QueryTerms {
     Clause createClause(int wordIndex) {
         return Clause.newBuilder()
                 .addAllTermIndexes(words.get(wordIndex).spellings().stream()
-                        .map(termIndexes::get)
+                        .map(termIndexes::findIndex)
                         .filter(Objects::nonNull)
                         .toList())
                 .build();

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** Greedily selects the windows of one text whose distinct terms weigh the most, and adds context around them. */
 final class SnippetSelector {
-    /** Parallel arrays, in which neither starts nor ends decrease. */
+    /** Parallel arrays in text order. Two ranges are equal or disjoint, and none is longer than a snippet. */
     record Matches(ImmutableIntArray starts, ImmutableIntArray ends, ImmutableIntArray terms) {}
 
     /** Indexes of matches, both inclusive. */
@@ -21,7 +21,7 @@ final class SnippetSelector {
     private final ImmutableIntArray terms;
     private final int[] termWeights;
     private final HighlightOptions options;
-    /** The matches that overlap a selected snippet. */
+    /** The matches inside a selected snippet. */
     private final boolean[] isUsed;
 
     private final NavigableMap<Integer, Snippet> snippetsByStart = new TreeMap<>();
@@ -74,7 +74,7 @@ final class SnippetSelector {
     private Snippet createSnippet(Window window) {
         int length = options.snippetLength();
         int matchStart = starts.get(window.first());
-        int matchEnd = Math.min(ends.get(window.last()), matchStart + length);
+        int matchEnd = ends.get(window.last());
         Map.Entry<Integer, Snippet> previous = snippetsByStart.floorEntry(matchStart);
         Integer nextStart = snippetsByStart.higherKey(matchStart);
         int minStart = previous == null ? 0 : previous.getValue().end();
@@ -83,6 +83,23 @@ final class SnippetSelector {
         int start = Math.max(minStart, Math.min(centeredStart, maxEnd - length));
         int end = trimEnd(Math.min(maxEnd, start + length), matchEnd);
         start = trimStart(start, matchStart);
+        // The context must not include a part of a match, because no other snippet could then show that match.
+        for (int match = window.first(); match >= 0 && ends.get(match) > start; match--) {
+            if (starts.get(match) < start) {
+                start = ends.get(match);
+            }
+        }
+        for (int match = window.last(); match < isUsed.length && starts.get(match) < end; match++) {
+            if (ends.get(match) > end) {
+                end = starts.get(match);
+            }
+        }
+        while (start < matchStart && isSpace(start)) {
+            start++;
+        }
+        while (end > matchEnd && isSpace(end - 1)) {
+            end--;
+        }
         return new Snippet(new String(codePoints, start, end - start), start, end, consumeMatches(window, start, end));
     }
 
@@ -110,7 +127,7 @@ final class SnippetSelector {
         return index < 0 || index >= codePoints.length || Character.isWhitespace(codePoints[index]);
     }
 
-    /** Marks the matches that overlap a snippet as used, and returns those inside it with overlapping ones merged. */
+    /** Marks the matches inside a snippet as used, and returns their distinct ranges. */
     private ImmutableIntArray consumeMatches(Window window, int start, int end) {
         int match = window.first();
         while (match > 0 && ends.get(match - 1) > start) {
@@ -120,15 +137,11 @@ final class SnippetSelector {
         int count = 0;
         for (; match < isUsed.length && starts.get(match) < end; match++) {
             isUsed[match] = true;
-            // The window's own match is clipped if its token is longer than a snippet.
-            if (starts.get(match) < start || (ends.get(match) > end && match != window.first())) {
-                continue;
-            }
             if (count == 0 || starts.get(match) >= offsets[count - 1]) {
                 offsets[count] = starts.get(match);
                 count += 2;
             }
-            offsets[count - 1] = Math.min(end, ends.get(match));
+            offsets[count - 1] = ends.get(match);
         }
         return ImmutableIntArray.copyOf(Arrays.copyOf(offsets, count));
     }

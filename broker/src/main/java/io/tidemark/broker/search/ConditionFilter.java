@@ -20,7 +20,7 @@ import java.util.Set;
  */
 record ConditionFilter(SnapshotRead read, SearchRequest request, Statistics statistics) {
     /** Returns true if every document that satisfies the conditions also matches in the keyword lane. */
-    boolean requiresKeywordMatch() {
+    private boolean requiresKeywordMatch() {
         TextConditions conditions = getConditions();
         return requiresAllWords() || conditions.getMatch() == Match.FILTER || conditions.getRequiredPhrasesCount() > 0;
     }

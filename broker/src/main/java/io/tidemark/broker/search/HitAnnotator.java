@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.query.HighlightOptions;
@@ -23,8 +24,6 @@ final class HitAnnotator {
     /** Highlighting holds several ints for each character of the one text that it works on. */
     private static final int WORKING_BYTES_PER_TEXT_BYTE = 24;
 
-    private static final int LARGE_TEXT_BYTES = 16 << 10;
-
     private final @Nullable Highlighter highlighter;
     private final @Nullable KeywordExplainer keywordExplainer;
     private final boolean hasClientVectors;
@@ -40,8 +39,8 @@ final class HitAnnotator {
     }
 
     /** Returns one annotation for each hit, or none if {@code request} has neither highlight nor explain. */
-    @SuppressWarnings("ThreadPriorityCheck") // The yield is for fairness, not for correctness.
     static List<HitAnnotation> annotateHits(
+            String collectionName,
             SearchRequest request,
             Statistics statistics,
             List<RankedHit> hits,
@@ -57,6 +56,18 @@ final class HitAnnotator {
                 .max()
                 .orElse(0);
         memory.reserveBytes(WORKING_BYTES_PER_TEXT_BYTE * maxTextBytes, deadline);
+        long totalTextBytes = documents.stream()
+                .mapToLong(document -> document.getText().size())
+                .sum();
+        return LargeRequestParser.analyzePage(
+                collectionName,
+                totalTextBytes,
+                deadline,
+                () -> annotator.annotatePage(hits, documents, deadline, memory));
+    }
+
+    private List<HitAnnotation> annotatePage(
+            List<RankedHit> hits, List<StoredDocument> documents, Deadline deadline, Reservation memory) {
         List<HitAnnotation> annotations = new ArrayList<>(hits.size());
         for (int index = 0; index < hits.size(); index++) {
             if (deadline.getRemainingNanos() <= 0) {
@@ -65,12 +76,8 @@ final class HitAnnotator {
                         "'highlight' or 'explain' did not finish within timeout_ms " + deadline.timeoutMs()
                                 + "; raise it, or lower 'limit'");
             }
-            annotations.add(annotator.annotateHit(hits.get(index), documents.get(index)));
+            annotations.add(annotateHit(hits.get(index), documents.get(index)));
             memory.reserveBytes(estimateBytes(annotations.getLast()), deadline);
-            if (documents.get(index).getText().size() > LARGE_TEXT_BYTES) {
-                // Virtual threads are not preempted, so other requests would wait for this whole page.
-                Thread.yield();
-            }
         }
         return annotations;
     }

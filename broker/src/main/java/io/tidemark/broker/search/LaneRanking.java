@@ -33,8 +33,14 @@ final class LaneRanking {
     /**
      * @param statistics those that the keyword scores used
      * @param fieldTypes the answers to the field probes
+     * @param omitsMatches whether the approximate ranking lacks a match; valid only if it has fewer than {@code hitCount} hits
      */
-    record Result(List<LaneHit> hits, Statistics statistics, Aggregation.Counts counts, List<Integer> fieldTypes) {}
+    record Result(
+            List<LaneHit> hits,
+            Statistics statistics,
+            Aggregation.Counts counts,
+            List<Integer> fieldTypes,
+            boolean omitsMatches) {}
 
     private final SnapshotRead read;
     private final Lane lane;
@@ -43,6 +49,7 @@ final class LaneRanking {
     private final ReaderRequest.Builder query;
     private final Supplier<Result> continuation;
     private Statistics statistics;
+    private boolean omitsMatches;
 
     /**
      * Sends the first query without waiting for it.
@@ -127,6 +134,7 @@ final class LaneRanking {
         } else if (query.getKeyword().getReturnsStatistics()) {
             statistics = response.getHits().getStatistics();
         }
+        omitsMatches = response.getHits().getOmitsMatches();
         Ranking<LaneHit> ranking = ResultMerger.getRanking(response.getHits());
         return createResult(
                 ranking.hasTopElements(hitCount) ? new ArrayList<>(ranking.elements()) : repeatAtFullDepth(), response);
@@ -139,6 +147,7 @@ final class LaneRanking {
         }
         ReaderResponse response =
                 startRound(query.clearPartitionCount().clearFieldProbes()).awaitResult();
+        omitsMatches = response.getHits().getOmitsMatches();
         return new ArrayList<>(ResultMerger.getRanking(response.getHits()).elements());
     }
 
@@ -152,11 +161,19 @@ final class LaneRanking {
     }
 
     private Result createResult(List<LaneHit> hits, ReaderResponse response) {
-        return new Result(hits, statistics, aggregation.selectCounts(response.getHits()), response.getFieldTypesList());
+        return new Result(
+                hits,
+                statistics,
+                aggregation.selectCounts(response.getHits()),
+                response.getFieldTypesList(),
+                omitsMatches);
     }
 
-    /** Returns the client's vector or the embedding of the query, or no bytes if that vector is zero. */
+    /** Returns the client's vector or the embedding of the query, or no bytes if the vector lane matches nothing. */
     private static ByteString computeQueryVector(SearchRequest request) {
+        if (request.mode() == SearchMode.HYBRID && !request.parsedQuery().canMatchKeywords()) {
+            return ByteString.EMPTY;
+        }
         if (!request.vector().isEmpty()) {
             return ClientVectors.isZero(request.vector()) ? ByteString.EMPTY : request.vector();
         }

@@ -62,7 +62,13 @@ record PageRanking(
                         0,
                         ranking.statistics(),
                         laneHits.get(hits.size() - 1).toSearchAfter());
-        return new PageRanking(hits, ranking.statistics(), ranking.counts(), unknownFields, next, false);
+        return new PageRanking(
+                hits,
+                ranking.statistics(),
+                ranking.counts(),
+                unknownFields,
+                next,
+                next == null && ranking.omitsMatches());
     }
 
     private static PageRanking rankHybridPage(SnapshotRead read, SearchRequest request, Cursor position) {
@@ -102,11 +108,9 @@ record PageRanking(
             Cursor next = position.advancePosition(hits.size(), digest, statistics, SearchAfter.getDefaultInstance());
             return new PageRanking(hits, statistics, keywordRanking.counts(), unknownFields, next, false);
         }
-        boolean isWindowExhausted =
-                (keywordHits.size() == window && hasUnrankedMatch(read, request, Lane.KEYWORD, ranked, statistics))
-                        || (vectorHits.size() == window
-                                && !conditionFilter.requiresKeywordMatch()
-                                && hasUnrankedMatch(read, request, Lane.VECTOR, ranked, statistics));
+        boolean isWindowExhausted = (keywordHits.size() == window
+                        && hasUnrankedMatch(read, request, Lane.KEYWORD, ranked, statistics))
+                || (vectorHits.size() == window && hasUnrankedMatch(read, request, Lane.VECTOR, ranked, statistics));
         return new PageRanking(hits, statistics, keywordRanking.counts(), unknownFields, null, isWindowExhausted);
     }
 

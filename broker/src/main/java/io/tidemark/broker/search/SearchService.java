@@ -72,8 +72,8 @@ public final class SearchService {
                 .fetchDocuments(hits.stream().map(RankedHit::id).toList(), memory);
         checkDocuments(hits, documents, position.snapshotTs());
         timer.finishStage("fetch");
-        List<HitAnnotation> annotations =
-                HitAnnotator.annotateHits(request, ranking.statistics(), hits, documents, deadline, memory);
+        List<HitAnnotation> annotations = HitAnnotator.annotateHits(
+                read.getCollection().getName(), request, ranking.statistics(), hits, documents, deadline, memory);
         Statistics statistics = options.explains() && ranking.statistics().getDocumentCount() == 0
                 ? read.computeStatistics()
                 : ranking.statistics();

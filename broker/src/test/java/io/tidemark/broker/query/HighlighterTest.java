@@ -22,6 +22,7 @@ class HighlighterTest {
             the caf  | 😀 Refunds for <b>CAFÉ</b>                   | for <b>[CAFÉ]</b>
             東京都    | 私は東京都に住む                              | 私は[東京都]に住む
             red fox  | red one two three four five the red fox ran | [red] one two three~five the [red] [fox] ran
+            東京 退款 | 東京あいうえおかきくけこさしすせそたち退款です | [東京]あいうえおかきくけこさしすせそたち~[退款]です
             a        | abcdefghijklmnopqrstuvwxyz                  | [abcdefghijklmnopqrst]
             """)
     void marksMatchesInCodePoints(String query, String text, String expected) {
@@ -29,6 +30,17 @@ class HighlighterTest {
 
         assertThat(snippets.stream().map(HighlighterTest::markMatches).collect(Collectors.joining("~")))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void showsAWordInsideAMatchThatIsLongerThanASnippet() {
+        ByteString url = ByteString.copyFromUtf8("example.com/help/articles/billing/refund");
+        ParsedQuery query = QueryParser.parseQuery(url, QuerySyntax.PLAIN, AnalyzerKind.MULTILINGUAL);
+
+        assertThat(new Highlighter(query, Statistics.getDefaultInstance(), new HighlightOptions(3, 20))
+                        .listSnippets(url))
+                .map(HighlighterTest::markMatches)
+                .anyMatch(snippet -> snippet.contains("refund]"));
     }
 
     @Test

@@ -9,7 +9,10 @@ import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.TextConditions;
 import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.api.proto.TextConditions.Phrase;
+import io.tidemark.testsupport.HashCollisions;
 import io.tidemark.text.Analyzer;
+import io.tidemark.text.PhraseMatcher;
+import io.tidemark.text.PhraseUnits;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -31,7 +34,9 @@ class QueryParserTest {
             -a"b c"-d          | b c d   | b c | a    | d
             "a -b" "a  -b"     | a b     | a b |      |
             `a `               | a       |     |      |
-            a\u3000-東京都      | a       |     | 東 東京 京 京都 都 |
+            a\u3000-東京都      | a       |     | 東 京 都 |
+            a －b \u200F-c      | a       |     | b,c  |
+            \u200F-\u200E"b c"  |         |     | b c  |
             -a                 |         |     | a    |
             """)
     void splitsPhrasesExclusionsAndThePrefix(
@@ -122,6 +127,21 @@ class QueryParserTest {
     }
 
     @Test
+    void collidingTokensCostNoMoreThanOthers() throws Throwable {
+        HashCollisions.assertSimilarCost(13, words -> {
+            // "an" and "c0" have equal hash codes, which case folding keeps.
+            String text = ('"' + String.join("\" \"", words) + '"')
+                    .replace("Aa", "an")
+                    .replace("BB", "c0");
+            ParsedQuery query = parseQuery(text, FULL);
+
+            assertThat(query.terms()).hasSameSizeAs(words);
+            assertThat(new PhraseMatcher(getConditions(query)).matchesText(query.text()))
+                    .isTrue();
+        });
+    }
+
+    @Test
     void everyTextIsAQueryWithConsistentParts() {
         List<String> parts =
                 List.of("\"", "“", "”", "-", " ", "\u00A0", "a", "runs", "東", "京", "😀", "\u0301", "½", "\0");
@@ -141,8 +161,9 @@ class QueryParserTest {
                             .distinct()
                             .toList());
             assertThat(getConditions(query).getRequiredPhrasesList())
-                    .allMatch(phrase ->
-                            phrase.getTokensCount() > 0 && query.terms().containsAll(phrase.getTokensList()));
+                    .allMatch(phrase -> phrase.getTokensCount() > 0
+                            && PhraseUnits.listUnits(analyzer, query.embeddedText())
+                                    .containsAll(phrase.getTokensList()));
             if (query.hasPrefix()) {
                 assertThat(query.terms()
                                 .get(getConditions(query).getPrefixClause().getTermIndexes(0)))

@@ -382,6 +382,23 @@ class VectorSearchTest {
     }
 
     @Test
+    void lastPageReportsExactlyWhetherAMatchIsOnNoPage() {
+        Random random = new Random(20);
+        List<VectorQuery> queries = Stream.generate(() -> createQuery(random, LARGE_COLLECTION, 2 * DOCUMENT_COUNT))
+                .map(query -> withPartitionCount(query, LARGE_PARTITION_COUNT))
+                .limit(12)
+                .toList();
+        List<Hits> exact = searchExactly(queries);
+        for (List<Hits> results : List.of(searchInBatches(queries, 4), searchWithLists(queries, tieredLayout, 4))) {
+            assertThat(results).map(Hits::getOmitsMatches).contains(true, false);
+            for (int i = 0; i < queries.size(); i++) {
+                assertThat(results.get(i).getOmitsMatches())
+                        .isEqualTo(results.get(i).getIdsCount() < exact.get(i).getIdsCount());
+            }
+        }
+    }
+
+    @Test
     void zeroQueryMatchesNothing() {
         VectorRequest request = createRequest(new byte[DIMENSION_COUNT], 10).build();
         assertThat(search(new VectorQuery(tieredLayout, LARGE_COLLECTION, LAST_TS, request))

@@ -119,6 +119,7 @@ public final class ResultMerger {
                     .appendTo(merged.addIds(hit.id()).addScores(hit.score()).addCommitTimestamps(hit.commitTs()));
         }
         parts.forEach(part -> merged.setMatchCount(merged.getMatchCount() + part.getMatchCount()));
+        merged.setOmitsMatches(parts.stream().anyMatch(Hits::getOmitsMatches));
         for (int index = 0; index < first.getFacetsCount(); index++) {
             merged.addFacets(FacetMerger.mergeFacet(parts, index));
         }

@@ -69,29 +69,37 @@ final class DocumentConditions {
     }
 
     boolean satisfiesPhrases(int index) {
-        for (int[] phrase : requiredPhrases) {
-            if (!containsPhrase(index, phrase)) {
+        for (int phrase = 0; phrase < requiredPhrases.length; phrase++) {
+            if (!containsPhrase(index, query.requiredPhrases().get(phrase), requiredPhrases[phrase])) {
                 return false;
             }
         }
-        for (int[] phrase : excludedPhrases) {
-            if (containsPhrase(index, phrase)) {
+        for (int phrase = 0; phrase < excludedPhrases.length; phrase++) {
+            if (containsPhrase(index, query.excludedPhrases().get(phrase), excludedPhrases[phrase])) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean containsPhrase(int index, int[] phrase) {
+    /** The stored token ids decide a phrase of several spaced words, which is faster than analyzing the text again. */
+    private boolean containsPhrase(int index, ReferencePhrase phrase, int[] unitIds) {
+        String text = snapshot.getLiveVersion(index).text();
+        return phrase.hasUnspacedRun()
+                ? !ReferenceFolding.isAscii(text) && phrase.matchesText(query.analyzer(), text)
+                : containsTokens(index, unitIds) && (unitIds.length > 1 || phrase.matchesText(query.analyzer(), text));
+    }
+
+    private boolean containsTokens(int index, int[] phrase) {
         int end = phrase.length == 1 ? snapshot.getTokenEnd(index) : snapshot.getPositionEnd(index);
         return IntStream.rangeClosed(snapshot.getTokenStart(index), end - phrase.length)
                 .anyMatch(start ->
                         Arrays.equals(snapshot.tokenIds(), start, start + phrase.length, phrase, 0, phrase.length));
     }
 
-    private static int[][] encodePhrases(List<List<String>> phrases, Map<String, Integer> tokenIds) {
+    private static int[][] encodePhrases(List<ReferencePhrase> phrases, Map<String, Integer> tokenIds) {
         return phrases.stream()
-                .map(phrase -> phrase.stream()
+                .map(phrase -> phrase.units().stream()
                         .mapToInt(token -> tokenIds.getOrDefault(token, ABSENT_TOKEN_ID))
                         .toArray())
                 .toArray(int[][]::new);

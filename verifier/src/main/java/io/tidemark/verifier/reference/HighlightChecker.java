@@ -37,6 +37,9 @@ record HighlightChecker(ReferenceQuery query, Analyzer analyzer, HighlightOption
             }
             previousEnd = snippet.end();
         }
+        if (snippets.size() < options.snippetCount() && hasOmittedMatch(text, snippets)) {
+            return Optional.of("has a match outside all of its " + snippets.size() + " snippets");
+        }
         return Optional.empty();
     }
 
@@ -56,13 +59,20 @@ record HighlightChecker(ReferenceQuery query, Analyzer analyzer, HighlightOption
         return !snippet.matches().isEmpty();
     }
 
-    private boolean marksAllAsciiTokens(String text, Highlight snippet) {
-        if (text.chars().anyMatch(character -> character > 0x7F)
-                || isClipped(snippet.matches().getFirst())) {
-            return true;
+    private boolean hasOmittedMatch(String text, List<Highlight> snippets) {
+        if (!ReferenceFolding.isAscii(text)) {
+            return false;
         }
+        BitSet expected = findAsciiMatches(text);
         BitSet marked = new BitSet();
-        snippet.matches().forEach(match -> marked.set(match.start(), match.end()));
+        snippets.forEach(snippet -> snippet.matches().forEach(match -> marked.set(match.start(), match.end())));
+        return expected.stream()
+                .anyMatch(index -> !marked.get(index)
+                        && expected.nextClearBit(index) - expected.previousClearBit(index) - 1
+                                <= options.snippetLength());
+    }
+
+    private BitSet findAsciiMatches(String text) {
         BitSet expected = new BitSet();
         if (ReferenceTokenizer.isMultilingual(analyzer)) {
             ReferenceTokenizer.analyzeText(analyzer, text).stream()
@@ -75,6 +85,17 @@ record HighlightChecker(ReferenceQuery query, Analyzer analyzer, HighlightOption
                     .filter(token -> hasQueryToken(token.group()))
                     .forEach(token -> expected.set(token.start(), token.end()));
         }
+        return expected;
+    }
+
+    private boolean marksAllAsciiTokens(String text, Highlight snippet) {
+        if (text.chars().anyMatch(character -> character > 0x7F)
+                || isClipped(snippet.matches().getFirst())) {
+            return true;
+        }
+        BitSet marked = new BitSet();
+        snippet.matches().forEach(match -> marked.set(match.start(), match.end()));
+        BitSet expected = findAsciiMatches(text);
         // Overlapping matches that together cross a bound of the snippet may be marked in part.
         IntPredicate isInsideSnippet = index -> expected.previousClearBit(index) + 1 >= snippet.start()
                 && expected.nextClearBit(index) <= snippet.end();

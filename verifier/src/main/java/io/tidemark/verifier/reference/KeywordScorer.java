@@ -77,7 +77,10 @@ final class KeywordScorer implements LaneScorer {
     @Override
     public float scoreDocument(int index) {
         boolean hasPrefix = conditions.satisfiesPrefix(index);
-        if ((matchMode != MatchMode.FILTER && !hasPrefix && !documentsWithTerm.get(index))
+        if ((matchMode != MatchMode.FILTER
+                        && query.requiredPhrases().isEmpty()
+                        && !hasPrefix
+                        && !documentsWithTerm.get(index))
                 || !conditions.satisfiesPhrases(index)) {
             return Float.NaN;
         }

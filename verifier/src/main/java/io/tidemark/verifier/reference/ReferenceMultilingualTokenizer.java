@@ -25,6 +25,8 @@ final class ReferenceMultilingualTokenizer {
 
     private static final Pattern CONNECTOR = Pattern.compile("::|[-_./\\\\:@'\"&]");
     private static final Pattern DROPPED_CONNECTOR = Pattern.compile("[-_/\\\\:@'\"&]|(?<!\\d)\\.|\\.(?!\\d)");
+    private static final Pattern CONTRACTION = Pattern.compile(
+            "(?:i|you|s?he|it|we|they|who|what|where|how|that|t?here|let)'(?:[dms]|ll|[rv]e)|(?:[cdjlmst]|qu|n(?!'t))'.+");
     private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final Pattern NAME_WITH_SUFFIX = Pattern.compile("[a-z](?:#|\\+\\+)");
     private static final Pattern LEADING_DOT = Pattern.compile("(?<![.)])\\.[a-z]");
@@ -175,6 +177,12 @@ final class ReferenceMultilingualTokenizer {
         for (int index = 1; index < words.size(); index++) {
             ReferenceToken left = words.get(index - 1);
             Kind kind = folded.charAt(left.end()) == '\'' ? Kind.MINOR_VARIANT : Kind.VARIANT;
+            if (CONTRACTION
+                    .matcher(folded)
+                    .region(left.start(), words.get(index).end())
+                    .matches()) {
+                kind = Kind.CONTRACTION;
+            }
             variants.add(
                     joinWords(createSlice(kind, left.start(), words.get(index).end())));
         }

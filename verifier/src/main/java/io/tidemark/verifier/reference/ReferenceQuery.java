@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param standardTokens the unstemmed tokens that are not excluded, which the built-in embedding uses
  * @param terms the distinct tokens that score, in the order of their sum
- * @param clauses for each word that is not excluded, the terms that stand for it
+ * @param clauses for each word that is neither quoted nor excluded, the terms that stand for it
  * @param prefix the last word before stemming, if it is a prefix clause
  */
 record ReferenceQuery(
@@ -33,15 +33,16 @@ record ReferenceQuery(
         List<String> standardTokens,
         List<String> terms,
         List<List<String>> clauses,
-        List<List<String>> requiredPhrases,
-        List<List<String>> excludedPhrases,
+        List<ReferencePhrase> requiredPhrases,
+        List<ReferencePhrase> excludedPhrases,
         @Nullable String prefix) {
     private static final int MAX_SHORT_QUERY_WORD_COUNT = 6;
     private static final int MAX_VARIANT_COUNT = 8192;
     private static final List<String> KOREAN_PARTICLES =
             List.of("은 는 이 가 을 를 에 의 도 만 와 과 로 으로 에서 에게 에는 에도 까지 부터".split(" "));
     private static final String QUOTED = "[\"“”][^\"“”]*+[\"“”]?";
-    private static final String HYPHEN = "(?<![^\\p{IsWhite_Space}])-";
+    private static final String INVISIBLE = "[\\u061C\\u200B-\\u200F\\u202A-\\u202E\\u2060\\u2066-\\u2069\\uFEFF]*+";
+    private static final String HYPHEN = "(?<![^\\p{IsWhite_Space}])" + INVISIBLE + "[-－﹣]" + INVISIBLE;
     private static final Pattern TRAILING_WHITESPACE = Pattern.compile("\\p{IsWhite_Space}\\z");
 
     private enum Role {
@@ -51,8 +52,9 @@ record ReferenceQuery(
     }
 
     private record Piece(Role role, String text, List<ReferenceToken> tokens) {
-        Stream<List<String>> streamClauses(Set<String> terms) {
-            List<ReferenceToken> variants = Stream.concat(tokens.stream(), listParticleStems().stream())
+        Stream<List<String>> streamClauses(Analyzer analyzer, Set<String> terms) {
+            List<ReferenceToken> stems = ReferenceTokenizer.isMultilingual(analyzer) ? listParticleStems() : List.of();
+            List<ReferenceToken> variants = Stream.concat(tokens.stream(), stems.stream())
                     .filter(token -> token.isQueryVariant() && terms.contains(token.term()))
                     .toList();
             return tokens.stream()
@@ -106,7 +108,9 @@ record ReferenceQuery(
                 .toList());
         Set<String> termSet = Set.copyOf(terms);
         List<List<String>> clauses = new ArrayList<>();
-        scoringPieces.forEach(piece -> piece.streamClauses(termSet).forEach(clauses::add));
+        scoringPieces.stream()
+                .filter(piece -> piece.role() == Role.ORDINARY)
+                .forEach(piece -> piece.streamClauses(analyzer, termSet).forEach(clauses::add));
         if (hasPrefix) {
             clauses.add(Stream.concat(clauses.removeLast().stream(), voicedForms.stream())
                     .toList());
@@ -120,8 +124,8 @@ record ReferenceQuery(
                                 .toList(),
                 terms,
                 clauses,
-                listPhrases(pieces, Role.REQUIRED),
-                listPhrases(pieces, Role.EXCLUDED),
+                listPhrases(analyzer, pieces, Role.REQUIRED),
+                listPhrases(analyzer, pieces, Role.EXCLUDED),
                 prefix);
     }
 
@@ -181,7 +185,7 @@ record ReferenceQuery(
         while (!operators.isEmpty() && matcher.find()) {
             addPiece(pieces, analyzer, Role.ORDINARY, query.substring(start, matcher.start()));
             addPiece(
-                    pieces, analyzer, matcher.group().startsWith("-") ? Role.EXCLUDED : Role.REQUIRED, matcher.group());
+                    pieces, analyzer, matcher.group().matches(QUOTED) ? Role.REQUIRED : Role.EXCLUDED, matcher.group());
             start = matcher.end();
         }
         addPiece(pieces, analyzer, Role.ORDINARY, query.substring(start));
@@ -192,10 +196,10 @@ record ReferenceQuery(
         pieces.add(new Piece(role, text, ReferenceTokenizer.analyzeText(analyzer, text)));
     }
 
-    private static List<List<String>> listPhrases(List<Piece> pieces, Role role) {
+    private static List<ReferencePhrase> listPhrases(Analyzer analyzer, List<Piece> pieces, Role role) {
         return pieces.stream()
                 .filter(piece -> piece.role() == role)
-                .map(piece -> ReferenceToken.listPositionalTerms(piece.tokens()))
+                .map(piece -> ReferencePhrase.fromTokens(analyzer, piece.tokens()))
                 .toList();
     }
 }

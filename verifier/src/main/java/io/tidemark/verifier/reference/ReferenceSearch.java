@@ -58,7 +58,11 @@ public final class ReferenceSearch {
             lanes.put(SearchMode.KEYWORD, new LaneScores(snapshot, conditions, scorer, request.explain()));
         }
         if (request.mode() != SearchMode.KEYWORD) {
-            VectorScorer scorer = new VectorScorer(snapshot, query, request.vector());
+            // A hybrid query without terms has no hits: its embedding, which is zero, replaces the client's vector.
+            boolean hasNoHits = request.mode() == SearchMode.HYBRID
+                    && query.terms().isEmpty()
+                    && request.match() != MatchMode.FILTER;
+            VectorScorer scorer = new VectorScorer(snapshot, query, hasNoHits ? null : request.vector());
             lanes.put(SearchMode.VECTOR, new LaneScores(snapshot, conditions, scorer, request.explain()));
         }
     }

@@ -6,7 +6,7 @@ import java.util.List;
  * One token of a text.
  *
  * @param term the token as it is indexed
- * @param start with {@code end}, its range in the folded text; only the multilingual analyzers set them
+ * @param start with {@code end}, its range in the folded text, in code points for a standard token
  */
 record ReferenceToken(Kind kind, String unstemmed, String term, int start, int end) {
     enum Kind {
@@ -14,6 +14,7 @@ record ReferenceToken(Kind kind, String unstemmed, String term, int start, int e
         CHARACTER,
         VARIANT,
         MINOR_VARIANT,
+        CONTRACTION,
         DOCUMENT_VARIANT
     }
 
@@ -33,7 +34,7 @@ record ReferenceToken(Kind kind, String unstemmed, String term, int start, int e
     }
 
     boolean isQueryVariant() {
-        return kind == Kind.VARIANT || kind == Kind.MINOR_VARIANT;
+        return kind == Kind.VARIANT || kind == Kind.MINOR_VARIANT || kind == Kind.CONTRACTION;
     }
 
     boolean overlapsToken(ReferenceToken other) {

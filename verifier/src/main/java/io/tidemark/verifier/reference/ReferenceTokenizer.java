@@ -23,9 +23,13 @@ public final class ReferenceTokenizer {
 
     /** Returns the standard tokens of {@code text} in order, with repetitions. */
     public static List<String> tokenizeText(String text) {
+        return listStandardTokens(text).stream().map(ReferenceToken::term).toList();
+    }
+
+    private static List<ReferenceToken> listStandardTokens(String text) {
         String folded = Normalizer2.getNFKCCasefoldInstance().normalize(text);
         int[] codePoints = stripLatinAccents(folded).codePoints().toArray();
-        List<String> tokens = new ArrayList<>();
+        List<ReferenceToken> tokens = new ArrayList<>();
         CharacterClass runClass = CharacterClass.SEPARATOR;
         int runStart = 0;
         for (int index = 0; index < codePoints.length; index++) {
@@ -44,7 +48,7 @@ public final class ReferenceTokenizer {
     static List<ReferenceToken> analyzeText(Analyzer analyzer, String text) {
         Stream<ReferenceToken> tokens = isMultilingual(analyzer)
                 ? ReferenceMultilingualTokenizer.tokenizeText(text).stream()
-                : tokenizeText(text).stream().map(token -> new ReferenceToken(ReferenceToken.Kind.WORD, token, 0, 0));
+                : listStandardTokens(text).stream();
         return (hasStemming(analyzer) ? tokens.map(ReferenceToken::applyStemmer) : tokens).toList();
     }
 
@@ -111,13 +115,17 @@ public final class ReferenceTokenizer {
     }
 
     private static void addRunTokens(
-            int[] codePoints, int start, int end, CharacterClass runClass, List<String> tokens) {
+            int[] codePoints, int start, int end, CharacterClass runClass, List<ReferenceToken> tokens) {
         if (runClass == CharacterClass.UNSPACED && end - start > 1) {
             for (int index = start; index + 1 < end; index++) {
-                tokens.add(new String(codePoints, index, 2));
+                tokens.add(createWord(codePoints, index, index + 2));
             }
         } else if (runClass != CharacterClass.SEPARATOR) {
-            tokens.add(new String(codePoints, start, end - start));
+            tokens.add(createWord(codePoints, start, end));
         }
+    }
+
+    private static ReferenceToken createWord(int[] codePoints, int start, int end) {
+        return new ReferenceToken(ReferenceToken.Kind.WORD, new String(codePoints, start, end - start), start, end);
     }
 }

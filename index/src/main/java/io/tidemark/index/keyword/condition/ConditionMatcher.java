@@ -11,11 +11,12 @@ import io.tidemark.index.keyword.scan.BlockFilter;
 import io.tidemark.index.keyword.scan.SearchTimeout;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.text.PhraseMatcher;
+import io.tidemark.text.PhraseTerms;
 import io.tidemark.text.PrefixMatcher;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import io.tidemark.text.TokenIndexes;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -38,11 +39,14 @@ final class ConditionMatcher {
     private final PhraseMatcher phraseMatcher;
     private final BooleanSupplier isAbandoned;
 
-    /** The distinct tokens of all phrases. A phrase is an array of indexes into it. */
+    /** The distinct terms of all phrases. */
     private final TermBatch phraseKeys;
 
-    private final List<int[]> requiredPhrases;
-    private final List<int[]> excludedPhrases;
+    private final List<IndexedPhrase> requiredPhrases;
+    private final List<IndexedPhrase> excludedPhrases;
+
+    /** The lists hold indexes into {@code phraseKeys}, and are parallel to those of {@code terms}. */
+    private record IndexedPhrase(PhraseTerms terms, List<Integer> requiredKeys, List<Integer> ambiguousKeys) {}
 
     ConditionMatcher(TextConditions conditions, int termCount, BooleanSupplier isAbandoned) {
         this.isAbandoned = isAbandoned;
@@ -51,20 +55,25 @@ final class ConditionMatcher {
 
         prefixMatcher = new PrefixMatcher(conditions);
         candidateStems = TermBatch.copyOf(prefixMatcher.listCandidateStems());
-        Map<ByteString, Integer> tokenIndexes = new LinkedHashMap<>();
+        TokenIndexes tokenIndexes = new TokenIndexes();
         requiredPhrases = indexTokens(conditions.getRequiredPhrasesList(), tokenIndexes);
         excludedPhrases = indexTokens(conditions.getExcludedPhrasesList(), tokenIndexes);
-        phraseKeys = TermBatch.copyOf(tokenIndexes.keySet());
+        phraseKeys = TermBatch.copyOf(tokenIndexes.listTokens());
         phraseMatcher = new PhraseMatcher(conditions);
     }
 
-    private static List<int[]> indexTokens(List<TextConditions.Phrase> phrases, Map<ByteString, Integer> indexes) {
+    private List<IndexedPhrase> indexTokens(List<TextConditions.Phrase> phrases, TokenIndexes indexes) {
         checkArgument(phrases.stream().allMatch(phrase -> phrase.getTokensCount() > 0), "A phrase has no tokens");
+        Set<ByteString> seenPhrases = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
         return phrases.stream()
-                .distinct()
-                .map(phrase -> phrase.getTokensList().stream()
-                        .mapToInt(token -> indexes.computeIfAbsent(token, _ -> indexes.size()))
-                        .toArray())
+                .filter(phrase -> seenPhrases.add(phrase.toByteString()))
+                .map(phrase -> PhraseTerms.fromUnits(conditions.getAnalyzer(), phrase.getTokensList()))
+                .map(terms -> new IndexedPhrase(
+                        terms,
+                        terms.requirements().stream()
+                                .map(requirement -> indexes.addToken(requirement.term()))
+                                .toList(),
+                        terms.ambiguousTerms().stream().map(indexes::addToken).toList()))
                 .toList();
     }
 
@@ -149,31 +158,43 @@ final class ConditionMatcher {
     private FixedBitSet applyPhrases(BlockTerms queryTerms, FixedBitSet rows) {
         FixedBitSet unverifiedRows = new FixedBitSet(rows.length());
         BlockTerms terms = queryTerms.findOtherTerms(phraseKeys);
-        for (int[] phrase : requiredPhrases) {
-            retainRowsWithTerms(terms, phrase, rows);
-            if (phrase.length > 1) {
-                unverifiedRows.or(rows);
-            }
+        for (IndexedPhrase phrase : requiredPhrases) {
+            retainCandidateRows(terms, phrase, rows);
+            unverifiedRows.or(findAmbiguousRows(terms, phrase, rows));
         }
-        for (int[] phrase : excludedPhrases) {
-            FixedBitSet suspectedRows = rows.clone();
-            retainRowsWithTerms(terms, phrase, suspectedRows);
-            if (phrase.length > 1) {
-                unverifiedRows.or(suspectedRows);
-            } else {
-                rows.andNot(suspectedRows);
-            }
+        for (IndexedPhrase phrase : excludedPhrases) {
+            FixedBitSet candidateRows = rows.clone();
+            retainCandidateRows(terms, phrase, candidateRows);
+            FixedBitSet ambiguousRows = findAmbiguousRows(terms, phrase, candidateRows);
+            unverifiedRows.or(ambiguousRows);
+            candidateRows.andNot(ambiguousRows);
+            rows.andNot(candidateRows);
         }
         return unverifiedRows;
     }
 
-    private static void retainRowsWithTerms(BlockTerms terms, int[] phrase, FixedBitSet rows) {
-        int[] requiredTerms = Arrays.stream(phrase).distinct().toArray();
+    private void retainCandidateRows(BlockTerms terms, IndexedPhrase phrase, FixedBitSet rows) {
         FixedBitSet termRows = new FixedBitSet(rows.length());
-        for (int i = 0; i < requiredTerms.length && !rows.scanIsEmpty(); i++) {
+        for (int i = 0; i < phrase.requiredKeys().size() && !rows.scanIsEmpty(); i++) {
             termRows.clear();
-            terms.addTermRows(requiredTerms[i], termRows);
+            terms.addTermRows(phrase.requiredKeys().get(i), termRows);
+            ByteString prefix = phrase.terms().requirements().get(i).prefix();
+            if (!prefix.isEmpty()) {
+                SearchTimeout.checkTimeout(isAbandoned, MATCH_STEP);
+                PrefixExpansion.addRows(terms.getBlock(), prefix, termRows);
+            }
             rows.and(termRows);
         }
+    }
+
+    /** Returns those of {@code candidateRows} for which postings do not prove {@code phrase}. */
+    private static FixedBitSet findAmbiguousRows(BlockTerms terms, IndexedPhrase phrase, FixedBitSet candidateRows) {
+        if (!phrase.terms().isSufficient()) {
+            return candidateRows.clone();
+        }
+        FixedBitSet ambiguousRows = new FixedBitSet(candidateRows.length());
+        phrase.ambiguousKeys().forEach(key -> terms.addTermRows(key, ambiguousRows));
+        ambiguousRows.and(candidateRows);
+        return ambiguousRows;
     }
 }

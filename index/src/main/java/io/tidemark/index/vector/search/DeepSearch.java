@@ -61,16 +61,21 @@ final class DeepSearch implements LevelCollector.RowConsumer {
     @Override
     public void acceptRows(SourceView source, RowBuffer buffer) {
         for (int i = 0; i < buffer.count; i++) {
-            if (isEligible(buffer.scores[i], buffer.getListScore(i), buffer.getLevel(i))) {
+            int listScore = buffer.getListScore(i);
+            int level = buffer.getLevel(i);
+            if (firstBand.containsRow(listScore, level) || secondBand.containsRow(listScore, level)) {
+                continue;
+            }
+            if (isEligible(buffer.scores[i], listScore, level)) {
                 query.hits.offerHit(buffer.scores[i], source, buffer.rows[i]);
+            } else {
+                query.hits.recordOmittedMatch();
             }
         }
     }
 
     private boolean isEligible(float score, int listScore, int level) {
         return score < endScore
-                && !firstBand.containsRow(listScore, level)
-                && !secondBand.containsRow(listScore, level)
                 && level >= rule.computeDeepLevel(query.getCode(), score)
                 && listScore >= rule.computeDeepListScore(score);
     }

@@ -28,6 +28,7 @@ final class HitCollector {
     private final int[] pendingRows;
     private int pendingCount;
     private float minimumScore = Float.NEGATIVE_INFINITY;
+    private boolean omitsMatches;
 
     HitCollector(VectorRequest request) {
         hitCount = request.getHitCount();
@@ -66,6 +67,11 @@ final class HitCollector {
                 drainPendingHits();
             }
         }
+    }
+
+    /** Records that a visible match is eligible for no page. */
+    void recordOmittedMatch() {
+        omitsMatches = true;
     }
 
     private void countScore(float score) {
@@ -115,6 +121,10 @@ final class HitCollector {
 
     Hits toHits() {
         drainPendingHits();
-        return topHits.toHits();
+        Hits hits = topHits.toHits();
+        // Only a search that does not fill its page visits every row, so that all replicas agree on the flag.
+        return omitsMatches && hits.getIdsCount() < hitCount
+                ? hits.toBuilder().setOmitsMatches(true).build()
+                : hits;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.HugePageOutputStream;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -96,6 +97,21 @@ class LocalObjectStoreTest {
         assertThat(Files.isSameFile(source, target)).isTrue();
         new HugePageOutputStream(target).close();
         assertThat(store.readObject("a1-0.rows")).asString().isEqualTo("content");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/k8_linked_cache_copy", message = "the cached copy of a damaged object")
+    void aCopyFromALowDiskOutlastsDamageToItsObject() throws IOException {
+        store.putObjects(Map.of("a1-0.rows", source));
+        DiskLimits.registerDirectory(directory, new DiskSpace(() -> 0, 1 << 30, 1 << 20), null);
+        Path target = directory.resolve("target");
+        store.getObject("a1-0.rows", target);
+
+        Files.writeString(directory.resolve("store/a1-0.rows"), "damaged");
+
+        assertThat(Files.readString(target))
+                .as("the cached copy of a damaged object")
+                .isEqualTo("content");
     }
 
     @Test

@@ -163,6 +163,45 @@ class ClusterIdentityTest {
         assertThat(ownDisk.resolve("cluster-id")).content().contains(ownId);
     }
 
+    @Test
+    void twoForeignLogDisksWithoutIdFilesDoNotConfirmEachOther() throws Exception {
+        List<String> names = List.of("log-1", "log-2");
+        cluster.killNode("log-1");
+        // From this write on, log-0 has every committed entry.
+        verifyOwnData();
+        cluster.killNode("log-2");
+        Map<String, Process> processesByName = new HashMap<>();
+        try {
+            for (String name : names) {
+                Path source = foreignDirectory.resolve("nodes", name, "raft");
+                Path disk = Files.createDirectory(directory.resolve("foreign-" + name));
+                try (Stream<Path> paths = Files.walk(source)) {
+                    for (Path path : paths.filter(
+                                    path -> source.relativize(path).toString().matches("(log-[0-9]+(/.*)?)?"))
+                            .toList()) {
+                        Files.copy(path, disk.resolve("raft").resolve(source.relativize(path)));
+                    }
+                }
+                deleteIdFiles(disk);
+                processesByName.put(name, startNode(name, "--data-directory=" + disk));
+            }
+            // The first exit can end the controllers' majority for the second.
+            await().atMost(TIMEOUT)
+                    .until(() -> processesByName.values().stream().anyMatch(process -> !process.isAlive()));
+            for (String name : names) {
+                assertThat(directory.resolve("foreign-" + name, "cluster-id")).doesNotExist();
+            }
+            assertThat(names)
+                    .anySatisfy(
+                            name -> assertThat(getOutputFile(name)).content().contains("share no write", ownId));
+        } finally {
+            for (Process process : processesByName.values()) {
+                process.destroyForcibly().waitFor();
+            }
+            names.forEach(cluster::restartNode);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"indexer-0", "vector-reader-0"})
     void aNodeWithAForeignStoreExitsAndChangesNothing(String name) throws Exception {

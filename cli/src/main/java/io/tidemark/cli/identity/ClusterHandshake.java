@@ -4,7 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.cluster.ClusterId;
-import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.IdentityGrpc;
 import io.tidemark.api.proto.IdentityRequest;
@@ -74,8 +74,8 @@ public final class ClusterHandshake {
     }
 
     /** Makes the choice final, given the first view. Call it before any role but the controller starts. */
-    public void confirmCluster(ClusterView view) throws IOException, InterruptedException {
-        ClusterId clusterId = ClusterId.fromCursorKey(view.getCursorKey());
+    public void confirmCluster(ControllerClient controller) throws IOException, InterruptedException {
+        ClusterId clusterId = ClusterId.fromCursorKey(controller.getView().getCursorKey());
         if (stored.clusterId() != null && !clusterId.equals(stored.clusterId())) {
             throw stored.createMismatch(clusterId);
         }
@@ -84,7 +84,7 @@ public final class ClusterHandshake {
             isConfirmed = true;
         }
         if (stored.clusterId() == null) {
-            new ShardProvenance(context, view).checkShards();
+            new ShardProvenance(context, controller).checkShards();
         }
         context.confirmCluster(clusterId);
         stored.writeClusterId(clusterId);

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.IdentityGrpc;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.WritersRequest;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Proves that log shards without a cluster id, as release 0.3.0 left them on a node that is no controller, are this
  * cluster's. Each batch has the random 64-bit id of the broker process that wrote it, so two copies of a shard that
- * share such an id come from one cluster.
+ * share such an id come from one cluster. The controllers' cuts show whether that cluster is this one.
  */
 final class ShardProvenance {
     private static final Logger LOG = LoggerFactory.getLogger(ShardProvenance.class);
@@ -42,13 +43,15 @@ final class ShardProvenance {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
     private final NodeContext context;
+    private final ControllerClient controller;
     private final ClusterView view;
     private final Path dataDirectory;
     private final RateLimiter warningRate = RateLimiter.create(0.1);
 
-    ShardProvenance(NodeContext context, ClusterView view) {
+    ShardProvenance(NodeContext context, ControllerClient controller) {
         this.context = context;
-        this.view = view;
+        this.controller = controller;
+        this.view = controller.getView();
         this.dataDirectory = context.getConfig().dataDirectory();
     }
 
@@ -70,12 +73,25 @@ final class ShardProvenance {
             }
             return;
         }
-        while (!tryConfirmShards(writerIdsByShard)) {
+        CutAgreement agreement = new CutAgreement(controller);
+        for (int shardId : writerIdsByShard.keySet()) {
+            StoredRaftLog.readEntries(
+                    getShardDirectory(dataDirectory, shardId),
+                    entry -> agreement.compareEntry(shardId, entry.term(), entry.index(), parseBatch(entry.command())));
+        }
+        if (agreement.isContradicted()) {
+            throw new IdentityException("--data-directory " + dataDirectory + " has no cluster id, and by their terms"
+                    + " and commit deadlines its log shards share no write with cluster " + context.findClusterId()
+                    + "; start this node with its own or an empty --data-directory. If this is its own, and most"
+                    + " recent writes timed out, copy the file cluster-id of a controller into it");
+        }
+        while (!tryConfirmShards(writerIdsByShard, agreement.isConfirmed())) {
             Thread.sleep(RETRY_INTERVAL);
         }
     }
 
-    private boolean tryConfirmShards(Map<Integer, Set<Long>> writerIdsByShard) {
+    /** @param agreesWithCuts if true, members that share no write with this one are foreign, and will exit */
+    private boolean tryConfirmShards(Map<Integer, Set<Long>> writerIdsByShard, boolean agreesWithCuts) {
         String ownAddress = context.getConfig().getAddress();
         boolean haveAllReplied = true;
         boolean hasSequencedShard = false;
@@ -105,12 +121,12 @@ final class ShardProvenance {
             }
         }
         boolean isLastCopy = hasSequencedShard && otherWriterIds.isEmpty();
-        if (haveAllReplied && !isLastCopy) {
+        if (haveAllReplied && !isLastCopy && !agreesWithCuts) {
             throw new IdentityException("--data-directory " + dataDirectory + " has no cluster id, and its log shards"
                     + " share no write with their other members in cluster " + context.findClusterId()
                     + "; start this node with its own or an empty --data-directory");
         }
-        return haveAllReplied;
+        return haveAllReplied && isLastCopy;
     }
 
     private List<Long> fetchWriterIds(String address, int shardId) {
@@ -123,13 +139,8 @@ final class ShardProvenance {
     static Set<Long> readWriterIds(Path dataDirectory, int shardId) throws IOException {
         Path directory = getShardDirectory(dataDirectory, shardId);
         Set<Long> writerIds = new HashSet<>();
-        StoredRaftLog.readCommands(directory, command -> {
-            try {
-                writerIds.add(Batch.parseFrom(command).getId().getWriterId());
-            } catch (InvalidProtocolBufferException failure) {
-                throw new UncheckedIOException(failure);
-            }
-        });
+        StoredRaftLog.readCommands(
+                directory, command -> writerIds.add(parseBatch(command).getId().getWriterId()));
         ByteString snapshot = StoredRaftLog.readSnapshot(directory);
         if (snapshot != null) {
             ShardSnapshot.parseFrom(snapshot)
@@ -139,6 +150,14 @@ final class ShardProvenance {
         // An entry that no broker wrote has no id.
         writerIds.remove(0L);
         return writerIds;
+    }
+
+    private static Batch parseBatch(ByteString command) {
+        try {
+            return Batch.parseFrom(command);
+        } catch (InvalidProtocolBufferException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private static Path getShardDirectory(Path dataDirectory, int shardId) {

@@ -165,7 +165,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         ControllerClient controller = RemoteControllerClient.connect(context);
         controller.addReportContributor(raftHost::addReports);
-        handshake.confirmCluster(controller.getView());
+        handshake.confirmCluster(controller);
         RollbackGuard rollbackGuard = new RollbackGuard(context.getConfig(), controller);
         rollbackGuard.awaitCurrentControllers(STORE_CHECK_TIMEOUT);
         UnusedCaches.deleteCaches(context.getConfig().dataDirectory(), roles);

@@ -79,6 +79,7 @@ public final class Broker implements AutoCloseable {
                 queryScheduler);
         context.addService(new MergerRpcService(tree));
         ReaderPool readers = tree.getReaders();
+        controller.addReportContributor(readers::fillReport);
         RoundCounters rounds = new RoundCounters();
         freshness = new FreshnessProof(controller, Ticker.systemTicker());
         SnapshotSelector selector = new SnapshotSelector(controller, readers, freshness);

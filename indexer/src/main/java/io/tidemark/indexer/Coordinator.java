@@ -67,6 +67,7 @@ final class Coordinator {
     private final ExecutorService taskExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("indexer-task-", 0).factory());
     private final BackgroundBudget budget;
+    private final FlushMonitor monitor;
     private final EditCommitter committer;
     private final FlushSchedule schedule;
     private final IndexerErasureTracker erasureTracker;
@@ -98,6 +99,7 @@ final class Coordinator {
             PartitionRepairer repairer,
             StoreInventory inventory,
             BackgroundBudget budget,
+            FlushMonitor monitor,
             long maxBufferBytes,
             GarbageCollector garbageCollector) {
         this.nodeName = config.name();
@@ -107,6 +109,7 @@ final class Coordinator {
         this.repairer = repairer;
         this.inventory = inventory;
         this.budget = budget;
+        this.monitor = monitor;
         this.diskBudget = new TaskDiskBudget(config.dataDirectory().resolve("indexer"), config.objectStore());
         this.checkedVersions = new long[view.getPartitionCount()];
         this.maxBufferBytes = maxBufferBytes;
@@ -216,6 +219,7 @@ final class Coordinator {
             blockedPartitions.set(
                     partition, hasDamagedOrdinarySegment(manifest) || LegacySegments.hasLegacySegment(manifest));
         }
+        monitor.setBlockedPartitions(blockedPartitions);
         BitSet flushable = (BitSet) assignedPartitions.clone();
         flushable.andNot(blockedPartitions);
         return flushable;
@@ -418,7 +422,7 @@ final class Coordinator {
         runningTaskKinds.add(task.getKind());
         taskExecutor.execute(() -> {
             try {
-                ManifestEdit result = work.get();
+                ManifestEdit result = monitor.runTask(task.getKind(), work);
                 loop.execute(() -> handleUpload(task, result));
             } catch (IOException | RuntimeException | Error e) {
                 loop.execute(() -> handleFailure(task, e));
@@ -443,6 +447,7 @@ final class Coordinator {
         finishTask(task);
         staleCachePartitions.set(task.getPartition());
         if (task.getKind() == Task.Kind.FLUSH) {
+            monitor.recordFlushFailure(task.getPartition());
             schedule.setDue(task.getPartition(), true);
             if (failure instanceof DiskFullException) {
                 // The next buffer holds only as much as the disk can take.

@@ -5,6 +5,7 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
+import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.platform.BackgroundBudget;
@@ -17,6 +18,11 @@ public final class Indexer implements AutoCloseable {
     /** The rest of the heap is for the temporary structures of flushes and merges. */
     private static final int BUFFER_HEAP_DIVISOR = 4;
 
+    private static final long PROBE_INTERVAL_MICROS = 1_000_000;
+
+    private final FlushMonitor monitor;
+    private final FlushProbe probe;
+    private final EventLoop probeLoop = new EventLoop("indexer-probe");
     private final Coordinator coordinator;
     private final GarbageCollector garbageCollector;
     private final StoreInventory inventory;
@@ -38,8 +44,20 @@ public final class Indexer implements AutoCloseable {
         SegmentPublisher builder = new SegmentPublisher(cache, view, verifiedStore, garbageCollector::discardObjects);
         long maxPartBytes = maxBufferBytes / 2 / Task.Kind.REPAIR.getThreadCount();
         PartitionRepairer repairer = new PartitionRepairer(controller, log, verifiedStore, builder, maxPartBytes);
+        monitor = new FlushMonitor(config, view);
+        probe = new FlushProbe(config.dataDirectory(), view, log, store);
+        controller.addReportContributor(report -> report.setIndexerState(monitor.updateState()));
         coordinator = new Coordinator(
-                config, controller, log, builder, repairer, inventory, budget, maxBufferBytes, garbageCollector);
+                config,
+                controller,
+                log,
+                builder,
+                repairer,
+                inventory,
+                budget,
+                monitor,
+                maxBufferBytes,
+                garbageCollector);
     }
 
     public static Indexer start(NodeContext context, ControllerClient controller, LogClient log, ObjectStore store) {
@@ -53,11 +71,13 @@ public final class Indexer implements AutoCloseable {
         inventory.start();
         scrubber.start();
         uploader.start();
+        probeLoop.repeatTask(() -> monitor.probeIfNeeded(probe::checkDependencies), PROBE_INTERVAL_MICROS);
         return this;
     }
 
     @Override
     public void close() {
+        probeLoop.abortTasks();
         coordinator.close();
         garbageCollector.close();
         inventory.close();

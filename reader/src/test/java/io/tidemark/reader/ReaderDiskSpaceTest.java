@@ -3,6 +3,11 @@ package io.tidemark.reader;
 import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
@@ -10,17 +15,42 @@ import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
+import io.tidemark.testsupport.FakeController;
+import java.time.Duration;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReaderDiskSpaceTest extends ReaderFixture {
     private static final long RESERVED_BYTES = 16 << 20;
+    private static final long TURN_MICROS = 20_000_000;
+    private static final NodeInfo PEER =
+            NodeInfo.newBuilder().setName("peer").addRoles("keyword-reader").build();
 
     private volatile long freeBytes = 1 << 30;
+    private volatile boolean isPeerAlive;
 
-    @Test
-    void reloadsAPartitionWhoseOldAndNewSegmentsDoNotFitTogether() throws Exception {
-        cluster = new FakeCluster(directory, 1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reloadsAPartitionWhoseOldAndNewSegmentsDoNotFitTogether(boolean hasPeer) throws Exception {
+        cluster = new FakeCluster(directory, new FakeController(1, FakeCluster.START_TS) {
+            @Override
+            public CompletableFuture<ClusterStatus> getStatus() {
+                NodeReport.Builder report = NodeReport.newBuilder()
+                        .setNode(PEER)
+                        .addProgress(PartitionProgress.newBuilder()
+                                .addPartitions(0)
+                                .setAppliedTs(getLatestCut().getTs()));
+                return super.getStatus()
+                        .thenApply(status -> status.toBuilder()
+                                .addNodes(ClusterStatus.Node.newBuilder()
+                                        .setIsAlive(isPeerAlive)
+                                        .setReport(report))
+                                .build());
+            }
+        });
         DiskLimits.registerDirectory(
                 directory.resolve("keyword-reader/keyword-reader/segments"),
                 new DiskSpace(() -> freeBytes, 1 << 30, 4 * RESERVED_BYTES),
@@ -43,7 +73,23 @@ class ReaderDiskSpaceTest extends ReaderFixture {
                 .mapToLong(SegmentFile::getSizeBytes)
                 .max()
                 .orElseThrow();
+        if (hasPeer) {
+            cluster.controller.assignments = Stream.concat(
+                            cluster.controller.assignments.stream(),
+                            Stream.of(Assignment.newBuilder()
+                                    .setNode(PEER)
+                                    .setRole(PEER.getRoles(0))
+                                    .addPartitions(0)
+                                    .build()))
+                    .toList();
+        }
         freeBytes = RESERVED_BYTES + largestFileBytes - 1;
+        if (hasPeer) {
+            AWAIT.during(Duration.ofSeconds(2))
+                    .until(() -> cluster.controller.buildReport().getProgressCount() == 1);
+            isPeerAlive = true;
+            cluster.controller.advanceTimestamp(2 * TURN_MICROS);
+        }
         AWAIT.until(() -> cluster.controller.buildReport().getProgressCount() == 0);
         // Closing the replica has freed its old segments.
         freeBytes = 1 << 30;

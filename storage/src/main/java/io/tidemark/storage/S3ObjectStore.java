@@ -43,6 +43,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Stores objects under a prefix of an S3 bucket. The SDK retries each request. */
 final class S3ObjectStore implements ObjectStore {
@@ -331,7 +332,11 @@ final class S3ObjectStore implements ObjectStore {
         try {
             return requests.run();
         } catch (SdkException | UncheckedIOException failure) {
-            throw new IOException("Cannot " + action + " in " + getLocation() + ": " + failure.getMessage(), failure);
+            String message = "Cannot " + action + " in " + getLocation() + ": " + failure.getMessage();
+            throw failure instanceof S3Exception response
+                            && "NoSuchBucket".equals(response.awsErrorDetails().errorCode())
+                    ? new MissingBucketException(message, failure)
+                    : new IOException(message, failure);
         }
     }
 }

@@ -41,6 +41,15 @@ class S3FaultTest {
     }
 
     @Test
+    void missingBucketIsDistinguishedFromAnOutage() {
+        server.addHandler("/", exchange -> sendResponse(exchange, 404, "<Error><Code>NoSuchBucket</Code></Error>"));
+        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
+            assertThatThrownBy(() -> store.listKeys("")).isInstanceOf(MissingBucketException.class);
+            assertThatThrownBy(() -> store.readObject("key")).isInstanceOf(MissingBucketException.class);
+        }
+    }
+
+    @Test
     void deletionTimesOutWithoutAResponse() {
         server.addHandler("/", _ -> server.blockUntilClosed());
         assertTimeout(store -> store.deleteObjects(List.of("key")));

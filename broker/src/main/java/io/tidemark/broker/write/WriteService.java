@@ -136,7 +136,7 @@ public final class WriteService {
     private void checkDeltaSize(int partition) {
         for (Lane lane : ReaderPool.LANES) {
             PartitionReplicas replicas = readers.getReplicas(lane, partition);
-            if (replicas.isOverloaded()) {
+            if (replicas.isOverloaded(System.nanoTime())) {
                 throw new TidemarkException(
                         ErrorCode.OVERLOADED,
                         "The delta of " + replicas

@@ -14,6 +14,7 @@ import io.tidemark.index.segment.CorruptSegmentException;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.ObjectKeys;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.storage.MissingBucketException;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -181,6 +182,12 @@ public final class StoreOwnership {
         ObjectStoreBinding binding = controller.getStatus().get().getObjectStore();
         try {
             return check.tryOnce(binding);
+        } catch (MissingBucketException absence) {
+            // A new cluster waits for its bucket to be created.
+            if (binding.getId() == 0) {
+                throw absence;
+            }
+            throw createUnknownStoreFailure("is in a bucket that does not exist", binding);
         } catch (IdentityException refusal) {
             if (binding.equals(controller.getStatus().get().getObjectStore())) {
                 throw refusal;

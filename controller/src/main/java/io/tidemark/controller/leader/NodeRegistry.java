@@ -3,6 +3,7 @@ package io.tidemark.controller.leader;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.IndexerState;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
@@ -38,6 +39,7 @@ final class NodeRegistry {
     private final long replicaTimeoutMicros;
     private final LongSupplier monotonicMicros;
     private final Map<String, NodeRecord> nodes = new TreeMap<>();
+    private final ReaderReachability reachability = new ReaderReachability();
     private long graceStartMicros;
     private long latestHeartbeatMicros;
     /** A clock that stops while no node's heartbeats arrive, as when this member is paused. */
@@ -65,6 +67,10 @@ final class NodeRegistry {
         NodeRecord(long registeredMicros) {
             this.registeredMicros = registeredMicros;
         }
+
+        long measureBehindMicros(Replica replica, long nowMicros) {
+            return nowMicros - behindSinceMicros.computeIfAbsent(replica, _ -> nowMicros);
+        }
     }
 
     NodeRegistry(Duration replicaTimeout, LongSupplier monotonicMicros) {
@@ -89,6 +95,7 @@ final class NodeRegistry {
             receivingMicros += nowMicros - latestHeartbeatMicros;
         }
         latestHeartbeatMicros = nowMicros;
+        reachability.recordHeartbeat(report, nowMicros);
         boolean isNewNode = !nodes.containsKey(report.getNode().getName());
         NodeRecord node = nodes.computeIfAbsent(report.getNode().getName(), _ -> new NodeRecord(nowMicros));
         Map<Replica, Boolean> loadedReplicas = new HashMap<>();
@@ -172,18 +179,50 @@ final class NodeRegistry {
         }
         Replica replica = new Replica(role, partition);
         node.removedReplicas.remove(replica);
-        if (role == Role.INDEXER || node.loadedReplicas.getOrDefault(replica, false)) {
+        ReplicaHealth health =
+                role == Role.INDEXER ? assessIndexer(node, replica, nowMicros) : assessReader(node, replica, nowMicros);
+        if (health == ReplicaHealth.LAGGING) {
+            node.lagExpiryMicros = nowMicros + LAG_MEMORY_FACTOR * replicaTimeoutMicros;
+        }
+        return health;
+    }
+
+    /** An indexer has nothing to load, so it is never pending, and a move to it takes one step. */
+    private ReplicaHealth assessIndexer(NodeRecord node, Replica replica, long nowMicros) {
+        IndexerState state = node.report.getIndexerState();
+        if (state == IndexerState.INDEXER_STARTING) {
+            return node.measureBehindMicros(replica, nowMicros) > replicaTimeoutMicros
+                    ? ReplicaHealth.LAGGING
+                    : ReplicaHealth.CAUGHT_UP;
+        }
+        node.behindSinceMicros.remove(replica);
+        return state == IndexerState.INDEXER_STALLED ? ReplicaHealth.LAGGING : ReplicaHealth.CAUGHT_UP;
+    }
+
+    private ReplicaHealth assessReader(NodeRecord node, Replica replica, long nowMicros) {
+        if (node.report.getStalledPartitionsList().contains(replica.partition())) {
+            return ReplicaHealth.LAGGING;
+        }
+        if (node.loadedReplicas.getOrDefault(replica, false)
+                && reachability.isReachable(node.report.getNode().getName())) {
             node.behindSinceMicros.remove(replica);
             return ReplicaHealth.CAUGHT_UP;
         }
-        long timeoutMicros =
-                replicaTimeoutMicros * (node.loadedReplicas.containsKey(replica) ? 1 : LOADING_TIMEOUT_FACTOR);
-        long behindSinceMicros = node.behindSinceMicros.computeIfAbsent(replica, _ -> nowMicros);
-        if (nowMicros - behindSinceMicros <= timeoutMicros) {
-            return node.loadedReplicas.containsKey(replica) ? ReplicaHealth.PENDING : ReplicaHealth.LOADING;
+        boolean isLoaded = node.loadedReplicas.containsKey(replica);
+        if (node.measureBehindMicros(replica, nowMicros)
+                > replicaTimeoutMicros * (isLoaded ? 1 : LOADING_TIMEOUT_FACTOR)) {
+            return ReplicaHealth.LAGGING;
         }
-        node.lagExpiryMicros = nowMicros + LAG_MEMORY_FACTOR * replicaTimeoutMicros;
-        return ReplicaHealth.LAGGING;
+        return isLoaded ? ReplicaHealth.PENDING : ReplicaHealth.LOADING;
+    }
+
+    /** Returns true if the node reports that it could not work on a further partition in {@code role}. */
+    boolean isDegraded(String nodeName, Role role) {
+        NodeRecord node = nodes.get(nodeName);
+        return node != null
+                && (role == Role.INDEXER
+                        ? node.report.getIndexerState() != IndexerState.INDEXER_READY
+                        : node.report.getStalledPartitionsCount() > 0);
     }
 
     /** Returns the calls a second to each partition, summed over its live replicas in {@code role}. */

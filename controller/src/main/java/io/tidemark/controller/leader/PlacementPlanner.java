@@ -117,7 +117,10 @@ final class PlacementPlanner {
             Host spare = liveCount < MAX_LIVE_REPLICA_FACTOR * replicaCount
                     ? layout.findSpareHost(partition, null, Double.POSITIVE_INFINITY)
                     : null;
-            if (spare == null || (spare.loadingCount >= Rebalancer.MAX_LOADING_COUNT && canDeferRepair(partition))) {
+            // A degraded host is no better than a lagging one. In an outage of the store, all of them are degraded.
+            if (spare == null
+                    || (spare.isDegraded && liveCount >= replicaCount)
+                    || (spare.loadingCount >= Rebalancer.MAX_LOADING_COUNT && canDeferRepair(partition))) {
                 return;
             }
             layout.addReplica(partition, spare);

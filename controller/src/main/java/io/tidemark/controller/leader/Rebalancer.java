@@ -205,6 +205,7 @@ final class Rebalancer {
 
     private boolean canReceive(Host destination, Replica replica) {
         return !destination.hasLaggedRecently
+                && !destination.isDegraded
                 && !destination.replicas.containsKey(replica.partition)
                 && (destination.loadingCount < MAX_LOADING_COUNT || replica.health == ReplicaHealth.LOADING)
                 && computeZoneGain(replica, destination) >= 0;

@@ -32,6 +32,7 @@ final class ReplicaLayout {
 
         int loadingCount;
         boolean hasLaggedRecently;
+        boolean isDegraded;
         boolean isDraining;
         boolean isAlive;
         /** Null for an indexer, and for a reader that is dead or drained. */
@@ -160,7 +161,8 @@ final class ReplicaLayout {
      */
     @Nullable
     Host findSpareHost(int partition, @Nullable Replica replaced, double loadLimit) {
-        Comparator<Host> safetyOrder = Comparator.<Host, Boolean>comparing(host -> host.hasLaggedRecently)
+        Comparator<Host> safetyOrder = Comparator.<Host, Boolean>comparing(host -> host.isDegraded)
+                .thenComparing(host -> host.hasLaggedRecently)
                 .thenComparingInt(host -> countZonePeers(partition, host, replaced));
         Comparator<Host> order = safetyOrder.thenComparingDouble(host -> host.load);
         Host best = null;
@@ -238,6 +240,7 @@ final class ReplicaLayout {
         Host host = hostsByName.computeIfAbsent(node.getName(), _ -> new Host());
         host.node = node;
         host.hasLaggedRecently = registry.hasLaggedRecently(node.getName());
+        host.isDegraded = registry.isDegraded(node.getName(), role);
         host.isDraining = drainingNodes.contains(node.getName());
         return host;
     }

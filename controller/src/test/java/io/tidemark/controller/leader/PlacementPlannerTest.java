@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.IndexerState;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
@@ -26,6 +27,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PlacementPlannerTest {
     private static final int PARTITION_COUNT = 24;
@@ -35,6 +38,9 @@ class PlacementPlannerTest {
     private final Map<String, NodeInfo> liveNodes = new TreeMap<>();
     private final Set<String> loadingNodes = new HashSet<>();
     private final Set<String> laggingNodes = new HashSet<>();
+    /** The fields of a node's heartbeats that differ from those of a healthy one. */
+    private final Map<String, NodeReport.Builder> healthReports = new TreeMap<>();
+
     private final Topology.Builder topology =
             Topology.newBuilder().setKeywordReplicaCount(REPLICA_COUNT).setVectorReplicaCount(1);
     private final Map<Integer, Float> callRates = new TreeMap<>();
@@ -100,6 +106,101 @@ class PlacementPlannerTest {
         assertThat(countPartitions()).isEqualTo(Map.of("x", 12, "y", 12));
         runSeconds(2);
         assertThat(countPartitions()).isEqualTo(Map.of("y", 24));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INDEXER_STALLED", "INDEXER_STARTING"})
+    void indexerThatCannotFlushLosesItsPartitionsUntilItIsReady(IndexerState state) {
+        startIndexers("x", "y");
+        setIndexerState(state, "x");
+        runSeconds(11);
+        assertThat(countPartitions()).isEqualTo(Map.of("y", 24));
+        assertNoMoves(600);
+        setIndexerState(IndexerState.INDEXER_DEGRADED, "x");
+        assertNoMoves(600);
+        setIndexerState(IndexerState.INDEXER_READY, "x");
+        runSeconds(1);
+        assertThat(countPartitions()).isEqualTo(Map.of("x", 12, "y", 12));
+    }
+
+    @Test
+    void outageOfTheWholeStoreMovesNoPartitionOfALiveIndexer() {
+        startIndexers("x", "y", "z");
+        for (IndexerState state : List.of(
+                IndexerState.INDEXER_DEGRADED,
+                IndexerState.INDEXER_STALLED,
+                IndexerState.INDEXER_DEGRADED,
+                IndexerState.INDEXER_READY)) {
+            for (String name : liveNodes.keySet()) {
+                setIndexerState(state, name);
+                assertNoMoves(100);
+            }
+        }
+        setIndexerState(IndexerState.INDEXER_DEGRADED, "y", "z");
+        liveNodes.remove("x");
+        runSeconds(11);
+        assertThat(countPartitions()).isEqualTo(Map.of("y", 12, "z", 12));
+    }
+
+    @Test
+    void replicaThatCannotInstallManifestsMovesOnlyToAReaderThatCan() {
+        startReaders("a", "b", "c");
+        placement
+                .getAssignmentsList()
+                .forEach(assignment -> healthReports.put(
+                        assignment.getNode().getName(),
+                        NodeReport.newBuilder().addAllStalledPartitions(assignment.getPartitionsList())));
+        assertNoMoves(600);
+        healthReports.keySet().retainAll(Set.of("a"));
+        runSeconds(3);
+        assertThat(countPartitions()).isEqualTo(Map.of("b", 24, "c", 24));
+    }
+
+    @Test
+    void readerIsReplacedIfNoConnectedBrokerReachesIt() {
+        addNode("x", "broker", "");
+        addNode("y", "broker", "");
+        startReaders("a", "b", "c");
+        setReachableReaders("x", "b");
+        setReachableReaders("y");
+        assertNoMoves(60);
+        setReachableReaders("x", "b", "c");
+        setReachableReaders("y", "a", "b", "c");
+        assertNoMoves(60);
+
+        liveNodes.remove("y");
+        runSeconds(15);
+        assertThat(countPartitions()).isEqualTo(Map.of("b", 24, "c", 24, "x", 0));
+        for (int second = 0; second < 300; second++) {
+            runSeconds(1);
+            assertThat(countPartitions()).containsEntry("b", 24).containsEntry("c", 24);
+        }
+    }
+
+    private void startIndexers(String... names) {
+        Arrays.stream(names).forEach(name -> addNode(name, "indexer", ""));
+        runSeconds(5);
+    }
+
+    private void setIndexerState(IndexerState state, String... names) {
+        Arrays.stream(names)
+                .forEach(name -> healthReports.put(name, NodeReport.newBuilder().setIndexerState(state)));
+    }
+
+    private void setReachableReaders(String brokerName, String... readerNames) {
+        healthReports.put(
+                brokerName,
+                NodeReport.newBuilder()
+                        .addAllReachableReaders(List.of(readerNames))
+                        .setUnreachableReaderCount(3 - readerNames.length));
+    }
+
+    private void assertNoMoves(int secondCount) {
+        List<Assignment> expected = placement.getAssignmentsList();
+        for (int round = 0; round < 2 * secondCount; round++) {
+            placement = planRound();
+            assertThat(placement.getAssignmentsList()).isEqualTo(expected);
+        }
     }
 
     @Test
@@ -372,7 +473,10 @@ class PlacementPlannerTest {
     private Placement planRound() {
         nowMicros += 500_000;
         liveNodes.forEach((name, node) -> {
-            NodeReport.Builder report = NodeReport.newBuilder().setNode(node);
+            NodeReport.Builder report = healthReports
+                    .getOrDefault(name, NodeReport.newBuilder().setIndexerState(IndexerState.INDEXER_READY))
+                    .clone()
+                    .setNode(node);
             for (Assignment assignment : placement.getAssignmentsList()) {
                 if (assignment.getNode().equals(node) && !loadingNodes.contains(name)) {
                     assignment

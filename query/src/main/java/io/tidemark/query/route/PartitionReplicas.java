@@ -16,6 +16,9 @@ public final class PartitionReplicas {
 
     private static final long COLLECTION_POLL_NANOS = 10_000_000;
 
+    /** The delta of a replica that is further behind may be small only because it lacks the latest writes. */
+    private static final long MAX_LAG_MICROS = 2_000_000;
+
     private final Lane lane;
     private final int partition;
     private final TimestampWaiters waiters = new TimestampWaiters();
@@ -151,13 +154,19 @@ public final class PartitionReplicas {
         return partitionCount;
     }
 
-    public boolean isOverloaded() {
+    /** Returns true if a responsive replica's delta is full, and none that keeps up with it has room. */
+    public boolean isOverloaded(long nowNanos) {
+        long fullTs = 0;
+        long nonFullTs = 0;
         for (ReaderPeer reader : readers) {
+            long appliedTs = getResponsiveTs(reader, NO_COLLECTION, nowNanos);
             if (reader.getServedPartitions().isOverloaded(partition)) {
-                return true;
+                fullTs = Math.max(fullTs, appliedTs);
+            } else {
+                nonFullTs = Math.max(nonFullTs, appliedTs);
             }
         }
-        return false;
+        return fullTs > 0 && (nonFullTs == 0 || fullTs - nonFullTs > MAX_LAG_MICROS);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
 import io.tidemark.api.proto.RelayedProgress;
@@ -69,6 +70,18 @@ public final class ReaderPool {
         return connections.values().stream()
                 .filter(reader -> !reader.getSlowStart().hasFullShare(nowNanos))
                 .count();
+    }
+
+    /** Tells the controller which readers answer, so that it replaces one that no broker can reach. */
+    public void fillReport(NodeReport.Builder report) {
+        long nowNanos = scheduler.readNanos();
+        for (ReaderPeer reader : readers) {
+            if (reader.isResponsive(nowNanos) && !reader.isDeliveryStalled()) {
+                report.addReachableReaders(reader.getNode().getName());
+            } else {
+                report.setUnreachableReaderCount(report.getUnreachableReaderCount() + 1);
+            }
+        }
     }
 
     int getPartitionCount() {

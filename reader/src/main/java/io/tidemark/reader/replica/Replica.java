@@ -52,6 +52,7 @@ final class Replica {
     /** Holds the runs of the previous process, until they are restored. */
     private volatile @Nullable Path previousRunDirectory;
 
+    private final InstallationProgress installation = new InstallationProgress();
     private final LongAdder mutationCount = new LongAdder();
     private final BulkLoadDetector bulkLoadDetector = new BulkLoadDetector(System.nanoTime());
 
@@ -192,13 +193,13 @@ final class Replica {
                 && (index.countDeltaOperations() > 0
                         || manifest.getFlushedTs() > index.getAppliedTs()
                         || index.getFlushedTs() < view.getErasurePlan().getFlushTs());
-        if (manifest.getVersion() == installedVersion && !advancesIndex) {
-            return;
-        }
-        if (isLoaded() && index.deferManifest(manifest.getFlushedTs())) {
+        if ((manifest.getVersion() == installedVersion && !advancesIndex)
+                || (isLoaded() && index.deferManifest(manifest.getFlushedTs()))) {
+            installation.recordEnd();
             return;
         }
         isInstalling = true;
+        installation.recordStart(manifest.getVersion(), System.nanoTime());
         installExecutor.execute(() -> runInstallation(loadListener));
     }
 
@@ -220,7 +221,14 @@ final class Replica {
             restoreRuns(manifest.getFlushedTs());
             installManifest(manifest);
             lacksDiskSpace = false;
+            installation.recordEnd();
         } catch (IOException | RuntimeException | Error e) {
+            if (e instanceof DamagedObjectException) {
+                // No other reader could download the object either.
+                installation.recordEnd();
+            } else {
+                installation.recordFailure(System.nanoTime());
+            }
             lacksDiskSpace = e instanceof DiskFullException;
             nextInstallNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             if (e instanceof IOException) {
@@ -234,6 +242,16 @@ final class Replica {
         if (!wasLoaded) {
             loadListener.run();
         }
+    }
+
+    InstallationProgress getInstallation() {
+        return installation;
+    }
+
+    /** Returns true if the replica serves from outdated segments and a growing delta, and another reader could do better. */
+    boolean needsReplacement(boolean isDeltaFull) {
+        return isServing()
+                && installation.needsReplacement(view.getManifest(partition).getVersion(), isDeltaFull);
     }
 
     /** Returns true if the latest installation failed for lack of space. */

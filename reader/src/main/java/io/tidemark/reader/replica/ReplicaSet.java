@@ -121,6 +121,9 @@ public final class ReplicaSet {
                         .setPartition(replica.getPartition())
                         .setDeltaRowCount(replica.getIndex().countDeltaOperations()));
             }
+            if (replica.needsReplacement(overloadedPartitions.contains(replica.getPartition()))) {
+                report.addStalledPartitions(replica.getPartition());
+            }
         }
     }
 

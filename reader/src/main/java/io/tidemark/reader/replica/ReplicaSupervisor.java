@@ -20,6 +20,7 @@ import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.platform.BackgroundBudget;
 import io.tidemark.platform.BackgroundThreads;
+import io.tidemark.platform.TaskActivity;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -72,6 +73,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final Path runDirectory;
     private final Path previousRunDirectory;
     private final PartitionOptions options;
+    private final long replicaTimeoutNanos;
+    private final TaskActivity installActivity = new TaskActivity();
     private final ExecutorService installExecutor = createBackgroundPool("reader-install-", INSTALL_THREAD_COUNT);
     private final ScheduledExecutorService scrubExecutor =
             Executors.newSingleThreadScheduledExecutor(BackgroundThreads.createFactory("reader-scrub-"));
@@ -105,6 +108,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private boolean hasStaleDirectories = true;
     private boolean hasPreviousRuns;
     private long replicaSequence;
+    private long installActivityNanos = System.nanoTime();
 
     /**
      * @param searchNanos returns the elapsed time of all searches so far; first called after {@link #start}
@@ -124,6 +128,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         this.nodeName = config.name();
         this.role = role;
         this.replicas = replicas;
+        this.replicaTimeoutNanos = config.settings().replicaTimeout().toNanos();
         ClusterView view = controller.getView();
         this.view = view;
         this.store = new VerifiedStore(store, controller);
@@ -143,7 +148,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 () -> Assignments.getPartitions(view, config.name(), role).stream());
         this.cacheCleaner =
                 new UnassignedCacheCleaner(segmentDirectory, replicas, controller, this.store, installExecutor);
-        this.fullDiskReloader = new FullDiskReloader(nodeName, role, view, segmentDirectory, components);
+        this.fullDiskReloader = new FullDiskReloader(nodeName, role, controller, segmentDirectory, components);
         this.runDirectory = directory.resolve("runs");
         this.previousRunDirectory = directory.resolve("previous-runs");
         IOUtils.rm(previousRunDirectory);
@@ -167,6 +172,15 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
     private static ExecutorService createBackgroundPool(String namePrefix, int threadCount) {
         return Executors.newFixedThreadPool(threadCount, BackgroundThreads.createFactory(namePrefix));
+    }
+
+    private void submitInstallation(Runnable task) {
+        installExecutor.execute(() -> {
+            var _ = installActivity.callTask(() -> {
+                task.run();
+                return true;
+            });
+        });
     }
 
     /** A seal has the priority of the mutations that made it necessary. */
@@ -215,6 +229,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
         BitSet assigned = Assignments.getPartitions(view, nodeName, role);
         long partitionHeapBytes = Runtime.getRuntime().maxMemory() / Math.max(1, assigned.cardinality());
         int headOperationLimit = Ints.saturatedCast(partitionHeapBytes / HEAP_BYTES_PER_HEAD_OPERATION);
+        long nowNanos = System.nanoTime();
+        if (installActivity.pollActivity()) {
+            installActivityNanos = nowNanos;
+        }
         for (Replica replica : replicas.getReplicas()) {
             if (!assigned.get(replica.getPartition()) || replica.precedesLoss()) {
                 replica.retire();
@@ -224,7 +242,8 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 replica.getIndex().close();
                 hasStaleDirectories = true;
             }
-            replica.refreshManifest(installExecutor, wakeups::release);
+            replica.refreshManifest(this::submitInstallation, wakeups::release);
+            replica.getInstallation().detectStall(installActivityNanos, nowNanos - replicaTimeoutNanos);
             replica.getIndex().allowLargeHeads(headOperationLimit);
             replica.getIndex().limitHeadHeap(partitionHeapBytes / HEAD_HEAP_DIVISOR);
             replica.updateBulkLoad();
@@ -261,7 +280,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 runDirectory.resolve(partition + "-" + replicaSequence++),
                 findPreviousRuns(partition));
         replicas.addReplica(replica);
-        replica.refreshManifest(installExecutor, wakeups::release);
+        replica.refreshManifest(this::submitInstallation, wakeups::release);
     }
 
     private @Nullable Path findPreviousRuns(int partition) throws IOException {

@@ -1,0 +1,86 @@
+package io.tidemark.query.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.tidemark.api.proto.Assignment;
+import io.tidemark.api.proto.ExchangeResponse;
+import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.NodeInfo;
+import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionProgress;
+import io.tidemark.api.proto.ReaderProgress;
+import io.tidemark.query.Scheduler;
+import io.tidemark.query.stream.Link;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReaderPoolTest {
+    private static final long LATEST_TS = 60_000_000;
+
+    private long nowNanos = 1;
+    private ReaderPool pool;
+
+    @BeforeEach
+    void connectTwoReplicas() {
+        Scheduler clock = Reflection.newProxy(
+                Scheduler.class, (_, method, _) -> method.getName().equals("readNanos") ? nowNanos : new Random(1));
+        pool = new ReaderPool(1, (_, _, _) -> Reflection.newProxy(Link.class, (_, _, _) -> null), clock);
+        pool.refreshConnections(Stream.of("a", "b")
+                .map(name -> Assignment.newBuilder()
+                        .setNode(NodeInfo.newBuilder().setName(name))
+                        .setRole("keyword-reader")
+                        .addPartitions(0)
+                        .build())
+                .toList());
+    }
+
+    @Test
+    void fullDeltaRefusesWritesUnlessACurrentReplicaHasRoom() {
+        sendProgress(0, LATEST_TS, true);
+        assertThat(isOverloaded()).isTrue();
+        sendProgress(1, LATEST_TS / 2, false);
+        assertThat(isOverloaded()).isTrue();
+        sendProgress(1, LATEST_TS, false);
+        assertThat(isOverloaded()).isFalse();
+    }
+
+    @Test
+    void silentReplicaRefusesNoWriteAndIsReportedAsUnreachable() {
+        sendProgress(0, LATEST_TS, true);
+        sendProgress(1, LATEST_TS, true);
+        assertThat(isOverloaded()).isTrue();
+        nowNanos += 1_000_000_000;
+        sendProgress(1, LATEST_TS, false);
+        assertThat(isOverloaded()).isFalse();
+
+        NodeReport.Builder report = NodeReport.newBuilder();
+        pool.fillReport(report);
+        assertThat(report.build())
+                .isEqualTo(NodeReport.newBuilder()
+                        .addReachableReaders("b")
+                        .setUnreachableReaderCount(1)
+                        .build());
+    }
+
+    private boolean isOverloaded() {
+        return pool.getReplicas(Lane.KEYWORD, 0).isOverloaded(nowNanos);
+    }
+
+    private void sendProgress(int readerIndex, long appliedTs, boolean isDeltaFull) {
+        ReaderProgress.Builder progress = ReaderProgress.newBuilder()
+                .setVersion(++nowNanos)
+                .addPartitions(PartitionProgress.newBuilder()
+                        .setLane(Lane.KEYWORD)
+                        .addPartitions(0)
+                        .setAppliedTs(appliedTs))
+                .addAllOverloadedPartitions(isDeltaFull ? List.of(0) : List.of());
+        pool.getReaders()
+                .get(readerIndex)
+                .receiveMessage(
+                        ExchangeResponse.newBuilder().setProgress(progress).build());
+    }
+}

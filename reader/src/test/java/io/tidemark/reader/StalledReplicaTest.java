@@ -1,0 +1,25 @@
+package io.tidemark.reader;
+
+import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.cluster.Role;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class StalledReplicaTest extends ReaderFixture {
+    @Test
+    void reportsItsPartitionsWhileItCannotDownloadTheirNewSegments() throws Exception {
+        startIndexer();
+        startReader(Role.KEYWORD_READER);
+        cluster.store.isDownloadFailing = true;
+        AWAIT.pollInterval(Duration.ofMillis(500)).untilAsserted(() -> {
+            cluster.writeRecords(10);
+            assertThat(cluster.controller.buildReport().getStalledPartitionsList())
+                    .containsExactlyInAnyOrder(0, 1, 2);
+        });
+
+        cluster.store.isDownloadFailing = false;
+        AWAIT.until(() -> cluster.controller.buildReport().getStalledPartitionsCount() == 0);
+    }
+}

@@ -13,3 +13,4 @@ only for damage in the collections of its conditional operations.
 
 **Cost.** The partition is refused during that reload. A segment of over 128 collections still affects all of them, and one of
 release 0.3.0 its whole partition.
+`servesACollectionThatWasCreatedAfterALostSegmentWithoutACollectionList` is expected to fail.

@@ -13,3 +13,4 @@ input would revive the removed documents.
 
 **Not covered.** The outputs of a [second acceptance that replays the log](repair-after-loss-deletes-documents.md) have no record.
 A copy from before it leaves them listed as lost.
+`completesACopyFromBeforeAnAcceptanceThatReplayedTheLog` is expected to fail.

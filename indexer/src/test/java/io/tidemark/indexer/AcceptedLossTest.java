@@ -11,6 +11,7 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,6 +168,27 @@ class AcceptedLossTest extends RepairFixture {
             AWAIT.untilAsserted(
                     () -> assertThat(controller.getManifest(1).getFlushedTs()).isEqualTo(latestTs));
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/restore_after_replayed_loss", message = "segments that the restore has lost")
+    void completesACopyFromBeforeAnAcceptanceThatReplayedTheLog() throws Exception {
+        SegmentInfo upserts = flushSegment(1000, createUpsert(1));
+        SegmentInfo patches = flushSegment(0, createPatch(1), createUpsert(2));
+        loseBothSegments(upserts, getObject(patches, "text"));
+        acceptLoss(upserts);
+        AWAIT.until(() -> listLostSegments().equals(List.of(patches)));
+        stopIndexer();
+        Map<Path, byte[]> copy = copyStore();
+        startIndexer();
+        acceptLoss(patches);
+        AWAIT.until(this::isStoreValid);
+        wipeIndexer();
+        restoreStore(copy);
+        startIndexer();
+
+        AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
+        assertThat(listLostSegments()).as("segments that the restore has lost").isEmpty();
     }
 
     /** Decreasing values of {@code fillerCount} keep the segments from being merged. */

@@ -132,7 +132,8 @@ abstract class RepairFixture {
 
     Map<Path, byte[]> copyStore() throws IOException {
         Map<Path, byte[]> copy = new HashMap<>();
-        for (Path file : FakeCluster.listFiles(directory.resolve("store"))) {
+        for (String key : cluster.store.listKeys(ObjectKeys.PREFIX)) {
+            Path file = directory.resolve("store").resolve(key);
             copy.put(file, Files.readAllBytes(file));
         }
         return copy;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.WriteRecord;
@@ -13,6 +14,7 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.query.batch.BatchScope;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -78,6 +80,31 @@ class LostSegmentTest extends ReaderFixture {
 
         AWAIT.until(() -> Files.notExists(cache));
         assertThat(object).hasSameBinaryContentAs(directory.resolve("backup"));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/k23_unlisted_collections", message = "the read of a later collection")
+    void servesACollectionThatWasCreatedAfterALostSegmentWithoutACollectionList() throws Exception {
+        cluster.writeRecords(600);
+        var _ = loseSegment(_ -> true);
+        PartitionManifest.Builder manifest = cluster.controller.getManifest(0).toBuilder();
+        manifest.getSegmentsBuilder(0).clearCollectionIds();
+        cluster.controller.setManifest(manifest);
+        long collectionId = cluster.controller.createCollection("later", 3).getId();
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+
+        TestQuery count = createCountRequest(cluster.log.getLatestTs());
+        BatchScope scope = new BatchScope(
+                count.scope().lane(),
+                collectionId,
+                count.scope().snapshotTs(),
+                count.scope().partitions());
+        assertThat(reader.sendRequest(new TestQuery(scope, count.request(), 30_000))
+                        .join()
+                        .getFailure()
+                        .getMessage())
+                .as("the read of a later collection")
+                .isEmpty();
     }
 
     /** Flushes the log, and moves the rows file of a segment of partition 0 out of the store. */

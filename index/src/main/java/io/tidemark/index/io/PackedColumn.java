@@ -97,7 +97,10 @@ public final class PackedColumn {
     }
 
     private long readWord(long offset) {
-        if (readsInPlace || widthBytes == 0) {
+        if (widthBytes == 0) {
+            return 0;
+        }
+        if (readsInPlace) {
             verifier.verifyRange(data, offset, widthBytes);
             return data.get(Columns.LONG, offset);
         }

@@ -34,8 +34,9 @@ public final class VerificationEpoch {
 
     /** Call it before a query. */
     public static void advanceEpochIfDue() {
-        long durationNanos = Math.min(DURATION_NANOS.get(), MAX_DURATION_NANOS);
-        if (durationNanos > 0 && System.nanoTime() - startNanos >= durationNanos) {
+        long durationNanos = DURATION_NANOS.get();
+        long ageNanos = System.nanoTime() - startNanos;
+        if (ageNanos >= MAX_DURATION_NANOS || (durationNanos > 0 && ageNanos >= durationNanos)) {
             advanceEpoch();
         }
     }

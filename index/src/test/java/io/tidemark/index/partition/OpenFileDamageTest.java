@@ -26,6 +26,7 @@ import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
 import io.tidemark.index.vector.VectorSearch;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
@@ -135,6 +136,31 @@ class OpenFileDamageTest {
             assertThatThrownBy(() -> runOnNewThread(() -> writer.flushMutations(
                             "output", patch, LAST_TS, LAST_TS + 1, Retention.KEEP_ALL, List.of(older))))
                     .hasMessageContaining(fileName + " is damaged");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/k13_open_file_damage", message = "A vector that changed after its verification")
+    void searchDetectsDamageWithinOneEpoch() throws IOException {
+        try (PartitionIndex index = openIndex();
+                PartitionSnapshot snapshot = index.acquireSnapshot(LAST_TS)) {
+            VectorRequest request = VectorRequest.newBuilder()
+                    .setVector(ByteString.copyFrom(Embedding.embedText(TARGET_TEXT)))
+                    .setHitCount(1)
+                    .setExact(true)
+                    .setCollectionPartitionCount(1)
+                    .build();
+            List<VectorQuery> queries = List.of(
+                    new VectorQuery(List.of(snapshot.getSources(VectorComponent.INSTANCE)), 1, LAST_TS, request));
+            Object expected = VectorSearch.searchBatch(queries);
+            damageTarget("s.vec");
+            try {
+                assertThat(VectorSearch.searchBatch(queries))
+                        .withFailMessage("A vector that changed after its verification was scored")
+                        .isEqualTo(expected);
+            } catch (TidemarkException refusal) {
+                assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+            }
         }
     }
 

@@ -154,8 +154,9 @@ final class EntryPublisher implements AutoCloseable {
                         position,
                         filter,
                         sizeBytes -> !request.getIsSinglePage() || reservation.tryAddEntry(sizeBytes));
-                call.onNext(page);
-                if (request.getIsSinglePage() && page.getThroughIndex() > position) {
+                boolean isOversized = request.getMaxPageBytes() > 0 && page.getSerializedSize() > request.getMaxPageBytes();
+                call.onNext(isOversized ? EntryPage.newBuilder().setRequiredBytes(page.getSerializedSize()).build() : page);
+                if (isOversized || (request.getIsSinglePage() && page.getThroughIndex() > position)) {
                     endStream();
                     call.onCompleted();
                 }

@@ -1,5 +1,6 @@
 package io.tidemark.log;
 
+import java.util.function.LongConsumer;
 import io.grpc.Channel;
 import io.grpc.Deadline;
 import io.tidemark.api.ErrorCode;
@@ -25,6 +26,11 @@ import java.util.function.Function;
  */
 public final class RemoteLogClient implements LogClient, AutoCloseable {
     private static final int CHANGE_PAGE_BYTES = 8 << 20;
+    /** A page of changes, the objects of its last record, and the small pages of the shards. */
+    private static final int CHANGE_READ_BYTES = CHANGE_PAGE_BYTES + (4 << 20);
+    /** The heap of a parsed operation besides its serialized size. */
+    private static final long OPERATION_OVERHEAD_BYTES = 160;
+
     private static final int CHANGE_READ_TIMEOUT_SECONDS = 5;
 
     private final ControllerClient controller;
@@ -69,17 +75,18 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     /** Reads through the view's latest cut, unless the page fills or time runs out first. */
     @Override
-    public ChangePage readChanges(long collectionId, long afterTs, int limit) {
+    public ChangePage readChanges(long collectionId, long afterTs, int limit, LongConsumer memoryReserver) {
         // The view is updated before the cut listeners run, and the caller may have seen it.
         history.addCut(controller.getView().getLatestCut());
         long targetTs = history.getLatestTs();
+        memoryReserver.accept(CHANGE_READ_BYTES);
         Deadline deadline = Deadline.after(CHANGE_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         ChangeCollector collector = new ChangeCollector(limit);
-        try (LogScanner scanner = openScanner(new RecordFilter.ByCollection(collectionId), afterTs)) {
+        try (LogScanner scanner = new LogScanner(controller.getView(), history, new BudgetedConsumerEnvironment(environment, memoryReserver), new RecordFilter.ByCollection(collectionId), afterTs)) {
             scanner.checkNotTruncated();
             while (scanner.getPositionTs() < targetTs && !collector.isFull()) {
                 TidemarkException failure = scanner.scanCuts(collector);
-                if (deadline.isExpired()) {
+                if (deadline.isExpired() || (failure != null && isMemoryRefusal(failure))) {
                     if (failure != null && collector.changes.isEmpty()) {
                         throw failure;
                     }
@@ -91,6 +98,10 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
             Thread.currentThread().interrupt();
             throw new TidemarkException(ErrorCode.UNAVAILABLE, "The read of changes was interrupted");
         }
+    }
+
+    private static boolean isMemoryRefusal(TidemarkException failure) {
+        return failure.getCode() == ErrorCode.OVERLOADED || failure.getCode() == ErrorCode.INVALID_REQUEST;
     }
 
     private LogScanner openScanner(RecordFilter filter, long afterTs) {
@@ -115,7 +126,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
         @Override
         public boolean acceptRecord(long commitTs, WriteRecord record) {
             changes.add(new Change(commitTs, record));
-            changeBytes += record.getSerializedSize();
+            changeBytes += record.getSerializedSize() + OPERATION_OVERHEAD_BYTES * record.getOperationsCount();
             return !isFull();
         }
 

@@ -134,9 +134,9 @@ class RemoteLogClientTest {
         assertThat(awaitMutations(subscribeRecorder(0b0010, middleTs)))
                 .isEqualTo(selectMutations(changes, 0b0010, middleTs));
         List<Change> feed = new ArrayList<>();
-        for (ChangePage page = log.client.readChanges(2, 0, 67);
+        for (ChangePage page = log.client.readChanges(2, 0, 67, _ -> {});
                 !page.changes().isEmpty();
-                page = log.client.readChanges(2, page.throughTs(), 67)) {
+                page = log.client.readChanges(2, page.throughTs(), 67, _ -> {})) {
             assertThat(page.changes()).hasSizeLessThanOrEqualTo(67);
             feed.addAll(page.changes());
         }
@@ -184,7 +184,7 @@ class RemoteLogClientTest {
         assertThatThrownBy(appendRecord(late)::join).hasMessageContaining("did not commit by its commit_deadline_ts");
         List<Change> expected = List.of(first, timely.join());
         assertThat(awaitMutations(recorder)).isEqualTo(selectMutations(expected, 1, 0));
-        assertThat(log.client.readChanges(1, 0, 10).changes()).isEqualTo(expected);
+        assertThat(log.client.readChanges(1, 0, 10, _ -> {}).changes()).isEqualTo(expected);
     }
 
     @Test
@@ -201,7 +201,7 @@ class RemoteLogClientTest {
         List<Change> expected = List.of(first, retried.join());
 
         assertThat(awaitMutations(recorder)).isEqualTo(selectMutations(expected, 1, 0));
-        assertThat(log.client.readChanges(1, 0, 10).changes()).isEqualTo(expected);
+        assertThat(log.client.readChanges(1, 0, 10, _ -> {}).changes()).isEqualTo(expected);
     }
 
     @Test
@@ -240,7 +240,7 @@ class RemoteLogClientTest {
         assertThat(awaitMutations(recorder).equals(selectMutations(changes, 1, 0)))
                 .isTrue();
         assertThat(recorder.maxBatchSize).isLessThanOrEqualTo(5);
-        assertThat(log.client.readChanges(1, 0, 1000).changes().size()).isEqualTo(9);
+        assertThat(log.client.readChanges(1, 0, 1000, _ -> {}).changes().size()).isEqualTo(9);
     }
 
     @Test
@@ -250,13 +250,13 @@ class RemoteLogClientTest {
         // After both writes: a truncation past a cut that the writer has missed would leave its outcome unknown.
         log.controller.truncateLog(retained.commitTs() - 1);
 
-        assertThatThrownBy(() -> log.client.readChanges(1, 0, 10))
+        assertThatThrownBy(() -> log.client.readChanges(1, 0, 10, _ -> {}))
                 .isInstanceOfSatisfying(
                         TidemarkException.class,
                         failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED));
         assertThat(subscribeRecorder(1, 0).failure.join().getCode()).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
         assertThat(log.client
-                        .readChanges(1, log.controller.getLogTruncatedTs(), 10)
+                        .readChanges(1, log.controller.getLogTruncatedTs(), 10, _ -> {})
                         .changes())
                 .containsExactly(retained);
     }

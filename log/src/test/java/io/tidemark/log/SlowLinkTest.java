@@ -55,7 +55,7 @@ class SlowLinkTest {
 
     private void checkTransfer(RemoteLogClient writer, RemoteLogClient reader) throws Exception {
         long commitTs = writer.appendRecord(record, TIMEOUT).get();
-        assertThat(reader.readChanges(1, commitTs - 1, 10).changes())
+        assertThat(reader.readChanges(1, commitTs - 1, 10, _ -> {}).changes())
                 .map(change -> change.commitTs() == commitTs && change.record().equals(record))
                 .containsExactly(true);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.testsupport;
 
+import java.util.function.LongConsumer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.AttributePatches;
@@ -112,7 +113,7 @@ public final class FakeLog implements LogClient {
     }
 
     @Override
-    public ChangePage readChanges(long collectionId, long afterTs, int limit) {
+    public ChangePage readChanges(long collectionId, long afterTs, int limit, LongConsumer memoryReserver) {
         List<Change> page = changes.stream()
                 .filter(change -> change.record().getCollectionId() == collectionId && change.commitTs() > afterTs)
                 .limit(limit)

@@ -1,5 +1,6 @@
 package io.tidemark.api.log;
 
+import java.util.function.LongConsumer;
 import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.WriteRecord;
@@ -23,8 +24,12 @@ public interface LogClient {
      */
     Subscription subscribe(BitSet partitions, long afterTs, LogConsumer consumer);
 
-    /** Blocks to read up to {@code limit} records of one collection; throws {@code TidemarkException}. */
-    ChangePage readChanges(long collectionId, long afterTs, int limit);
+    /**
+     * Blocks to read up to {@code limit} records of one collection; throws {@code TidemarkException}.
+     *
+     * @param memoryReserver receives each number of bytes before the read allocates them; may block, or throw {@code overloaded}
+     */
+    ChangePage readChanges(long collectionId, long afterTs, int limit, LongConsumer memoryReserver);
 
     /** {@code listener} receives the stages of each batch of records that commits. */
     void setStageListener(Stage.Listener listener);

@@ -39,11 +39,25 @@ public final class LargeRequestParser {
     private static final Executor PAGE_THREADS =
             Executors.newCachedThreadPool(BackgroundThreads.createSearchFactory("large-page-"));
 
+    /** Writes have their own threads, so that an import delays no large search. */
+    private static final Striped<Semaphore> WRITE_PERMITS =
+            Striped.custom(1_024, () -> new Semaphore(THREAD_COUNT, /* fair= */ true));
+
+    private static final Executor WRITE_THREADS =
+            Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createSearchFactory("large-write-"));
+
     private LargeRequestParser() {}
 
     /** Returns the result of {@code parser}. Throws {@code overloaded} if it cannot start in half of the remaining time. */
     public static <T> T parseJson(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
         return sizeBytes < MIN_JSON_BYTES ? parser.get() : runParser(collectionName, deadline, parser);
+    }
+
+    /** As {@link #parseJson}, for the body of a write. */
+    public static <T> T parseWrite(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
+        return sizeBytes < MIN_JSON_BYTES
+                ? parser.get()
+                : runTask(WRITE_PERMITS.get(collectionName), WRITE_THREADS, collectionName, deadline, parser);
     }
 
     /** As {@link #parseJson}, for the analysis of a query's text. */

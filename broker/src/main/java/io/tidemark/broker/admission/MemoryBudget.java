@@ -1,5 +1,7 @@
 package io.tidemark.broker.admission;
 
+import com.google.common.primitives.Ints;
+import java.util.concurrent.Semaphore;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.query.Deadline;
@@ -17,6 +19,12 @@ public final class MemoryBudget {
     /** The bytes that a request may hold without a reservation; the connection limit bounds their sum. */
     private static final long UNCOUNTED_BYTES = 128 << 10;
 
+    /** A request whose parsed objects exceed this needs a share of {@link #smallRequestPermits} to stay uncounted. */
+    private static final long UNCOUNTED_PARSED_BYTES = 4 << 10;
+
+    /** One permit for each byte, in addition to the capacity, so that large requests cannot take them. */
+    private final Semaphore smallRequestPermits;
+
     private final long capacityBytes;
     private final long maxHeldBytes;
     private final Duration maxWait;
@@ -33,6 +41,7 @@ public final class MemoryBudget {
         this.maxHeldBytes = capacityBytes / 8 * 5;
         this.maxWait = maxWait;
         this.freeBytes = capacityBytes;
+        this.smallRequestPermits = new Semaphore(Ints.saturatedCast(capacityBytes / 4));
     }
 
     public Reservation openReservation() {
@@ -64,7 +73,7 @@ public final class MemoryBudget {
         }
     }
 
-    private boolean tryAcquireBytes(Reservation reservation) {
+    private synchronized boolean tryAcquireBytes(Reservation reservation) {
         long countedBytes = reservation.countBytes();
         long missingBytes = countedBytes - reservation.heldBytes;
         if (missingBytes > 0) {
@@ -109,6 +118,8 @@ public final class MemoryBudget {
     public final class Reservation implements AutoCloseable {
         private long totalBytes;
         private long heldBytes;
+        private long uncountedBytes = UNCOUNTED_BYTES;
+        private int permitCount;
         private boolean hasOverflow;
 
         private Reservation() {}
@@ -121,6 +132,24 @@ public final class MemoryBudget {
         /** As {@link #reserveBytes(long)}, and waits no longer than {@code deadline}. */
         public void reserveBytes(long sizeBytes, Deadline deadline) {
             addBytes(sizeBytes, Math.min(maxWait.toNanos(), deadline.getRemainingNanos()));
+        }
+
+        /** Reserves the objects of the parsed request without waiting. After false, the caller may wait in {@code reserveBytes}. */
+        public boolean tryReserveParsedBytes(long sizeBytes) {
+            if (sizeBytes <= UNCOUNTED_PARSED_BYTES) {
+                return true;
+            }
+            if (sizeBytes <= UNCOUNTED_BYTES && smallRequestPermits.tryAcquire((int) sizeBytes)) {
+                permitCount += (int) sizeBytes;
+                return true;
+            }
+            uncountedBytes = Math.min(uncountedBytes, totalBytes);
+            totalBytes += sizeBytes;
+            if (tryAcquireBytes(this)) {
+                return true;
+            }
+            totalBytes -= sizeBytes;
+            return false;
         }
 
         private void addBytes(long sizeBytes, long timeoutNanos) {
@@ -138,11 +167,15 @@ public final class MemoryBudget {
         }
 
         private long countBytes() {
-            return totalBytes - UNCOUNTED_BYTES - (hasOverflow ? capacityBytes : 0);
+            return totalBytes - uncountedBytes - (hasOverflow ? capacityBytes : 0);
         }
 
         @Override
         public void close() {
+            if (permitCount > 0) {
+                smallRequestPermits.release(permitCount);
+                permitCount = 0;
+            }
             if (heldBytes > 0 || hasOverflow) {
                 releaseBytes(this);
             }

@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.helidon.webserver.CloseConnectionException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,6 +39,7 @@ final class ClientConnection {
     private final Thread thread = Thread.currentThread();
     private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
     private volatile long transferredBytes;
+    private final AtomicLong responseBytes = new AtomicLong();
 
     ClientConnection(RequestFramer framer) {
         this.framer = framer;
@@ -55,8 +57,16 @@ final class ClientConnection {
         return transferredBytes;
     }
 
+    /** Returns the bytes of the current streamed response that the socket has accepted. */
+    long getResponseBytes() {
+        return responseBytes.get();
+    }
+
     /** Throws if the monitor has closed the connection. */
     void enterState(State next) {
+        if (next == State.IDLE) {
+            responseBytes.set(0);
+        }
         State current = state.get();
         if (current == State.CLOSED || !state.compareAndSet(current, next)) {
             throw new CloseConnectionException("The client stalled");
@@ -122,6 +132,7 @@ final class ClientConnection {
                     int byteCount = Math.min(MAX_WRITE_BYTES, length - writtenBytes);
                     writtenBytes += runTransfer(() -> {
                         output.write(bytes, start, byteCount);
+                        responseBytes.addAndGet(byteCount);
                         return byteCount;
                     });
                 }

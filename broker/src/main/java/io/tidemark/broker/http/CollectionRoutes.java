@@ -34,10 +34,13 @@ public record CollectionRoutes(
     private static final int MAX_COLLECTION_LIMIT = 1_000;
     private static final int DEFAULT_CHANGE_LIMIT = 1_000;
     private static final int MAX_CHANGE_LIMIT = 10_000;
-    /** The log bounds a page of changes by size, but the size is unknown until it is read. */
-    private static final int CHANGE_PAGE_BYTES = 4 << 20;
 
     private static final int DROP_COUNT_TIMEOUT_MS = 1_000;
+
+    private static final int WRITE_PARSE_TIMEOUT_MS = 8_000;
+    /** The timeout starts after the upload, so that a slow link cannot use it up. */
+    private static final BodyParser<WriteRequest> WRITE_PARSER = new BodyParser<>(
+            WriteParser::parseWrite, ParsedRequestSizes::estimateWriteBytes, request -> Deadline.startNow(request.timeoutMs()));
 
     public List<JsonRoute> listRoutes() {
         String path = "/v1/collections/*";
@@ -110,10 +113,10 @@ public record CollectionRoutes(
 
     private JsonBody commitWrite(Exchange exchange) {
         String name = exchange.getCollectionName();
-        WriteRequest request = WriteParser.parseWrite(exchange.readBody());
-        // The timeout starts after the upload, so that a slow link cannot use it up.
+        byte[] body = exchange.readBody();
+        var parsed = WRITE_PARSER.parseBody(exchange, body, LargeRequestParser::parseWrite, Deadline.startNow(WRITE_PARSE_TIMEOUT_MS));
         long commitTs = new PatchGuard(view, collections, writes, documents)
-                .commitWrite(name, request, Deadline.startNow(request.timeoutMs()), exchange.memory());
+                .commitWrite(name, parsed.request(), parsed.deadline(), exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);
     }
 
@@ -121,7 +124,7 @@ public record CollectionRoutes(
         String name = exchange.getCollectionName();
         return Responses.describePage(ReadRunner.runRead(
                 exchange,
-                ReadParser::parseSearch,
+                ReadParser::parseSearch, ParsedRequestSizes::estimateSearchBytes,
                 SearchRequest::timeoutMs,
                 (request, deadline) -> searches.searchCollection(name, request, deadline, exchange.memory())));
     }
@@ -130,7 +133,7 @@ public record CollectionRoutes(
         String name = exchange.getCollectionName();
         return Responses.describeDocuments(ReadRunner.runRead(
                 exchange,
-                ReadParser::parseGet,
+                ReadParser::parseGet, ParsedRequestSizes::estimateGetBytes,
                 GetRequest::timeoutMs,
                 (request, deadline) -> documents.getDocuments(name, request, deadline, exchange.memory())));
     }
@@ -147,8 +150,7 @@ public record CollectionRoutes(
         long afterTs = exchange.getIntegerParameter("after_ts", 0, ReadParser.MAX_TIMESTAMP)
                 .orElse(0);
         long limit = exchange.getIntegerParameter("limit", 1, MAX_CHANGE_LIMIT).orElse(DEFAULT_CHANGE_LIMIT);
-        exchange.memory().reserveBytes(CHANGE_PAGE_BYTES);
         return Responses.describeChanges(
-                writes.readChanges(name, afterTs, (int) limit, exchange.createDefaultDeadline()));
+                writes.readChanges(name, afterTs, (int) limit, exchange.createDefaultDeadline(), exchange.memory()));
     }
 }

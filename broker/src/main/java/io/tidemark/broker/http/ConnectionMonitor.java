@@ -24,6 +24,12 @@ import java.util.function.BooleanSupplier;
 final class ConnectionMonitor implements ServerConnectionSelector {
     static final long CHECK_INTERVAL_MS = 100;
 
+    /** Linux doubles this, and wakes a blocked write once a third is free. Its default of up to 4 MiB hides seconds of progress. */
+    static final int SEND_BUFFER_BYTES = 192 << 10;
+
+    /** A client's receive window reopens in steps, so a download may get this far ahead of the minimum rate. */
+    private static final long MAX_CREDIT_MS = 2_000;
+
     private static final long TRANSFER_TIMEOUT_MS = 60_000;
     private static final long IDLE_TIMEOUT_MS = 300_000;
     private static final long MIN_CONTENDED_BYTES_PER_MS = 256;
@@ -95,9 +101,10 @@ final class ConnectionMonitor implements ServerConnectionSelector {
             transferredBytes += newBytes;
             boolean isSilent = newBytes == 0 && state == previousState && state != State.PROCESSING;
             silenceMs = isSilent ? silenceMs + CHECK_INTERVAL_MS : 0;
-            lagMs = state == State.TRANSFERRING
-                    ? Math.max(0, lagMs + CHECK_INTERVAL_MS - newBytes / MIN_CONTENDED_BYTES_PER_MS)
-                    : 0;
+            long deliveredBytes = connection.getResponseBytes() - 2L * SEND_BUFFER_BYTES;
+            long maxCreditMs = Math.clamp(deliveredBytes / MIN_CONTENDED_BYTES_PER_MS, 0, MAX_CREDIT_MS);
+            long chargedMs = state == State.TRANSFERRING ? lagMs + CHECK_INTERVAL_MS : Math.min(0, lagMs);
+            lagMs = Math.max(-maxCreditMs, chargedMs - newBytes / MIN_CONTENDED_BYTES_PER_MS);
             if (silenceMs >= (state == State.IDLE ? IDLE_TIMEOUT_MS : TRANSFER_TIMEOUT_MS)
                     || (isContended && lagMs >= MAX_CONTENDED_LAG_MS)) {
                 connection.closeInState(state);

@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import java.util.function.ToLongFunction;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -20,15 +21,16 @@ final class ReadRunner {
     static <R, T> T runRead(
             Exchange exchange,
             Function<byte[], R> parser,
+            ToLongFunction<R> sizeEstimator,
             ToIntFunction<R> timeoutMsGetter,
             BiFunction<R, Deadline, T> reader) {
         byte[] body = exchange.readBody();
         long minRefusalNanos = body.length * REFUSAL_NANOS_PER_BYTE;
-        R request = LargeRequestParser.parseJson(
-                exchange.pathParameter(), body.length, exchange.createDefaultDeadline(), () -> parser.apply(body));
-        Deadline deadline = exchange.createDeadline(timeoutMsGetter.applyAsInt(request));
+        BodyParser<R> bodyParser = new BodyParser<>(parser, sizeEstimator, request -> exchange.createDeadline(timeoutMsGetter.applyAsInt(request)));
+        var parsed = bodyParser.parseBody(exchange, body, LargeRequestParser::parseJson, exchange.createDefaultDeadline());
+        Deadline deadline = parsed.deadline();
         try {
-            return reader.apply(request, deadline);
+            return reader.apply(parsed.request(), deadline);
         } catch (TidemarkException e) {
             long delayNanos = deadline.arrivalNanos()
                     + Math.min(minRefusalNanos, deadline.getTimeoutNanos() / 2)

@@ -1,5 +1,6 @@
 package io.tidemark.broker.warmup;
 
+import java.util.function.LongConsumer;
 import io.tidemark.api.Stage;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.WriteRecord;
@@ -23,8 +24,8 @@ public record EmptyRecordLog(LogClient delegate) implements LogClient {
     }
 
     @Override
-    public ChangePage readChanges(long collectionId, long afterTs, int limit) {
-        return delegate.readChanges(collectionId, afterTs, limit);
+    public ChangePage readChanges(long collectionId, long afterTs, int limit, LongConsumer memoryReserver) {
+        return delegate.readChanges(collectionId, afterTs, limit, memoryReserver);
     }
 
     @Override

@@ -1,0 +1,48 @@
+package io.tidemark.broker.http;
+
+import io.tidemark.api.proto.Filter;
+import io.tidemark.broker.search.GetRequest;
+import io.tidemark.broker.search.SearchRequest;
+import io.tidemark.broker.write.WriteRequest;
+
+/** Estimates the heap of a request's objects without their strings' contents, which {@link BodyReader} has reserved. */
+final class ParsedRequestSizes {
+    /** A builder, its message, and their byte strings. */
+    private static final long OPERATION_BYTES = 320;
+
+    /** A message or a list entry, and its string. */
+    private static final long VALUE_BYTES = 96;
+
+    private static final long CONDITION_BYTES = 2 * VALUE_BYTES;
+
+    private ParsedRequestSizes() {}
+
+    static long estimateWriteBytes(WriteRequest request) {
+        return OPERATION_BYTES * request.operations().size();
+    }
+
+    static long estimateGetBytes(GetRequest request) {
+        return VALUE_BYTES * request.ids().size() + VALUE_BYTES * request.fields().attributeNames().size();
+    }
+
+    static long estimateSearchBytes(SearchRequest request) {
+        Filter filter = request.filter();
+        return VALUE_BYTES * request.response().fields().attributeNames().size()
+                + (filter == null ? 0 : estimateFilterBytes(filter));
+    }
+
+    private static long estimateFilterBytes(Filter filter) {
+        long operandBytes = switch (filter.getKindCase()) {
+            case IN -> VALUE_BYTES * filter.getIn().getValuesCount();
+            case AND -> estimateChildrenBytes(filter.getAnd());
+            case OR -> estimateChildrenBytes(filter.getOr());
+            case NOT -> estimateFilterBytes(filter.getNot());
+            case RANGE, KIND_NOT_SET -> 0;
+        };
+        return CONDITION_BYTES + operandBytes;
+    }
+
+    private static long estimateChildrenBytes(Filter.Children children) {
+        return children.getFiltersList().stream().mapToLong(ParsedRequestSizes::estimateFilterBytes).sum();
+    }
+}

@@ -1,5 +1,6 @@
 package io.tidemark.reader;
 
+import io.tidemark.index.spi.WorkMeter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -40,7 +41,12 @@ public final class CallExecutor {
     private final LongPredicate isCollectionDropped;
     private final ObjLongConsumer<BatchScope> rowCountListener;
 
-    private record VectorCall(Call call, VectorQuery query, List<Integer> fieldTypes) {}
+    private record VectorCall(Call call, VectorQuery query, List<Integer> fieldTypes) {
+        /** Only a filter can cost more than repeating the other calls of the batch. */
+        boolean isAbandonedWithFilter() {
+            return query.request().hasFilter() && call.isAbandoned();
+        }
+    }
 
     /** @param rowCountListener receives the rows that a vector search covered */
     public CallExecutor(
@@ -64,7 +70,7 @@ public final class CallExecutor {
                     if (call.getRequest().hasVector()) {
                         vectorCalls.add(new VectorCall(call, createVectorQuery(call, scope), fieldTypes));
                     } else {
-                        ReaderResponse.Builder response = answerKeywordLane(call, scope);
+                        ReaderResponse.Builder response = WorkMeter.runRead(call::isAbandoned, () -> answerKeywordLane(call, scope));
                         call.checkResponseSize((long) response.getDocuments().getSerializedSize()
                                 + response.getHits().getSerializedSize()
                                 + response.getCandidates().size());
@@ -193,8 +199,9 @@ public final class CallExecutor {
     private void searchVectors(List<VectorCall> calls) {
         List<Hits> results;
         try {
-            results = VectorSearch.searchBatch(
-                    calls.stream().map(VectorCall::query).toList());
+            results = WorkMeter.runRead(
+                    () -> calls.stream().anyMatch(VectorCall::isAbandonedWithFilter),
+                    () -> VectorSearch.searchBatch(calls.stream().map(VectorCall::query).toList()));
         } catch (RuntimeException | InternalError e) {
             if (calls.size() == 1) {
                 failCall(calls.getFirst().call(), e);

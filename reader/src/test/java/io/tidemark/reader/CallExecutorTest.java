@@ -1,5 +1,10 @@
 package io.tidemark.reader;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidemark.reader.rpc.ResponseSink;
+import io.tidemark.api.proto.TextConditions.Match;
+import io.tidemark.api.proto.Filter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -38,12 +43,7 @@ class CallExecutorTest {
     void returnsAPartitionsShareOfVectorHitsAndReportsItsRowCount(@TempDir Path directory) throws IOException {
         List<Long> rowCounts = new ArrayList<>();
         List<ReaderResponse> responses = new ArrayList<>();
-        try (PartitionIndex index = new PartitionIndex(
-                directory,
-                directory.resolve("runs"),
-                new PartitionOptions(
-                        LANE.components(), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, 1000))) {
-            index.installManifest(PartitionManifest.getDefaultInstance());
+        try (PartitionIndex index = openIndex(directory, LANE, 1000)) {
             index.applyMutations(
                     IntStream.rangeClosed(1, ROW_COUNT)
                             .mapToObj(CallExecutorTest::createUpsert)
@@ -60,6 +60,66 @@ class CallExecutorTest {
         assertThat(shallow.getIsTruncated()).isTrue();
         assertThat(shallow.getLimit()).isEqualTo(100);
         assertThat(rowCounts).containsExactly((long) ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KEYWORD_READER", "VECTOR_READER"})
+    void filterEndsOnceItsCallIsAbandoned(Role role, @TempDir Path directory) throws IOException {
+        Filter.Builder filter = Filter.newBuilder();
+        for (int field = 0; field < 10_000; field++) {
+            filter.getOrBuilder().addFiltersBuilder().getRangeBuilder().setField("f" + field);
+        }
+        ReaderRequest.Builder request = createCall(0, List.of()).getRequest().toBuilder();
+        if (role == Role.VECTOR_READER) {
+            request.getVectorBuilder().setFilter(filter);
+        } else {
+            request.getKeywordBuilder().setHitCount(10).setFilter(filter).getConditionsBuilder().setMatch(Match.FILTER);
+        }
+        List<Mutation> upserts = IntStream.rangeClosed(1, ROW_COUNT).mapToObj(CallExecutorTest::createUpsert).toList();
+
+        assertThat(executeAbandonedCall(directory, role, upserts, request.build())).contains("exceeded timeout_ms");
+    }
+
+    @Test
+    void scanOfDeletedKeysEndsOnceItsCallIsAbandoned(@TempDir Path directory) throws IOException {
+        List<Mutation> mutations = new ArrayList<>(List.of(createUpsert(1)));
+        for (int id = 0; id < 70_000; id++) {
+            mutations.add(new Mutation(2, SCOPE.collectionId(),
+                    Operation.newBuilder().setId(ByteString.copyFromUtf8("d" + id)).setIsDelete(true).build()));
+        }
+        ReaderRequest.Builder request = ReaderRequest.newBuilder();
+        request.getScanBuilder().setMaxDocumentCount(1);
+
+        assertThat(executeAbandonedCall(directory, Role.KEYWORD_READER, mutations, request.build())).contains("exceeded timeout_ms");
+    }
+
+    private static String executeAbandonedCall(Path directory, Role role, List<Mutation> mutations, ReaderRequest request) throws IOException {
+        ReaderLane lane = ReaderLane.fromRoles(Set.of(role));
+        List<ReaderResponse> responses = new ArrayList<>();
+        ResponseSink sink = new ResponseSink() {
+            @Override
+            public void addResponse(ReaderResponse response) {
+                responses.add(response);
+            }
+
+            @Override
+            public boolean isCancelled() {
+                return true;
+            }
+        };
+        try (PartitionIndex index = openIndex(directory, lane, 1 << 30)) {
+            index.applyMutations(mutations, ROW_COUNT);
+            new CallExecutor(lane, _ -> index, _ -> false, (_, _) -> {})
+                    .executeCalls(List.of(new Call(SCOPE, request, Deadline.startNow(Integer.MAX_VALUE), sink)));
+        }
+        return responses.toString();
+    }
+
+    private static PartitionIndex openIndex(Path directory, ReaderLane lane, int headLimit) throws IOException {
+        PartitionIndex index = new PartitionIndex(directory, directory.resolve("runs"),
+                new PartitionOptions(lane.components(), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, headLimit));
+        index.installManifest(PartitionManifest.getDefaultInstance());
+        return index;
     }
 
     private static Mutation createUpsert(int commitTs) {

@@ -38,9 +38,15 @@ public final class AttributeTerms {
     private static final int DIGEST_BYTES = 32;
     private static final int MAX_TERM_BYTES = DIGEST_THRESHOLD + 1 + MAX_STRING_BYTES + DIGEST_BYTES;
 
+    /** Smaller attributes expand to at most about 2 KiB. */
+    private static final int MIN_MEASURED_BYTES = 128;
+
     private final byte[] source;
     private int fieldStart;
     private int fieldLength;
+    /** The prefix of the current attribute's first string in {@link #terms}; 0 before it. */
+    private int stringPrefixStart;
+
     private byte[] terms;
     private int length;
 
@@ -63,9 +69,73 @@ public final class AttributeTerms {
         return Arrays.copyOf(encoder.terms, encoder.length);
     }
 
+    /** Returns the bytes by which {@link #encodeTerms} exceeds {@code attributes} because each array element repeats its prefix. */
+    public static long estimateExpansionBytes(ByteString attributes) {
+        if (attributes.size() < MIN_MEASURED_BYTES) {
+            return 0;
+        }
+        try {
+            CodedInputStream input = attributes.newCodedInput();
+            long expansionBytes = 0;
+            while (findField(input, Attributes.ENTRIES_FIELD_NUMBER)) {
+                int limit = input.pushLimit(input.readRawVarint32());
+                expansionBytes += measureRepeatedPrefixes(input);
+                input.popLimit(limit);
+            }
+            return expansionBytes;
+        } catch (IOException exception) {
+            throw new IllegalArgumentException("attributes is not a serialized Attributes message", exception);
+        }
+    }
+
+    private static long measureRepeatedPrefixes(CodedInputStream attribute) throws IOException {
+        int nameLength = 0;
+        long elementCount = 0;
+        for (int tag = attribute.readTag(); tag != 0; tag = attribute.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case Attribute.NAME_FIELD_NUMBER -> {
+                    nameLength = attribute.readRawVarint32();
+                    attribute.skipRawBytes(nameLength);
+                }
+                case Attribute.VALUE_FIELD_NUMBER -> elementCount += countElements(attribute);
+                default -> attribute.skipField(tag);
+            }
+        }
+        return elementCount * measurePrefix(nameLength);
+    }
+
+    private static int countElements(CodedInputStream input) throws IOException {
+        int valueLimit = input.pushLimit(input.readRawVarint32());
+        int elementCount = 0;
+        while (findField(input, Value.STRING_LIST_FIELD_NUMBER)) {
+            int listLimit = input.pushLimit(input.readRawVarint32());
+            for (; findField(input, StringList.VALUES_FIELD_NUMBER); elementCount++) {
+                input.skipRawBytes(input.readRawVarint32());
+            }
+            input.popLimit(listLimit);
+        }
+        input.popLimit(valueLimit);
+        return elementCount;
+    }
+
+    /** Moves past the next tag of {@code fieldNumber}, or returns false at the end of the message. */
+    private static boolean findField(CodedInputStream input, int fieldNumber) throws IOException {
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            if (WireFormat.getTagFieldNumber(tag) == fieldNumber) {
+                return true;
+            }
+            input.skipField(tag);
+        }
+        return false;
+    }
+
+    private static int measurePrefix(int nameLength) {
+        return 2 + (nameLength < DIGEST_THRESHOLD ? nameLength : DIGEST_BYTES);
+    }
+
     static byte[] encodePrefix(String field, byte type) {
         byte[] name = field.getBytes(StandardCharsets.UTF_8);
-        byte[] prefix = new byte[2 + (name.length < DIGEST_THRESHOLD ? name.length : DIGEST_BYTES)];
+        byte[] prefix = new byte[measurePrefix(name.length)];
         writePrefix(name, 0, name.length, type, prefix, 0);
         return prefix;
     }
@@ -152,6 +222,7 @@ public final class AttributeTerms {
     private void readAttribute(CodedInputStream input) throws IOException {
         int limit = input.pushLimit(input.readRawVarint32());
         fieldLength = 0;
+        stringPrefixStart = 0;
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             switch (WireFormat.getTagFieldNumber(tag)) {
                 case Attribute.NAME_FIELD_NUMBER -> {
@@ -217,7 +288,14 @@ public final class AttributeTerms {
     private int startTerm(byte type) {
         terms = ArrayUtil.grow(terms, length + MAX_TERM_BYTES + 1);
         int start = length++;
-        length = writePrefix(source, fieldStart, fieldLength, type, terms, length);
+        if (type == STRING && stringPrefixStart > 0) {
+            // An array must not hash a long name for each element.
+            System.arraycopy(terms, stringPrefixStart, terms, length, measurePrefix(fieldLength));
+            length += measurePrefix(fieldLength);
+        } else {
+            stringPrefixStart = type == STRING ? length : 0;
+            length = writePrefix(source, fieldStart, fieldLength, type, terms, length);
+        }
         return start;
     }
 

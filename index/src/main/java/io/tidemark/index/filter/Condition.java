@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.spi.WorkMeter;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
 import java.util.ArrayList;
@@ -124,6 +125,7 @@ public sealed interface Condition {
         @Override
         public boolean matchesTerms(byte[] terms) {
             for (Condition child : children) {
+                WorkMeter.recordWork(1L + terms.length);
                 if (!child.matchesTerms(terms)) {
                     return false;
                 }
@@ -136,6 +138,7 @@ public sealed interface Condition {
         @Override
         public boolean matchesTerms(byte[] terms) {
             for (Condition child : children) {
+                WorkMeter.recordWork(1L + terms.length);
                 if (child.matchesTerms(terms)) {
                     return true;
                 }

@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.spi.WorkMeter;
 import io.tidemark.index.filter.RowBatch.RowConsumer;
 import io.tidemark.index.spi.Rows.RowRange;
 import java.util.Arrays;
@@ -104,6 +105,7 @@ final class FieldMatcher extends RowMatcher {
 
     @Override
     long testRows(int[] rows, int start, long candidates) {
+        WorkMeter.recordWork(Long.SIZE);
         return predicate.testRows(rows, start, candidates);
     }
 
@@ -114,6 +116,7 @@ final class FieldMatcher extends RowMatcher {
 
     @Override
     void addMatches(int startRow, FixedBitSet bits) {
+        WorkMeter.recordWork(bits.length());
         int endRow = startRow + bits.length();
         if (estimateScanCost(startRow, endRow) < estimatePostingCost(bits.length())) {
             scanColumn(startRow, bits);
@@ -161,6 +164,7 @@ final class FieldMatcher extends RowMatcher {
 
     @Override
     boolean listMatches(RowConsumer consumer) {
+        WorkMeter.recordWork(getMaxRowCount());
         if (super.estimateListCost() < estimatePostingListCost()) {
             return listAscending(consumer);
         }

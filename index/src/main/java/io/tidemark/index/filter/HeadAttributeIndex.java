@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.spi.WorkMeter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ public final class HeadAttributeIndex {
     }
 
     private boolean addMatches(Condition condition, FixedBitSet bits) {
+        WorkMeter.recordWork(rowCount);
         return switch (condition) {
             case Condition.AnyKey anyKey -> addKeyMatches(anyKey, bits);
             case Condition.IntegerRange range -> addRangeMatches(range, bits);

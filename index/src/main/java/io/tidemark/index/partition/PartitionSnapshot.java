@@ -1,5 +1,6 @@
 package io.tidemark.index.partition;
 
+import io.tidemark.index.spi.WorkMeter;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.FetchRequest;
@@ -69,6 +70,7 @@ public final class PartitionSnapshot implements AutoCloseable {
         long remainingBytes = request.getMaxBytes() > 0 ? request.getMaxBytes() : Long.MAX_VALUE;
         DocumentKey previous = after;
         while (page.getDocumentsCount() < maxDocumentCount && remainingBytes >= 0 && keys.hasNext()) {
+            WorkMeter.recordWork(sources.newestFirst.size());
             DocumentKey key = keys.next();
             StoredDocument document =
                     key.equals(previous) ? null : readDocument(key, FetchRequest.getDefaultInstance());

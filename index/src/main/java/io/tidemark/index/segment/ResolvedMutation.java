@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.index.filter.AttributeTerms;
 import io.tidemark.api.AttributePatches;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
@@ -94,7 +95,8 @@ public record ResolvedMutation(
         boolean countsLiveRow =
                 mutation.operation().getIsPatch() || (mutation.commitTs() + index) % ENDED_ROW_SAMPLE_INTERVAL == 0;
         return measureBytes(mutation, countsLiveRow ? findLiveRow(createKey(mutation), newestFirst) : null)
-                + Analyzer.estimateExpansionBytes(mutation.operation().getText());
+                + Analyzer.estimateExpansionBytes(mutation.operation().getText())
+                + AttributeTerms.estimateExpansionBytes(mutation.operation().getAttributes());
     }
 
     /** Returns the size of the mutation and of the row that it patches. */

@@ -1,5 +1,11 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.index.filter.AttributeTerms;
+import java.util.Collections;
+import io.tidemark.api.proto.StringList;
+import io.tidemark.api.proto.Value;
+import io.tidemark.api.proto.Attributes;
+import io.tidemark.api.proto.Attribute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -26,6 +32,19 @@ class ResolvedMutationTest {
     void aDeleteOrPatchOfAMissingIdCountsNoVector() {
         assertThat(estimateWorkBytes(Operation.newBuilder().setIsDelete(true))).isLessThan(MAX_OVERHEAD_BYTES);
         assertThat(estimateWorkBytes(Operation.newBuilder().setIsPatch(true))).isLessThan(MAX_OVERHEAD_BYTES);
+    }
+
+    @Test
+    void anArrayCountsTheTermsOfItsElements() {
+        for (int nameLength : new int[] {0, 63, 1024}) {
+            ByteString attributes = Attributes.newBuilder()
+                    .addEntries(Attribute.newBuilder().setName("n".repeat(nameLength)).setValue(Value.newBuilder()
+                            .setStringList(StringList.newBuilder().addAllValues(Collections.nCopies(20_000, "")))))
+                    .build().toByteString();
+            long termBytes = AttributeTerms.encodeTerms(attributes).length;
+
+            assertThat(estimateWorkBytes(Operation.newBuilder().setAttributes(attributes))).isBetween(termBytes, 2 * termBytes);
+        }
     }
 
     private static long estimateWorkBytes(Operation.Builder operation) {

@@ -1,5 +1,7 @@
 package io.tidemark.clustertests;
 
+import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -86,6 +88,53 @@ class StalledClientTest {
             Map<String, ?> search = Map.of("query", "manual", "mode", "keyword", "limit", 1000, "timeout_ms", 30_000);
             assertThat(api.sendBatch("/v1/collections/manuals/search", search, 4))
                     .containsExactly(200, 200, 200, 200);
+        }
+    }
+
+    @Test
+    void downloadAboveTheMinimumRateCompletesWhileOthersWaitForMemory() throws Exception {
+        String body = "{\"query\": \"manual\", \"mode\": \"keyword\", \"limit\": 600, \"timeout_ms\": 30000}";
+        Socket socket = sendText(formatHeaders("manuals/search", body.length()) + "Connection: close\r\n\r\n" + body);
+        assertThat(readStatus(socket)).isEqualTo("HTTP/1.1 200");
+        List<Socket> scans = startWaitingScans();
+
+        RateLimiter rateLimiter = RateLimiter.create(1_000_000);
+        for (int count = 0; count < 200; count++) {
+            rateLimiter.acquire(16 << 10);
+            socket.getInputStream().readNBytes(16 << 10);
+        }
+        int remainingBytes = socket.getInputStream().readAllBytes().length;
+
+        finishScans(scans);
+        assertThat(200 * (16 << 10) + remainingBytes).isGreaterThan(600 * 30_000);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K50", message = "request memory", intermittent = true)
+    void waitingScansLeaveMemoryForAnotherCollectionsResponse() throws IOException {
+        List<Socket> scans = startWaitingScans();
+        try (JsonApi api = new JsonApi(cluster.getBrokers().getFirst())) {
+            Map<String, ?> search = Map.of("query", "manual", "mode", "keyword", "limit", 400, "timeout_ms", 2000);
+            assertThat(api.sendRequest("POST", "/v1/collections/manuals/search", search).path("error").toString())
+                    .doesNotContain("request memory");
+        } finally {
+            finishScans(scans);
+        }
+    }
+
+    /** Together they need more than the broker's request memory, while they wait for their {@code min_ts}. */
+    private List<Socket> startWaitingScans() throws IOException {
+        String body = "{\"min_ts\": %d, \"timeout_ms\": 4000}".formatted((System.currentTimeMillis() + 600_000) * 1000);
+        List<Socket> scans = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            scans.add(sendText(formatHeaders("tickets/scan", body.length()) + "\r\n" + body));
+        }
+        return scans;
+    }
+
+    private static void finishScans(List<Socket> scans) throws IOException {
+        for (Socket scan : scans) {
+            assertThat(readStatus(scan)).isNotEqualTo("HTTP/1.1 400");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.controller.state;
 
+import io.tidemark.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -209,6 +210,22 @@ class ErasuresTest {
                 .extracting(Pin::getPinId)
                 .containsExactly("newer");
         assertThat(executeCommand(olderPin).getFailure().getMessage()).contains("max_pinned_log_mib");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "K57", message = "pins that hold changes")
+    void pinOutlastsTheWritesOfOtherCollections() {
+        flushPartitions();
+        reportInventory();
+        // A pin cannot name its collection yet, so this one stands for the export of a collection without writes.
+        executeCommand(createChangePin("export"));
+        appendLogEntry(2 << 20);
+        flushPartitions();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        reportInventory();
+
+        assertThat(getStatus().getPinsList()).filteredOn(Pin::getHoldsChanges).as("pins that hold changes").hasSize(1);
     }
 
     private void reportInventory() {

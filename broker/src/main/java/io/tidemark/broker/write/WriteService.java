@@ -1,5 +1,6 @@
 package io.tidemark.broker.write;
 
+import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import com.google.common.base.Ticker;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -63,12 +64,12 @@ public final class WriteService {
     }
 
     /** The name is resolved at a fresh cut, so that a lagging view cannot return the changes of a dropped collection. */
-    public ChangePage readChanges(String name, long afterTs, int limit, Deadline deadline) {
+    public ChangePage readChanges(String name, long afterTs, int limit, Deadline deadline, Reservation memory) {
         while (true) {
             Collection collection = collections.getCurrentCollection(name, deadline);
             checkNoDropAfter(collection, afterTs);
             // Nothing commits before the creation, so that part of the range need not be in the log.
-            ChangePage page = log.readChanges(collection.getId(), Math.max(afterTs, collection.getCreatedTs()), limit);
+            ChangePage page = log.readChanges(collection.getId(), Math.max(afterTs, collection.getCreatedTs()), limit, sizeBytes -> memory.reserveBytes(sizeBytes, deadline));
             // After a drop, through_ts could pass the first changes of a new collection of this name.
             if (!view.isCollectionDropped(collection.getId())) {
                 checkNoLoss(collection, afterTs);

@@ -26,13 +26,17 @@ class ConcurrentLargeWritesTest {
     private static final int COLLECTION_COUNT = 40;
 
     @Test
-    @ExpectedFailure(bug = "K49", message = "refused reads of another collection", intermittent = true)
+    @ExpectedFailure(
+            bug = "limits/k49_concurrent_large_writes",
+            message = "refused reads of another collection",
+            intermittent = true)
     void anotherCollectionReadsItsOwnWrites(@TempDir Path directory) throws Exception {
         try (ManagedCluster cluster = TestLauncher.startCluster(directory, List.of("--partitions=8", "--replicas=1"));
                 TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers());
                 JsonApi api = new JsonApi(cluster.getBrokers().getFirst());
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            WriteRequest smallWrite = WriteRequest.ofUpserts(List.of(new Document("t", "refund"))).withTimeoutMs(30_000);
+            WriteRequest smallWrite =
+                    WriteRequest.ofUpserts(List.of(new Document("t", "refund"))).withTimeoutMs(30_000);
             client.createCollection("neighbour");
             client.write("neighbour", smallWrite);
             client.search("neighbour", SearchRequest.of("refund").withTimeoutMs(30_000));
@@ -40,7 +44,8 @@ class ConcurrentLargeWritesTest {
                 client.createCollection("c" + index);
             }
             String text = new String(new Random(1).ints(300_000, 0x4E00, 0x9FA6).toArray(), 0, 300_000);
-            Map<String, ?> largeWrite = Map.of("upserts", List.of(Map.of("id", "d", "text", text)), "timeout_ms", 30_000);
+            Map<String, ?> largeWrite =
+                    Map.of("upserts", List.of(Map.of("id", "d", "text", text)), "timeout_ms", 30_000);
             List<Future<JsonNode>> writes = new ArrayList<>();
             for (int index = 0; index < COLLECTION_COUNT; index++) {
                 String path = "/v1/collections/c" + index + "/write";
@@ -54,8 +59,13 @@ class ConcurrentLargeWritesTest {
                 responses.add(api.sendRequest("POST", "/v1/collections/neighbour/search", search));
             }
 
-            assertThat(writes).anySatisfy(write -> assertThat(write.get().has("commit_ts")).isTrue());
-            assertThat(responses).filteredOn(response -> response.has("error")).as("refused reads of another collection").isEmpty();
+            assertThat(writes)
+                    .anySatisfy(
+                            write -> assertThat(write.get().has("commit_ts")).isTrue());
+            assertThat(responses)
+                    .filteredOn(response -> response.has("error"))
+                    .as("refused reads of another collection")
+                    .isEmpty();
         }
     }
 }

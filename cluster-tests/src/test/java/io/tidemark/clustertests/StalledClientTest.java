@@ -1,12 +1,11 @@
 package io.tidemark.clustertests;
 
-import com.google.common.util.concurrent.RateLimiter;
-import io.tidemark.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Document;
@@ -14,6 +13,7 @@ import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -110,12 +110,14 @@ class StalledClientTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "K50", message = "request memory", intermittent = true)
+    @ExpectedFailure(bug = "limits/k50_shared_response_memory", message = "request memory", intermittent = true)
     void waitingScansLeaveMemoryForAnotherCollectionsResponse() throws IOException {
         List<Socket> scans = startWaitingScans();
         try (JsonApi api = new JsonApi(cluster.getBrokers().getFirst())) {
             Map<String, ?> search = Map.of("query", "manual", "mode", "keyword", "limit", 400, "timeout_ms", 2000);
-            assertThat(api.sendRequest("POST", "/v1/collections/manuals/search", search).path("error").toString())
+            assertThat(api.sendRequest("POST", "/v1/collections/manuals/search", search)
+                            .path("error")
+                            .toString())
                     .doesNotContain("request memory");
         } finally {
             finishScans(scans);

@@ -29,7 +29,8 @@ final class BudgetedConsumerEnvironment implements ConsumerEnvironment {
     @Override
     public PageStream openStream(String member, StreamRequest request) {
         long maxPageBytes = maxPageBytesByShard.getOrDefault(request.getShardId(), INITIAL_PAGE_BYTES);
-        PageStream stream = delegate.openStream(member, request.toBuilder().setMaxPageBytes(maxPageBytes).build());
+        PageStream stream = delegate.openStream(
+                member, request.toBuilder().setMaxPageBytes(maxPageBytes).build());
         return new PageStream() {
             @Override
             public @Nullable Event pollEvent(long timeoutMs) throws InterruptedException {

@@ -154,8 +154,14 @@ final class EntryPublisher implements AutoCloseable {
                         position,
                         filter,
                         sizeBytes -> !request.getIsSinglePage() || reservation.tryAddEntry(sizeBytes));
-                boolean isOversized = request.getMaxPageBytes() > 0 && page.getSerializedSize() > request.getMaxPageBytes();
-                call.onNext(isOversized ? EntryPage.newBuilder().setRequiredBytes(page.getSerializedSize()).build() : page);
+                boolean isOversized =
+                        request.getMaxPageBytes() > 0 && page.getSerializedSize() > request.getMaxPageBytes();
+                call.onNext(
+                        isOversized
+                                ? EntryPage.newBuilder()
+                                        .setRequiredBytes(page.getSerializedSize())
+                                        .build()
+                                : page);
                 if (isOversized || (request.getIsSinglePage() && page.getThroughIndex() > position)) {
                     endStream();
                     call.onCompleted();

@@ -1,6 +1,5 @@
 package io.tidemark.log;
 
-import java.util.function.LongConsumer;
 import io.grpc.Channel;
 import io.grpc.Deadline;
 import io.tidemark.api.ErrorCode;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * The {@link LogClient} of a process. An append whose collection is dropped before its cut fails with {@code
@@ -82,7 +82,12 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
         memoryReserver.accept(CHANGE_READ_BYTES);
         Deadline deadline = Deadline.after(CHANGE_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         ChangeCollector collector = new ChangeCollector(limit);
-        try (LogScanner scanner = new LogScanner(controller.getView(), history, new BudgetedConsumerEnvironment(environment, memoryReserver), new RecordFilter.ByCollection(collectionId), afterTs)) {
+        try (LogScanner scanner = new LogScanner(
+                controller.getView(),
+                history,
+                new BudgetedConsumerEnvironment(environment, memoryReserver),
+                new RecordFilter.ByCollection(collectionId),
+                afterTs)) {
             scanner.checkNotTruncated();
             while (scanner.getPositionTs() < targetTs && !collector.isFull()) {
                 TidemarkException failure = scanner.scanCuts(collector);

@@ -1,25 +1,25 @@
 package io.tidemark.log;
 
-import java.util.Collections;
-import io.tidemark.api.proto.WriteRecord;
-import io.tidemark.api.TidemarkException;
-import io.tidemark.api.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.function.LongConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.proto.EntryPage;
 import io.tidemark.log.proto.ShardServiceGrpc;
 import io.tidemark.log.proto.StreamRequest;
 import io.tidemark.testsupport.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,18 +30,28 @@ class FeedPageBudgetTest {
     @Test
     void readOfChangesReservesALargeRecordAndEndsItsPageAtARefusal() throws Exception {
         try (LogFixture log = new LogFixture()) {
-            long smallTs = log.client.appendRecord(TestRecords.buildRecord(1, "small", 10, 0), Duration.ofSeconds(30)).get();
-            log.client.appendRecord(TestRecords.buildRecord(1, "large", 15 << 20, 0), Duration.ofSeconds(30)).get();
+            long smallTs = log.client
+                    .appendRecord(TestRecords.buildRecord(1, "small", 10, 0), Duration.ofSeconds(30))
+                    .get();
+            log.client
+                    .appendRecord(TestRecords.buildRecord(1, "large", 15 << 20, 0), Duration.ofSeconds(30))
+                    .get();
             LongConsumer smallBudget = sizeBytes -> {
                 if (sizeBytes > 15 << 20) {
                     throw new TidemarkException(ErrorCode.OVERLOADED, "No memory");
                 }
             };
 
-            assertThat(log.client.readChanges(1, 0, 10, smallBudget).changes().size()).isEqualTo(1);
-            assertThatThrownBy(() -> log.client.readChanges(1, smallTs, 10, smallBudget)).hasMessage("No memory");
+            assertThat(log.client.readChanges(1, 0, 10, smallBudget).changes().size())
+                    .isEqualTo(1);
+            assertThatThrownBy(() -> log.client.readChanges(1, smallTs, 10, smallBudget))
+                    .hasMessage("No memory");
             long throughTs = log.client.readChanges(1, 0, 10, smallBudget).throughTs();
-            assertThat(log.client.readChanges(1, throughTs, 10, _ -> {}).changes().size()).isEqualTo(1);
+            assertThat(log.client
+                            .readChanges(1, throughTs, 10, _ -> {})
+                            .changes()
+                            .size())
+                    .isEqualTo(1);
         }
     }
 
@@ -49,12 +59,15 @@ class FeedPageBudgetTest {
     void pageOfChangesIsBoundedByItsParsedSize() throws Exception {
         try (LogFixture log = new LogFixture()) {
             WriteRecord single = TestRecords.buildRecord(1, "a", 1, 0);
-            WriteRecord record = single.toBuilder().addAllOperations(Collections.nCopies(9_999, single.getOperations(0))).build();
+            WriteRecord record = single.toBuilder()
+                    .addAllOperations(Collections.nCopies(9_999, single.getOperations(0)))
+                    .build();
             for (int count = 0; count < 10; count++) {
                 log.client.appendRecord(record, Duration.ofSeconds(30)).get();
             }
 
-            assertThat(log.client.readChanges(1, 0, 1000, _ -> {}).changes().size()).isBetween(1, 6);
+            assertThat(log.client.readChanges(1, 0, 1000, _ -> {}).changes().size())
+                    .isBetween(1, 6);
         }
     }
 
@@ -94,7 +107,8 @@ class FeedPageBudgetTest {
                     .until(() -> STREAM_COUNT - refusalCount.get() <= 4);
 
             calls.forEach(call -> call.cancel("The test releases the page", null));
-            assertThat(log.client.readChanges(1, commitTs - 1, 10, _ -> {}).changes()).hasSize(1);
+            assertThat(log.client.readChanges(1, commitTs - 1, 10, _ -> {}).changes())
+                    .hasSize(1);
         }
     }
 }

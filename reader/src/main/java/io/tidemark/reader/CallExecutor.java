@@ -1,6 +1,5 @@
 package io.tidemark.reader;
 
-import io.tidemark.index.spi.WorkMeter;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -17,6 +16,7 @@ import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.KeywordSearch;
 import io.tidemark.index.partition.PartitionIndex;
+import io.tidemark.index.spi.WorkMeter;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
 import io.tidemark.index.vector.VectorSearch;
@@ -70,7 +70,8 @@ public final class CallExecutor {
                     if (call.getRequest().hasVector()) {
                         vectorCalls.add(new VectorCall(call, createVectorQuery(call, scope), fieldTypes));
                     } else {
-                        ReaderResponse.Builder response = WorkMeter.runRead(call::isAbandoned, () -> answerKeywordLane(call, scope));
+                        ReaderResponse.Builder response =
+                                WorkMeter.runRead(call::isAbandoned, () -> answerKeywordLane(call, scope));
                         call.checkResponseSize((long) response.getDocuments().getSerializedSize()
                                 + response.getHits().getSerializedSize()
                                 + response.getCandidates().size());
@@ -201,7 +202,8 @@ public final class CallExecutor {
         try {
             results = WorkMeter.runRead(
                     () -> calls.stream().anyMatch(VectorCall::isAbandonedWithFilter),
-                    () -> VectorSearch.searchBatch(calls.stream().map(VectorCall::query).toList()));
+                    () -> VectorSearch.searchBatch(
+                            calls.stream().map(VectorCall::query).toList()));
         } catch (RuntimeException | InternalError e) {
             if (calls.size() == 1) {
                 failCall(calls.getFirst().call(), e);

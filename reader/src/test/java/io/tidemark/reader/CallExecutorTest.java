@@ -1,21 +1,18 @@
 package io.tidemark.reader;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.reader.rpc.ResponseSink;
-import io.tidemark.api.proto.TextConditions.Match;
-import io.tidemark.api.proto.Filter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
@@ -23,6 +20,7 @@ import io.tidemark.index.segment.Retention;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.reader.rpc.Call;
+import io.tidemark.reader.rpc.ResponseSink;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +31,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CallExecutorTest {
     private static final ReaderLane LANE = ReaderLane.fromRoles(Set.of(Role.VECTOR_READER));
@@ -73,27 +73,41 @@ class CallExecutorTest {
         if (role == Role.VECTOR_READER) {
             request.getVectorBuilder().setFilter(filter);
         } else {
-            request.getKeywordBuilder().setHitCount(10).setFilter(filter).getConditionsBuilder().setMatch(Match.FILTER);
+            request.getKeywordBuilder()
+                    .setHitCount(10)
+                    .setFilter(filter)
+                    .getConditionsBuilder()
+                    .setMatch(Match.FILTER);
         }
-        List<Mutation> upserts = IntStream.rangeClosed(1, ROW_COUNT).mapToObj(CallExecutorTest::createUpsert).toList();
+        List<Mutation> upserts = IntStream.rangeClosed(1, ROW_COUNT)
+                .mapToObj(CallExecutorTest::createUpsert)
+                .toList();
 
-        assertThat(executeAbandonedCall(directory, role, upserts, request.build())).contains("exceeded timeout_ms");
+        assertThat(executeAbandonedCall(directory, role, upserts, request.build()))
+                .contains("exceeded timeout_ms");
     }
 
     @Test
     void scanOfDeletedKeysEndsOnceItsCallIsAbandoned(@TempDir Path directory) throws IOException {
         List<Mutation> mutations = new ArrayList<>(List.of(createUpsert(1)));
         for (int id = 0; id < 70_000; id++) {
-            mutations.add(new Mutation(2, SCOPE.collectionId(),
-                    Operation.newBuilder().setId(ByteString.copyFromUtf8("d" + id)).setIsDelete(true).build()));
+            mutations.add(new Mutation(
+                    2,
+                    SCOPE.collectionId(),
+                    Operation.newBuilder()
+                            .setId(ByteString.copyFromUtf8("d" + id))
+                            .setIsDelete(true)
+                            .build()));
         }
         ReaderRequest.Builder request = ReaderRequest.newBuilder();
         request.getScanBuilder().setMaxDocumentCount(1);
 
-        assertThat(executeAbandonedCall(directory, Role.KEYWORD_READER, mutations, request.build())).contains("exceeded timeout_ms");
+        assertThat(executeAbandonedCall(directory, Role.KEYWORD_READER, mutations, request.build()))
+                .contains("exceeded timeout_ms");
     }
 
-    private static String executeAbandonedCall(Path directory, Role role, List<Mutation> mutations, ReaderRequest request) throws IOException {
+    private static String executeAbandonedCall(
+            Path directory, Role role, List<Mutation> mutations, ReaderRequest request) throws IOException {
         ReaderLane lane = ReaderLane.fromRoles(Set.of(role));
         List<ReaderResponse> responses = new ArrayList<>();
         ResponseSink sink = new ResponseSink() {
@@ -116,8 +130,11 @@ class CallExecutorTest {
     }
 
     private static PartitionIndex openIndex(Path directory, ReaderLane lane, int headLimit) throws IOException {
-        PartitionIndex index = new PartitionIndex(directory, directory.resolve("runs"),
-                new PartitionOptions(lane.components(), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, headLimit));
+        PartitionIndex index = new PartitionIndex(
+                directory,
+                directory.resolve("runs"),
+                new PartitionOptions(
+                        lane.components(), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, headLimit));
         index.installManifest(PartitionManifest.getDefaultInstance());
         return index;
     }

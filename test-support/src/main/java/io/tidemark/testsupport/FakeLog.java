@@ -1,6 +1,5 @@
 package io.tidemark.testsupport;
 
-import java.util.function.LongConsumer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.AttributePatches;
@@ -20,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An in-memory log that commits each record in its own cut of a {@link FakeController}. */

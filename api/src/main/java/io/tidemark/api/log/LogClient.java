@@ -1,6 +1,5 @@
 package io.tidemark.api.log;
 
-import java.util.function.LongConsumer;
 import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.WriteRecord;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /** One process's connection to all log shards. */
 public interface LogClient {

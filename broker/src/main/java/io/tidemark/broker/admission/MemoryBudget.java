@@ -1,11 +1,11 @@
 package io.tidemark.broker.admission;
 
 import com.google.common.primitives.Ints;
-import java.util.concurrent.Semaphore;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.query.Deadline;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**

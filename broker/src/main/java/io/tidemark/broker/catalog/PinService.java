@@ -1,5 +1,6 @@
 package io.tidemark.broker.catalog;
 
+import com.google.common.base.Strings;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterId;
@@ -62,6 +63,7 @@ public final class PinService {
                 .setPinId(pinId)
                 .setSnapshotTs(Long.parseLong(matcher.group(1)))
                 .setHoldsChanges(matcher.group(2) != null)
+                .setOwnerSuffix(Strings.nullToEmpty(matcher.group(4)))
                 .setTtlMs(ttlMs);
         return Futures.awaitController(
                         controller.submitCommand(

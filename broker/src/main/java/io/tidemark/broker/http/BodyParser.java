@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Parses a body and reserves the heap of its objects, which can be 30 times its size. A request never waits for that memory
  * in parsed form: it is discarded, and parsed again once the memory is reserved.
  */
-record BodyParser<R>(Function<byte[], R> parser, ToLongFunction<R> sizeEstimator, Function<R, Deadline> deadlineFactory) {
+record BodyParser<R>(
+        Function<byte[], R> parser, ToLongFunction<R> sizeEstimator, Function<R, Deadline> deadlineFactory) {
     /** Runs a task on a thread that suits the size of the body. */
     interface ParserExecutor {
         <T> T runTask(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> task);

@@ -1,6 +1,5 @@
 package io.tidemark.broker.http;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.helidon.webserver.CloseConnectionException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +7,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Tells {@link ConnectionMonitor} whether the thread of one connection waits for its client, and how much it transfers. */

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.json.AdminParser;
 import io.tidemark.broker.json.JsonBody;
@@ -40,7 +41,9 @@ public record CollectionRoutes(
     private static final int WRITE_PARSE_TIMEOUT_MS = 8_000;
     /** The timeout starts after the upload, so that a slow link cannot use it up. */
     private static final BodyParser<WriteRequest> WRITE_PARSER = new BodyParser<>(
-            WriteParser::parseWrite, ParsedRequestSizes::estimateWriteBytes, request -> Deadline.startNow(request.timeoutMs()));
+            WriteParser::parseWrite,
+            ParsedRequestSizes::estimateWriteBytes,
+            request -> Deadline.startNow(request.timeoutMs()));
 
     public List<JsonRoute> listRoutes() {
         String path = "/v1/collections/*";
@@ -114,7 +117,8 @@ public record CollectionRoutes(
     private JsonBody commitWrite(Exchange exchange) {
         String name = exchange.getCollectionName();
         byte[] body = exchange.readBody();
-        var parsed = WRITE_PARSER.parseBody(exchange, body, LargeRequestParser::parseWrite, Deadline.startNow(WRITE_PARSE_TIMEOUT_MS));
+        var parsed = WRITE_PARSER.parseBody(
+                exchange, body, LargeRequestParser::parseWrite, Deadline.startNow(WRITE_PARSE_TIMEOUT_MS));
         long commitTs = new PatchGuard(view, collections, writes, documents)
                 .commitWrite(name, parsed.request(), parsed.deadline(), exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);
@@ -124,7 +128,8 @@ public record CollectionRoutes(
         String name = exchange.getCollectionName();
         return Responses.describePage(ReadRunner.runRead(
                 exchange,
-                ReadParser::parseSearch, ParsedRequestSizes::estimateSearchBytes,
+                ReadParser::parseSearch,
+                ParsedRequestSizes::estimateSearchBytes,
                 SearchRequest::timeoutMs,
                 (request, deadline) -> searches.searchCollection(name, request, deadline, exchange.memory())));
     }
@@ -133,7 +138,8 @@ public record CollectionRoutes(
         String name = exchange.getCollectionName();
         return Responses.describeDocuments(ReadRunner.runRead(
                 exchange,
-                ReadParser::parseGet, ParsedRequestSizes::estimateGetBytes,
+                ReadParser::parseGet,
+                ParsedRequestSizes::estimateGetBytes,
                 GetRequest::timeoutMs,
                 (request, deadline) -> documents.getDocuments(name, request, deadline, exchange.memory())));
     }

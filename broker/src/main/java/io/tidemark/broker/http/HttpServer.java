@@ -104,7 +104,8 @@ public final class HttpServer implements AutoCloseable {
                 })
                 .backlog(ACCEPT_BACKLOG)
                 .maxTcpConnections(maxConnectionCount)
-                .connectionOptions(options -> options.tcpNoDelay(true).socketSendBufferSize(ConnectionMonitor.SEND_BUFFER_BYTES))
+                .connectionOptions(
+                        options -> options.tcpNoDelay(true).socketSendBufferSize(ConnectionMonitor.SEND_BUFFER_BYTES))
                 .directHandlers(protocolErrorHandlers.build())
                 .shutdownHook(false)
                 .shutdownGracePeriod(SHUTDOWN_TIMEOUT)

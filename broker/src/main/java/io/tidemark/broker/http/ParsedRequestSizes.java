@@ -22,7 +22,8 @@ final class ParsedRequestSizes {
     }
 
     static long estimateGetBytes(GetRequest request) {
-        return VALUE_BYTES * request.ids().size() + VALUE_BYTES * request.fields().attributeNames().size();
+        return VALUE_BYTES * request.ids().size()
+                + VALUE_BYTES * request.fields().attributeNames().size();
     }
 
     static long estimateSearchBytes(SearchRequest request) {
@@ -43,6 +44,8 @@ final class ParsedRequestSizes {
     }
 
     private static long estimateChildrenBytes(Filter.Children children) {
-        return children.getFiltersList().stream().mapToLong(ParsedRequestSizes::estimateFilterBytes).sum();
+        return children.getFiltersList().stream()
+                .mapToLong(ParsedRequestSizes::estimateFilterBytes)
+                .sum();
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.broker.http;
 
-import java.util.function.ToLongFunction;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 
 /** Parses and runs a read so that large bodies, which cost CPU before admission, cannot take the broker from other collections. */
 final class ReadRunner {
@@ -26,8 +26,10 @@ final class ReadRunner {
             BiFunction<R, Deadline, T> reader) {
         byte[] body = exchange.readBody();
         long minRefusalNanos = body.length * REFUSAL_NANOS_PER_BYTE;
-        BodyParser<R> bodyParser = new BodyParser<>(parser, sizeEstimator, request -> exchange.createDeadline(timeoutMsGetter.applyAsInt(request)));
-        var parsed = bodyParser.parseBody(exchange, body, LargeRequestParser::parseJson, exchange.createDefaultDeadline());
+        BodyParser<R> bodyParser = new BodyParser<>(
+                parser, sizeEstimator, request -> exchange.createDeadline(timeoutMsGetter.applyAsInt(request)));
+        var parsed =
+                bodyParser.parseBody(exchange, body, LargeRequestParser::parseJson, exchange.createDefaultDeadline());
         Deadline deadline = parsed.deadline();
         try {
             return reader.apply(parsed.request(), deadline);

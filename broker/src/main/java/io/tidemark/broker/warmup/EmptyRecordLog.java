@@ -1,12 +1,12 @@
 package io.tidemark.broker.warmup;
 
-import java.util.function.LongConsumer;
 import io.tidemark.api.Stage;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.WriteRecord;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * Appends a record without a collection or operations in place of each record. A warm-up write thus passes through the

@@ -1,6 +1,5 @@
 package io.tidemark.broker.write;
 
-import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import com.google.common.base.Ticker;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -15,6 +14,7 @@ import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.broker.admission.AdmissionController;
+import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.route.PartitionReplicas;
@@ -69,7 +69,11 @@ public final class WriteService {
             Collection collection = collections.getCurrentCollection(name, deadline);
             checkNoDropAfter(collection, afterTs);
             // Nothing commits before the creation, so that part of the range need not be in the log.
-            ChangePage page = log.readChanges(collection.getId(), Math.max(afterTs, collection.getCreatedTs()), limit, sizeBytes -> memory.reserveBytes(sizeBytes, deadline));
+            ChangePage page = log.readChanges(
+                    collection.getId(),
+                    Math.max(afterTs, collection.getCreatedTs()),
+                    limit,
+                    sizeBytes -> memory.reserveBytes(sizeBytes, deadline));
             // After a drop, through_ts could pass the first changes of a new collection of this name.
             if (!view.isCollectionDropped(collection.getId())) {
                 checkNoLoss(collection, afterTs);

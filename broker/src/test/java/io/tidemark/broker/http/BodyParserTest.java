@@ -28,14 +28,17 @@ class BodyParserTest {
             search | {"query":"a","filter":{"not":{"or":[{"field":"tag","in":[#]}]}}}
             """)
     void smallBodyWithManyValuesNeedsReservedMemory(String operation, String template) {
-        MemoryBudget budget = new MemoryBudget(1 << 20, Duration.ZERO);
-        budget.openReservation().reserveBytes(700 << 10);
-        String values = IntStream.range(0, 3_000).mapToObj(id -> "\"" + id + "\"").collect(Collectors.joining(","));
+        MemoryBudget budget = new MemoryBudget(2 << 20, Duration.ZERO);
+        budget.openReservation().reserveBytes(1400 << 10);
+        budget.openReservation().reserveBytes(500 << 10);
+        String values =
+                IntStream.range(0, 3_000).mapToObj(id -> "\"" + id + "\"").collect(Collectors.joining(","));
         // The refusal precedes any use of a service.
-        JsonRoute route = new CollectionRoutes(null, null, null, null, null).listRoutes().stream()
-                .filter(candidate -> candidate.operation().equals(operation))
-                .findFirst()
-                .orElseThrow();
+        JsonRoute route = new CollectionRoutes(null, null, null, null, null)
+                .listRoutes().stream()
+                        .filter(candidate -> candidate.operation().equals(operation))
+                        .findFirst()
+                        .orElseThrow();
         Exchange exchange = createExchange(budget, template.replace("#", values));
 
         assertThatThrownBy(() -> route.handler().apply(exchange)).hasMessageContaining("request memory");
@@ -60,10 +63,12 @@ class BodyParserTest {
         holder.reserveBytes(5 << 20);
         List<Thread> threads = new CopyOnWriteArrayList<>();
         Deadline deadline = Deadline.startNow(60_000);
-        BodyParser<Boolean> parser = new BodyParser<>(_ -> threads.add(Thread.currentThread()), _ -> 4 << 20, _ -> deadline);
+        BodyParser<Boolean> parser =
+                new BodyParser<>(_ -> threads.add(Thread.currentThread()), _ -> 4 << 20, _ -> deadline);
 
         var result = CompletableFuture.supplyAsync(
-                () -> parser.parseBody(createExchange(budget, ""), new byte[100_000], LargeRequestParser::parseWrite, deadline),
+                () -> parser.parseBody(
+                        createExchange(budget, ""), new byte[100_000], LargeRequestParser::parseWrite, deadline),
                 Thread::startVirtualThread);
         Polling.createPoller(Duration.ofSeconds(30), Duration.ofMillis(5)).until(budget::pollContention);
         holder.close();
@@ -73,7 +78,12 @@ class BodyParserTest {
     }
 
     private static Exchange createExchange(MemoryBudget budget, String body) {
-        return new Exchange(UriQuery.empty(), () -> body.getBytes(UTF_8), "tickets", Authenticator.ANONYMOUS_KEY,
-                System.nanoTime(), budget.openReservation());
+        return new Exchange(
+                UriQuery.empty(),
+                () -> body.getBytes(UTF_8),
+                "tickets",
+                Authenticator.ANONYMOUS_KEY,
+                System.nanoTime(),
+                budget.openReservation());
     }
 }

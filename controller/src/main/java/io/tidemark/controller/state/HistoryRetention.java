@@ -14,6 +14,9 @@ import java.util.function.LongPredicate;
 /** Pins and the GC horizon. Downtime that the timestamps skipped does not count against any retention period. */
 final class HistoryRetention {
     private static final int MAX_PIN_COUNT = 10_000;
+    /** Each API key may hold this many even above the maximum, so that no other key can take them. */
+    private static final int RESERVED_PINS_PER_KEY = 100;
+
     private static final long MAX_PIN_TTL_MS = TimeUnit.HOURS.toMillis(24);
 
     private final Map<String, Pin> pins = new TreeMap<>();
@@ -88,13 +91,20 @@ final class HistoryRetention {
                     ErrorCode.INVALID_REQUEST,
                     "Cannot pin snapshot_ts " + pin.getSnapshotTs() + ": the latest timestamp is " + ts);
         }
-        if (existing == null && pins.size() >= MAX_PIN_COUNT) {
+        if (existing == null && pins.size() >= MAX_PIN_COUNT && !hasUnusedReservation(command.getOwnerSuffix())) {
             throw new TidemarkException(
                     ErrorCode.OVERLOADED,
                     "The cluster has its maximum of " + MAX_PIN_COUNT + " pins; release one first");
         }
         pins.put(pin.getPinId(), pin);
         return pin;
+    }
+
+    private boolean hasUnusedReservation(String ownerSuffix) {
+        return pins.keySet().stream()
+                        .filter(pinId -> pinId.endsWith(ownerSuffix))
+                        .count()
+                < RESERVED_PINS_PER_KEY;
     }
 
     void advanceGcHorizon(long ts, long snapshotRetentionMicros) {

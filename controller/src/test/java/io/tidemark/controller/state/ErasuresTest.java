@@ -1,6 +1,5 @@
 package io.tidemark.controller.state;
 
-import io.tidemark.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Placement;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.node.Settings;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -213,7 +213,7 @@ class ErasuresTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "K57", message = "pins that hold changes")
+    @ExpectedFailure(bug = "limits/k57_other_writes_end_pinned_feed", message = "pins that hold changes")
     void pinOutlastsTheWritesOfOtherCollections() {
         flushPartitions();
         reportInventory();
@@ -225,7 +225,10 @@ class ErasuresTest {
         flushPartitions();
         reportInventory();
 
-        assertThat(getStatus().getPinsList()).filteredOn(Pin::getHoldsChanges).as("pins that hold changes").hasSize(1);
+        assertThat(getStatus().getPinsList())
+                .filteredOn(Pin::getHoldsChanges)
+                .as("pins that hold changes")
+                .hasSize(1);
     }
 
     private void reportInventory() {

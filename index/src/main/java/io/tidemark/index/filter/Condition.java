@@ -1,8 +1,8 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.spi.WorkMeter;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
+import io.tidemark.index.spi.WorkMeter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tidemark.index.filter;
 
-import io.tidemark.index.spi.WorkMeter;
 import io.tidemark.index.filter.RowBatch.RowConsumer;
 import io.tidemark.index.spi.Rows.RowRange;
+import io.tidemark.index.spi.WorkMeter;
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 

@@ -1,6 +1,5 @@
 package io.tidemark.index.partition;
 
-import io.tidemark.index.spi.WorkMeter;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.FetchRequest;
@@ -11,6 +10,7 @@ import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.RowSource;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources;
+import io.tidemark.index.spi.WorkMeter;
 import io.tidemark.index.stored.StoredText;
 import io.tidemark.index.stored.StoredTextComponent;
 import java.util.Comparator;

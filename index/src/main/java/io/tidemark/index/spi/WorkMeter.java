@@ -32,7 +32,8 @@ public final class WorkMeter {
             meter.uncheckedUnitCount = 0;
             if (meter.isAbandoned.getAsBoolean()) {
                 throw new TidemarkException(
-                        ErrorCode.DEADLINE_EXCEEDED, "The read exceeded timeout_ms while it examined documents; raise it");
+                        ErrorCode.DEADLINE_EXCEEDED,
+                        "The read exceeded timeout_ms while it examined documents; raise it");
             }
         }
     }

@@ -1,16 +1,16 @@
 package io.tidemark.index.segment;
 
-import io.tidemark.index.filter.AttributeTerms;
-import java.util.Collections;
-import io.tidemark.api.proto.StringList;
-import io.tidemark.api.proto.Value;
-import io.tidemark.api.proto.Attributes;
-import io.tidemark.api.proto.Attribute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.StringList;
+import io.tidemark.api.proto.Value;
+import io.tidemark.index.filter.AttributeTerms;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,12 +38,17 @@ class ResolvedMutationTest {
     void anArrayCountsTheTermsOfItsElements() {
         for (int nameLength : new int[] {0, 63, 1024}) {
             ByteString attributes = Attributes.newBuilder()
-                    .addEntries(Attribute.newBuilder().setName("n".repeat(nameLength)).setValue(Value.newBuilder()
-                            .setStringList(StringList.newBuilder().addAllValues(Collections.nCopies(20_000, "")))))
-                    .build().toByteString();
+                    .addEntries(Attribute.newBuilder()
+                            .setName("n".repeat(nameLength))
+                            .setValue(Value.newBuilder()
+                                    .setStringList(
+                                            StringList.newBuilder().addAllValues(Collections.nCopies(20_000, "")))))
+                    .build()
+                    .toByteString();
             long termBytes = AttributeTerms.encodeTerms(attributes).length;
 
-            assertThat(estimateWorkBytes(Operation.newBuilder().setAttributes(attributes))).isBetween(termBytes, 2 * termBytes);
+            assertThat(estimateWorkBytes(Operation.newBuilder().setAttributes(attributes)))
+                    .isBetween(termBytes, 2 * termBytes);
         }
     }
 

@@ -7,6 +7,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Analyzer;
@@ -24,6 +27,8 @@ import io.tidemark.client.WriteRequest;
 import io.tidemark.indexer.CatalogBackups;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +64,7 @@ class ClusterIdentityTest {
     private final Map<String, Set<Object>> foreignContents = new HashMap<>();
     private Path directory;
     private Path launcher;
+    private Map<String, String> nodeEnvironment = Map.of();
     private Path foreignDirectory;
     private String foreignId;
     private String foreignCursor;
@@ -214,6 +220,30 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void anIndexerWithAMissingBucketExits() throws Exception {
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                0,
+                "/",
+                HttpHandlers.of(404, Headers.of(), "<Error><Code>NoSuchBucket</Code></Error>"));
+        server.start();
+        nodeEnvironment = Map.of(
+                "AWS_ENDPOINT_URL",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "AWS_ACCESS_KEY_ID",
+                "key",
+                "AWS_SECRET_ACCESS_KEY",
+                "secret");
+        try {
+            assertThat(runRefusedNode("indexer-0", "--object-store=s3://mistyped/prefix"))
+                    .contains("is in a bucket that does not exist", ownId);
+        } finally {
+            nodeEnvironment = Map.of();
+            server.stop(0);
+        }
+    }
+
+    @Test
     void clusterUpRefusesTheStoreOfAnotherClusterAndSaysWhy() throws IOException {
         Path second = Files.createDirectory(directory.resolve("second"));
         Files.createSymbolicLink(
@@ -308,8 +338,10 @@ class ClusterIdentityTest {
             String prefix = option.substring(0, option.indexOf('=') + 1);
             command.replaceAll(argument -> argument.startsWith(prefix) ? option : argument);
         }
-        return new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().keySet().removeIf(variable -> variable.startsWith("AWS_"));
+        builder.environment().putAll(nodeEnvironment);
+        return builder.redirectErrorStream(true)
                 .redirectOutput(getOutputFile(name).toFile())
                 .start();
     }

@@ -89,8 +89,8 @@ class FullDiskTest {
     @Test
     void eachRolesOwnDiskFills() throws Exception {
         namespace = new MountNamespace();
-        List<String> toleratedDisks = List.of("objects", "nodes/indexer-0", "nodes/keyword-reader-0");
-        List<String> blockingNodes = List.of("keyword-reader-1", "log-0");
+        List<String> toleratedDisks = List.of("objects", "nodes/indexer-0", "nodes/keyword-reader-0", "nodes/log-0");
+        List<String> blockingNodes = List.of("keyword-reader-1", "log-1");
         for (String disk : toleratedDisks) {
             namespace.mountDisk(directory.resolve(disk), 128);
         }
@@ -105,6 +105,7 @@ class FullDiskTest {
         WAIT.until(() -> Stream.of(
                         findDisk("indexer-0", "object_store"),
                         findDisk("indexer-0", "data"),
+                        findDisk("log-0", "data"),
                         findDisk("keyword-reader-0", "data"))
                 .allMatch(disk -> disk.path("low").asBoolean(false)));
         for (String name : blockingNodes) {
@@ -116,6 +117,31 @@ class FullDiskTest {
         }
         for (String disk : toleratedDisks) {
             namespace.freeDisk(directory.resolve(disk));
+        }
+        awaitRecovery();
+    }
+
+    /** Each node in turn, so that the leaders of all groups are among them. */
+    @Test
+    void writesAndSearchesContinueWithOneFullLogDisk() throws Exception {
+        namespace = new MountNamespace();
+        List<String> names = List.of("log-0", "log-1", "log-2");
+        for (String name : names) {
+            namespace.mountDisk(directory.resolve("nodes", name), 128);
+        }
+        startCluster(1);
+
+        for (String name : names) {
+            Path disk = directory.resolve("nodes", name);
+            namespace.runScript("while [ -s \"$1/disk-reserve\" ]; do cat /dev/zero >>\"$1/filler\"; done; true", disk);
+            namespace.fillDisk(disk);
+            WAIT.until(() -> findDisk(name, "data").path("low").asBoolean(false));
+            WAIT.untilAsserted(this::writeTicket);
+            WAIT.untilAsserted(this::assertSearchIsFresh);
+            namespace.freeDisk(disk);
+            WAIT.until(() -> CommandResult.runCommand(cluster.getBrokers().getFirst(), "wait-healthy")
+                            .exitStatus()
+                    == 0);
         }
         awaitRecovery();
     }

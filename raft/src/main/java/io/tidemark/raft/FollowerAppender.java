@@ -43,6 +43,7 @@ final class FollowerAppender extends LogAppenderBase {
     private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private boolean isReachable = true;
     private volatile boolean isLeaderUnreachable;
+    private volatile boolean hasDiskSpace;
     private volatile @Nullable IOException readFailure;
     private Timestamp readFailureTime = Timestamp.currentTime();
 
@@ -91,6 +92,11 @@ final class FollowerAppender extends LogAppenderBase {
         return isLeaderUnreachable;
     }
 
+    /** Returns true if the follower replies, and its disk is not low. */
+    boolean hasDiskSpace() {
+        return hasDiskSpace;
+    }
+
     /** Returns why this leader cannot read the entry or snapshot that the follower needs next, or null. */
     @Nullable
     IOException findReadFailure() {
@@ -121,6 +127,7 @@ final class FollowerAppender extends LogAppenderBase {
             }
             isReachable = false;
             isLeaderUnreachable = false;
+            hasDiskSpace = false;
         }
         if (!isReachable || readFailure != null) {
             Thread.sleep(RETRY_INTERVAL_MS);
@@ -194,6 +201,7 @@ final class FollowerAppender extends LogAppenderBase {
         GuardedTransport.AppendOutcome outcome = transport.appendEntries(request, follower::updateLastRpcResponseTime);
         AppendEntriesReplyProto reply = outcome.reply();
         isLeaderUnreachable = outcome.isLeaderUnreachable();
+        hasDiskSpace = outcome.hasDiskSpace();
         follower.updateLastRpcResponseTime();
         follower.updateLastRespondedAppendEntriesSendTime(sendTime);
         switch (reply.getResult()) {

@@ -68,7 +68,7 @@ final class GuardedTransport implements RaftServerRpc {
     private final CallStreams<RatisMessage, RatisMessage> snapshotStreams;
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
 
-    record AppendOutcome(AppendEntriesReplyProto reply, boolean isLeaderUnreachable) {}
+    record AppendOutcome(AppendEntriesReplyProto reply, boolean isLeaderUnreachable, boolean hasDiskSpace) {}
 
     GuardedTransport(
             NodeContext context,
@@ -156,7 +156,9 @@ final class GuardedTransport implements RaftServerRpc {
             }
         });
         return new AppendOutcome(
-                AppendEntriesReplyProto.parseFrom(reply.getPayload().toByteArray()), reply.getIsLeaderUnreachable());
+                AppendEntriesReplyProto.parseFrom(reply.getPayload().toByteArray()),
+                reply.getIsLeaderUnreachable(),
+                reply.getHasDiskSpace());
     }
 
     /** Only restarts the election timer of a follower that is still receiving {@code request}. It commits nothing. */

@@ -2,11 +2,16 @@ package io.tidemark.raft;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.platform.DiskLimits;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,10 +36,17 @@ final class LeadershipMonitor implements Runnable {
     private static final int MAX_UNANSWERED_PROBE_COUNT = 5;
     private static final int MAX_STALLED_FLUSH_CHECK_COUNT = 9;
     private static final int MAX_STALLED_APPLY_CHECK_COUNT = 100;
+    /** Members that share a disk notice at different times that it is low. */
+    private static final int MAX_LOW_DISK_CHECK_COUNT = 5;
     /** Covers several elections among the other members. */
     private static final Duration CANDIDACY_DELAY = Duration.ofSeconds(2);
 
+    /** A hung file system can block the query of its free space. */
+    private static final Executor DISK_CHECK_EXECUTOR = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("raft-disk-check-", 0).factory());
+
     private final String groupName;
+    private final Path directory;
     private final RaftServer.Division division;
     private final GuardedTransport transport;
     private final ConfigurationChanger configurationChanger;
@@ -47,6 +59,9 @@ final class LeadershipMonitor implements Runnable {
     private volatile long probedTerm = -1;
     private volatile long abandonedTerm = -1;
     private volatile long nextCandidacyNanos = System.nanoTime();
+    private volatile boolean isDiskLow;
+    private CompletableFuture<?> diskCheck = CompletableFuture.completedFuture(true);
+    private int lowDiskCheckCount;
 
     /** Counts the checks in a row at which a majority of followers was ahead of one unchanged index. */
     private final class StallCounter {
@@ -63,10 +78,12 @@ final class LeadershipMonitor implements Runnable {
 
     LeadershipMonitor(
             String groupName,
+            Path directory,
             RaftServer.Division division,
             GuardedTransport transport,
             ConfigurationChanger configurationChanger) {
         this.groupName = groupName;
+        this.directory = directory;
         this.division = division;
         this.transport = transport;
         this.configurationChanger = configurationChanger;
@@ -75,6 +92,10 @@ final class LeadershipMonitor implements Runnable {
     /** Returns true if this follower's own calls do not reach the leader of {@code term}, as those of clients would not. */
     boolean isLeaderUnreachable(long term) {
         return term == probedTerm && unansweredProbeCount.get() > MAX_UNANSWERED_PROBE_COUNT;
+    }
+
+    boolean hasDiskSpace() {
+        return !isDiskLow;
     }
 
     /** Ratis steps down later, on a thread that a stalled disk can block. */
@@ -107,6 +128,10 @@ final class LeadershipMonitor implements Runnable {
     private void runCheck() throws IOException {
         long term = division.getInfo().getCurrentTerm();
         probeLeader(term);
+        if (diskCheck.isDone()) {
+            diskCheck = CompletableFuture.runAsync(
+                    () -> isDiskLow = DiskLimits.getDisk(directory).isLow(), DISK_CHECK_EXECUTOR);
+        }
         String reason = findStepDownReason();
         if (reason != null && term != abandonedTerm) {
             abandonedTerm = term;
@@ -159,6 +184,10 @@ final class LeadershipMonitor implements Runnable {
         }
         if (hasMajority(FollowerAppender::isLeaderUnreachable)) {
             return "the followers' calls do not reach this node's RPC port";
+        }
+        lowDiskCheckCount = isDiskLow && hasMajority(FollowerAppender::hasDiskSpace) ? lowDiskCheckCount + 1 : 0;
+        if (lowDiskCheckCount > MAX_LOW_DISK_CHECK_COUNT) {
+            return "its disk is below min_free_disk_mib, and the followers' disks are not";
         }
         for (FollowerAppender appender : listRunningAppenders()) {
             IOException failure = appender.findReadFailure();

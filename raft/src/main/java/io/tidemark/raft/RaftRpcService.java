@@ -72,6 +72,7 @@ final class RaftRpcService extends RaftServiceGrpc.RaftServiceImplBase {
                                 request.getPayload().toByteArray()))
                         .thenApply(reply -> wrapReply(reply).toBuilder()
                                 .setIsLeaderUnreachable(member.isLeaderUnreachable())
+                                .setHasDiskSpace(member.hasDiskSpace())
                                 .build()));
     }
 

@@ -164,7 +164,7 @@ final class RatisMember implements AutoCloseable {
         inboundExecutor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name(groupName + "-inbound").factory());
         configurationChanger = new ConfigurationChanger(division, membership);
-        leadershipMonitor = new LeadershipMonitor(groupName, division, transport, configurationChanger);
+        leadershipMonitor = new LeadershipMonitor(groupName, directory, division, transport, configurationChanger);
         isRunning = true;
         monitorThread =
                 Thread.ofPlatform().daemon().name(groupName + "-leadership").start(leadershipMonitor);
@@ -228,6 +228,10 @@ final class RatisMember implements AutoCloseable {
             return true;
         }
         return guard.listMembersAhead(getStatus()).contains(address);
+    }
+
+    boolean hasDiskSpace() {
+        return leadershipMonitor.hasDiskSpace();
     }
 
     boolean isLeaderUnreachable() {

@@ -4,6 +4,8 @@ import static io.tidemark.raft.RaftGroupFixture.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.platform.DiskLimits;
+import io.tidemark.platform.DiskSpace;
 import io.tidemark.raft.proto.RaftServiceGrpc;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,6 +49,14 @@ class LeaderProgressTest {
             values.add("during the stall");
             group.appendValue(values.getLast());
         }
+        group.checkReplication(values);
+    }
+
+    @Test
+    void leaderWithALowDiskIsReplaced() {
+        DiskLimits.registerDirectory(
+                group.getDirectory(leader), new DiskSpace(() -> 60 << 20, 1 << 30, 64 << 20), null);
+        AWAIT.alias("another leader").until(this::hasAnotherLeader);
         group.checkReplication(values);
     }
 

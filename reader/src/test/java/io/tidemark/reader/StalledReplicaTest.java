@@ -9,6 +9,22 @@ import org.junit.jupiter.api.Test;
 
 class StalledReplicaTest extends ReaderFixture {
     @Test
+    void manifestsDoNotHideAStalledLogSubscription() throws Exception {
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        cluster.log.isDeliveryPaused = true;
+        long flushedTs = cluster.log.getLatestTs() + 60_000_000;
+        for (int partition : cluster.listPartitions()) {
+            cluster.controller.setManifest(
+                    cluster.controller.getManifest(partition).toBuilder().setFlushedTs(flushedTs));
+        }
+        reader.waitUntilApplied(cluster.listPartitions(), flushedTs);
+
+        assertThat(cluster.controller.buildReport().getProgressList())
+                .isNotEmpty()
+                .allMatch(progress -> progress.getAppliedTs() < flushedTs);
+    }
+
+    @Test
     void reportsItsPartitionsWhileItCannotDownloadTheirNewSegments() throws Exception {
         startIndexer();
         startReader(Role.KEYWORD_READER);

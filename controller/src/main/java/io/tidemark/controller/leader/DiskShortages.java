@@ -1,14 +1,14 @@
 package io.tidemark.controller.leader;
 
-import io.tidemark.api.cluster.Role;
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.DiskReport;
 import io.tidemark.api.proto.DiskShortage;
 import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.MemberReport;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.controller.proto.ViewUpdate;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,13 +17,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The low disks that stop writes: that of any live log or controller node, and that of a reader whose partitions no
- * reader with space serves. Any other node with a low disk is tolerated like one that is down. The list is derived from
- * heartbeats, and is not replicated.
+ * The low disks that stop writes: that of a Raft member whose group has no live majority with space, and that of a reader
+ * whose partitions no reader with space serves. Any other node with a low disk is tolerated like one that is down. The list
+ * is derived from heartbeats, and is not replicated.
  */
 final class DiskShortages {
-    private static final List<String> RAFT_ROLES = List.of(Role.CONTROLLER.getWireName(), Role.LOG.getWireName());
-
     private record LanePartition(Lane lane, int partition) {}
 
     private List<DiskShortage> shortages = List.of();
@@ -48,6 +46,7 @@ final class DiskShortages {
                 .filter(report -> findLowDisk(report).isEmpty())
                 .flatMap(DiskShortages::streamServedPartitions)
                 .collect(Collectors.toSet());
+        Set<String> neededAddresses = findNeededMembers(reports);
         List<DiskShortage> shortages = new ArrayList<>();
         for (NodeReport report : reports) {
             findLowDisk(report).ifPresent(disk -> {
@@ -58,7 +57,7 @@ final class DiskShortages {
                         .filter(served -> !servedWithSpace.contains(served))
                         .map(LanePartition::partition)
                         .toList();
-                if (!Collections.disjoint(report.getNode().getRolesList(), RAFT_ROLES)) {
+                if (neededAddresses.contains(report.getNode().getAddress())) {
                     shortages.add(shortage.build());
                 } else if (!partitions.isEmpty()) {
                     shortages.add(shortage.addAllPartitions(partitions).build());
@@ -66,6 +65,23 @@ final class DiskShortages {
             });
         }
         return shortages;
+    }
+
+    /** Returns the addresses of the members of each group that has no live majority with space. */
+    private static Set<String> findNeededMembers(List<NodeReport> reports) {
+        Set<String> addressesWithSpace = reports.stream()
+                .filter(report -> findLowDisk(report).isEmpty())
+                .map(report -> report.getNode().getAddress())
+                .collect(Collectors.toSet());
+        return reports.stream()
+                .flatMap(report -> report.getRaftMembersList().stream())
+                .map(MemberReport::getMembership)
+                .filter(group -> Memberships.listAddresses(group, Memberships.ACTIVE).stream()
+                                .filter(addressesWithSpace::contains)
+                                .count()
+                        < Memberships.computeMajority(group))
+                .flatMap(group -> Memberships.listAddresses(group, Memberships.CURRENT).stream())
+                .collect(Collectors.toSet());
     }
 
     private static Optional<DiskReport> findLowDisk(NodeReport report) {

@@ -2,9 +2,11 @@ package io.tidemark.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.DiskReport;
 import io.tidemark.api.proto.Lane;
+import io.tidemark.api.proto.MemberReport;
 import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionProgress;
@@ -20,7 +22,20 @@ class DiskShortagesTest {
     private final DiskShortages shortages = new DiskShortages();
 
     @Test
-    void logNodeStopsAllWritesWhileItIsLowAndAlive() {
+    void lowLogNodeIsToleratedWhileAMajorityHasSpace() {
+        assertThat(sendHeartbeat("log-1", Role.LOG, false)).isEmpty();
+        assertThat(sendHeartbeat("log-2", Role.LOG, false)).isEmpty();
+        assertThat(sendHeartbeat("log-0", Role.LOG, true)).isEmpty();
+        assertThat(sendHeartbeat("log-1", Role.LOG, true)).containsExactly("log-0 []", "log-1 []");
+        assertThat(sendHeartbeat("log-1", Role.LOG, false)).isEmpty();
+        nowMicros += 3_000_000;
+        assertThat(sendHeartbeat("log-1", Role.LOG, false)).isEmpty();
+        assertThat(sendHeartbeat("spare", Role.LOG, false)).isEmpty();
+        assertThat(sendHeartbeat("log-0", Role.LOG, true)).containsExactly("log-0 []");
+    }
+
+    @Test
+    void logNodeThatTheMajorityNeedsStopsAllWritesWhileItIsLowAndAlive() {
         assertThat(sendHeartbeat("indexer", Role.INDEXER, true)).isEmpty();
         assertThat(sendHeartbeat("log-0", Role.LOG, true)).containsExactly("log-0 []");
         assertThat(sendHeartbeat("log-0", Role.LOG, false)).isEmpty();
@@ -40,7 +55,9 @@ class DiskShortagesTest {
 
     private List<String> sendHeartbeat(String name, Role role, boolean isLow, Integer... partitions) {
         NodeReport report = NodeReport.newBuilder()
-                .setNode(NodeInfo.newBuilder().setName(name).addRoles(role.getWireName()))
+                .setNode(NodeInfo.newBuilder().setName(name).setAddress(name).addRoles(role.getWireName()))
+                .addRaftMembers(MemberReport.newBuilder()
+                        .setMembership(Memberships.createMembership("shard-0", 1, List.of("log-0", "log-1", "log-2"))))
                 .addDisks(DiskReport.newBuilder().setIsLow(isLow))
                 .addDisks(DiskReport.newBuilder().setIsLow(true).setIsObjectStore(true))
                 .addProgress(

@@ -57,6 +57,7 @@ final class Replica {
     private final BulkLoadDetector bulkLoadDetector = new BulkLoadDetector(System.nanoTime());
 
     private volatile long installedVersion = NOT_LOADED;
+    private volatile long logThroughTs;
     private volatile boolean isInstalling;
     private volatile boolean isRetired;
     private volatile boolean lacksDiskSpace;
@@ -92,6 +93,7 @@ final class Replica {
                 this.options,
                 (flushedTs, runs) -> writeCheckpoint(runDirectory, flushedTs, runs));
         this.catchUpTs = view.getLatestCut().getTs();
+        this.logThroughTs = catchUpTs;
     }
 
     /** Without all segments, the runs' patches and versions may be wrong, so no later replica may restore them. */
@@ -117,6 +119,11 @@ final class Replica {
     /** Returns true once the replica has reached the cut that was the latest when it was created. */
     boolean isServing() {
         return isLoaded() && index.getAppliedTs() >= catchUpTs;
+    }
+
+    /** Returns the progress for the controller. It omits manifests, which also advance a replica that is cut off from the log. */
+    long getLogAppliedTs() {
+        return Math.min(index.getMinAppliedTs(), logThroughTs);
     }
 
     private boolean isLoaded() {
@@ -145,6 +152,7 @@ final class Replica {
                 mutationCount.add(mutations.size());
             }
             index.applyMutations(mutations, throughTs, deferredCollectionIds);
+            logThroughTs = throughTs;
             return true;
         } catch (IOException e) {
             LOG.warn("Cannot apply the log to partition {}; retrying: {}", partition, e.toString());

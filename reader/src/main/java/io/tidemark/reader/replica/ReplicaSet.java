@@ -65,7 +65,8 @@ public final class ReplicaSet {
     public ReaderProgress getProgress() {
         return ReaderProgress.newBuilder()
                 .addAllOverloadedPartitions(overloadedPartitions)
-                .addAllPartitions(groupPartitions(_ -> true, PartitionIndex::getAppliedTs))
+                .addAllPartitions(
+                        groupPartitions(_ -> true, replica -> replica.getIndex().getAppliedTs()))
                 .addAllCollectionLags(listCollectionLags())
                 .setFirstUncreditedTs(firstUncreditedTs.getAsLong())
                 .build();
@@ -92,15 +93,13 @@ public final class ReplicaSet {
         return lags;
     }
 
-    private List<PartitionProgress> groupPartitions(
-            Predicate<Replica> isIncluded, ToLongFunction<PartitionIndex> appliedTs) {
+    private List<PartitionProgress> groupPartitions(Predicate<Replica> isIncluded, ToLongFunction<Replica> appliedTs) {
         Map<Long, PartitionProgress.Builder> groupByAppliedTs = new TreeMap<>();
         for (Replica replica : replicas.values()) {
-            PartitionIndex index = replica.getIndex();
             if (isAdvertising && replica.isServing() && isIncluded.test(replica)) {
                 groupByAppliedTs
                         .computeIfAbsent(
-                                appliedTs.applyAsLong(index),
+                                appliedTs.applyAsLong(replica),
                                 ts -> PartitionProgress.newBuilder()
                                         .setLane(lane)
                                         .setAppliedTs(ts))
@@ -114,7 +113,7 @@ public final class ReplicaSet {
 
     public void fillReport(NodeReport.Builder report) {
         // The controller must not release a replica, which may have the last copy, for an incomplete one.
-        report.addAllProgress(groupPartitions(Replica::isComplete, PartitionIndex::getMinAppliedTs));
+        report.addAllProgress(groupPartitions(Replica::isComplete, Replica::getLogAppliedTs));
         for (Replica replica : replicas.values()) {
             if (replica.isServing()) {
                 report.addBacklog(PartitionBacklog.newBuilder()

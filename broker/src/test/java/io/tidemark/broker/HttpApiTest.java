@@ -183,7 +183,7 @@ class HttpApiTest extends BrokerFixture {
         controller.createCollection("small", 1);
         Map<String, ?> deletes = Map.of(
                 "deletes", IntStream.range(0, 100).mapToObj(Integer::toString).toList());
-        vectorReaders.getFirst().overloadedPartitions = List.of(3);
+        vectorReaders.forEach(reader -> reader.overloadedPartitions = List.of(3));
         AWAIT.until(() -> sendRequest("POST", TICKETS + "/write", deletes).status() != 200);
 
         Response response = sendRequest("POST", TICKETS + "/write", deletes);

@@ -3,6 +3,7 @@ package io.tidemark.verifier;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Document texts with skewed word frequencies, shared prefixes and stems, and some words that need normalization. */
@@ -26,6 +27,17 @@ final class TextGenerator {
 
     static List<String> generateTexts(SplittableRandom random, int textCount) {
         return Stream.generate(() -> generateText(random)).limit(textCount).toList();
+    }
+
+    /**
+     * Returns texts of one length, with words that every text has and a few have twice. The reference between those words has several
+     * rare terms, so a query with both gives the words a weight near 0.
+     */
+    static List<String> generateTemplateTexts(int textCount) {
+        return IntStream.range(0, textCount)
+                .mapToObj(index -> "ticket a%1$s-b%1$s-c%1$s order %2$s"
+                        .formatted(index, index % 20 == 0 ? "ticket order" : "was refunded"))
+                .toList();
     }
 
     private static String generateText(SplittableRandom random) {

@@ -19,7 +19,7 @@ import java.util.concurrent.Future;
 /**
  * Runs traffic on two collections that span all partitions, one with default settings and one with stemming
  * and client vectors. Beside them, a one-partition collection is dropped and re-created with other settings again and
- * again. It touches no other collection.
+ * again. Another one has texts from a template, whose terms have extreme weights. It touches no other collection.
  *
  * @param texts the documents' texts; empty for generated ones
  */
@@ -29,6 +29,7 @@ public record Verification(
     private static final Duration SHORT_LIFETIME = Duration.ofSeconds(15);
     private static final CollectionRun.Load SHORT_LIVED_LOAD = new CollectionRun.Load(2, 1, THINK_TIME);
     private static final CollectionRun.Load CUSTOMIZED_LOAD = new CollectionRun.Load(2, 2, THINK_TIME);
+    private static final CollectionRun.Load TEMPLATE_LOAD = new CollectionRun.Load(1, 1, THINK_TIME);
     // The dimension counts are not multiples of a SIMD width.
     private static final CollectionSettings CUSTOMIZED_SETTINGS =
             new CollectionSettings(null, Analyzer.MULTILINGUAL_ENGLISH, 19);
@@ -58,16 +59,25 @@ public record Verification(
             CollectionRun customizedRun = new CollectionRun(
                     recorder, name + "-customized", CUSTOMIZED_SETTINGS, random.split(), documentTexts);
             Future<History> customized = executor.submit(() -> customizedRun.recordHistory(CUSTOMIZED_LOAD, duration));
+            CollectionRun templateRun = new CollectionRun(
+                    recorder,
+                    name + "-template",
+                    new CollectionSettings(1, null, null),
+                    new SplittableRandom(seed),
+                    TextGenerator.generateTemplateTexts(WriteGenerator.DOCUMENT_ID_COUNT));
+            Future<History> template = executor.submit(() -> templateRun.recordHistory(TEMPLATE_LOAD, duration));
             CollectionRun run = new CollectionRun(recorder, name, CollectionSettings.DEFAULT, random, documentTexts);
             List<History> histories = new ArrayList<>();
             histories.add(run.recordHistory(new CollectionRun.Load(writerCount, searcherCount, THINK_TIME), duration));
             histories.add(customized.get());
+            histories.add(template.get());
             histories.addAll(shortLived.get());
             VerificationReport report = VerificationReport.checkHistories(histories, run.getStopNanos());
             // After a violation the collections stay for inspection.
             if (report.violations().isEmpty()) {
                 run.dropCollection();
                 customizedRun.dropCollection();
+                templateRun.dropCollection();
             }
             return report;
         }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Queries whose terms' weights differ by up to six orders of magnitude, so that the lowest are rounded to almost 0. */
-class ExtremeWeightTest {
+public class ExtremeWeightTest {
     private static final double[] DOCUMENT_SHARES = {1, 1, 1, 0.9999, 0.99, 0.5, 0.1, 0.001};
     private static final double[] REPEATING_SHARES = {0, 0.001, 0.05, 0.1, 0.3, 1};
     private static final int[] MAX_FREQUENCIES = {2, 2, 3, 8, 126, 300};
@@ -25,7 +25,7 @@ class ExtremeWeightTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void equalsNaiveScorer(int seed) throws IOException {
+    public void equalsNaiveScorer(int seed) throws IOException {
         Random random = new Random(seed * 7919L);
         List<Version> versions = generateVersions(random);
         NaiveScorer scorer = new NaiveScorer(versions);

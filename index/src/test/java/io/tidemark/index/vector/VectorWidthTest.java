@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.filter.RangeKernelsTest;
+import io.tidemark.index.keyword.ExtremeWeightTest;
+import io.tidemark.index.keyword.postings.DecodeKernelsTest;
+import io.tidemark.index.keyword.postings.PostingKernelsTest;
+import io.tidemark.index.keyword.scan.SumKernelsTest;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources;
@@ -11,6 +16,7 @@ import io.tidemark.index.spi.PartitionSources.Source;
 import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.index.vector.kernel.VectorKernelsTest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -21,11 +27,20 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.AnnotationSupport;
+import org.junit.platform.commons.support.HierarchyTraversalMode;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Replicas must agree whatever their CPUs. The vector width is fixed when a JVM starts, so each width takes a process. */
 final class VectorWidthTest {
     private static final long RECORDED_CHECKSUM = 2784322842L;
     private static final int ROW_COUNT = 1100;
+    private static final List<Class<?>> KERNEL_TESTS = List.of(
+            DecodeKernelsTest.class,
+            PostingKernelsTest.class,
+            SumKernelsTest.class,
+            RangeKernelsTest.class,
+            VectorKernelsTest.class);
 
     @Test
     void filesAndHitsMatchRecordedChecksumAtEveryWidth() throws IOException, InterruptedException {
@@ -53,8 +68,16 @@ final class VectorWidthTest {
                 .start();
     }
 
+    /** Also runs the tests of the kernels and of keyword pruning at this process's width. */
     @SuppressWarnings("SystemOut")
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
+        for (Class<?> testClass : KERNEL_TESTS) {
+            assertThat(AnnotationSupport.findAnnotatedMethods(testClass, Test.class, HierarchyTraversalMode.TOP_DOWN))
+                    .isNotEmpty()
+                    .allSatisfy(
+                            method -> ReflectionSupport.invokeMethod(method, ReflectionSupport.newInstance(testClass)));
+        }
+        new ExtremeWeightTest().equalsNaiveScorer(0);
         System.out.println(computeChecksum());
     }
 

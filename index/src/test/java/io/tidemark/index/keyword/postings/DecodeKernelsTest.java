@@ -9,7 +9,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class DecodeKernelsTest {
+public class DecodeKernelsTest {
     private static final int POSTING_COUNT = 37;
 
     @Test

@@ -1,0 +1,68 @@
+package io.tidemark.broker.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.tidemark.api.proto.AnalyzerKind;
+import io.tidemark.api.proto.Statistics;
+import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.broker.admission.MemoryBudget;
+import io.tidemark.broker.query.HighlightOptions;
+import io.tidemark.broker.query.ParsedQuery;
+import io.tidemark.broker.query.QuerySyntax;
+import io.tidemark.broker.snapshot.SnapshotRequest;
+import io.tidemark.query.Deadline;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class HitAnnotatorTest {
+    private static final int TIMEOUT_MS = 600_000;
+
+    /** The analysis allocates many times the text's size, so a thread that allocates less did not run it. */
+    @Test
+    void doesNotAnalyzeALongTextOnTheRequestThread() {
+        ByteString text = ByteString.copyFromUtf8("refund " + "\uFDFA".repeat(100_000));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        assertThat(annotateText(text).snippets()).hasSize(1);
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        assertThat(annotateText(text).snippets()).hasSize(1);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(text.size());
+    }
+
+    private static HitAnnotation annotateText(ByteString text) {
+        SearchRequest request = new SearchRequest(
+                ParsedQuery.deferParsing(ByteString.copyFromUtf8("refund"), QuerySyntax.PLAIN)
+                        .applyAnalyzer(AnalyzerKind.MULTILINGUAL),
+                QuerySyntax.PLAIN,
+                ByteString.EMPTY,
+                SearchMode.KEYWORD,
+                null,
+                null,
+                LaneWeights.EQUAL,
+                1,
+                1,
+                false,
+                new ResponseOptions(FieldSelection.ALL, Aggregation.NONE, new HighlightOptions(3, 160), false),
+                SnapshotRequest.createFresh(0),
+                TIMEOUT_MS,
+                OptionalLong.empty(),
+                null);
+        try (MemoryBudget.Reservation memory = new MemoryBudget(1 << 30, Duration.ZERO).openReservation()) {
+            return HitAnnotator.annotateHits(
+                            "tickets",
+                            request,
+                            Statistics.getDefaultInstance(),
+                            List.of(new RankedHit(ByteString.EMPTY, 1, 1, null, null)),
+                            List.of(StoredDocument.newBuilder().setText(text).build()),
+                            Deadline.startNow(TIMEOUT_MS),
+                            memory)
+                    .getFirst();
+        }
+    }
+}

@@ -34,7 +34,7 @@
 
   <properties>
     <!-- The release. VersionTest checks its one copy, in clients/python/pyproject.toml. -->
-    <revision>0.4.0</revision>
+    <revision>0.5.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <awaitility.version>4.4.0</awaitility.version>

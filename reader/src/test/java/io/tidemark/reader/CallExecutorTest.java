@@ -12,7 +12,6 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
-import io.tidemark.api.proto.TextConditions.Match;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
@@ -76,15 +75,15 @@ class CallExecutorTest {
             request.getKeywordBuilder()
                     .setHitCount(10)
                     .setFilter(filter)
-                    .getConditionsBuilder()
-                    .setMatch(Match.FILTER);
+                    .setReturnsStatistics(true)
+                    .addTerms(ByteString.copyFromUtf8("refund"));
         }
         List<Mutation> upserts = IntStream.rangeClosed(1, ROW_COUNT)
                 .mapToObj(CallExecutorTest::createUpsert)
                 .toList();
 
         assertThat(executeAbandonedCall(directory, role, upserts, request.build()))
-                .contains("exceeded timeout_ms");
+                .contains("while it examined documents");
     }
 
     @Test
@@ -103,7 +102,7 @@ class CallExecutorTest {
         request.getScanBuilder().setMaxDocumentCount(1);
 
         assertThat(executeAbandonedCall(directory, Role.KEYWORD_READER, mutations, request.build()))
-                .contains("exceeded timeout_ms");
+                .contains("while it examined documents");
     }
 
     private static String executeAbandonedCall(

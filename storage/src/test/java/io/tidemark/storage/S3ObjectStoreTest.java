@@ -135,7 +135,7 @@ class S3ObjectStoreTest {
                 ObjectStore absentStore = openStore("s3://absent")) {
             assertThatThrownBy(() -> store.getObject("key", target)).isInstanceOf(NoSuchFileException.class);
             assertThatThrownBy(() -> absentStore.getObject("key", target))
-                    .isExactlyInstanceOf(IOException.class)
+                    .isExactlyInstanceOf(MissingBucketException.class)
                     .hasMessageContaining("s3://absent");
         }
     }

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code tidemark drain}. */
-@Command(name = "drain", description = "Moves a reader's partitions to other nodes, so that it can be stopped.")
+@Command(name = "drain", description = "Retires a reader, indexer or broker, and moves its partitions to other nodes.")
 public final class DrainCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -62,7 +62,7 @@ public final class DrainCommand implements Callable<Integer> {
         for (int count = countPartitions(client); count > 0; count = countPartitions(client)) {
             if (stopwatch.elapsed().toSeconds() >= timeoutSeconds) {
                 throw new IllegalStateException(node + " still has " + count + " partitions after " + timeoutSeconds
-                        + " s and keeps draining; check that other readers of its lane are alive");
+                        + " s and keeps draining; check that other nodes with its role are alive");
             }
             if (count != printedCount) {
                 spec.commandLine().getErr().println(node + " has " + count + " partitions");

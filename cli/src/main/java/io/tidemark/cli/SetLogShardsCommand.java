@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code tidemark set-log-shards}. */
-@Command(name = "set-log-shards", description = "Sets the number of log shards that take writes.")
+@Command(name = "set-log-shards", description = "Raises the number of log shards that take writes.")
 public final class SetLogShardsCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec = CommandSpec.create();

@@ -50,6 +50,9 @@ final class GarbageCollector {
     private final Set<String> discardedKeys = ConcurrentHashMap.newKeySet();
     private final GarbageCollectionSteps steps = new GarbageCollectionSteps();
     private final List<ScanRequest> requestedScans = new ArrayList<>();
+    /** The requests since uploads were last aborted. A failure of that step does not delay their completion. */
+    private final List<ScanRequest> uploadScans = new ArrayList<>();
+
     private long nextOrphanScanNanos = System.nanoTime();
     /** Whether the latest scan found inputs of a damaged segment's merges. They can become orphans after its repair. */
     private boolean hasRepairSources;
@@ -85,7 +88,10 @@ final class GarbageCollector {
     @CanIgnoreReturnValue
     CompletableFuture<Void> requestOrphanScan(Predicate<String> isTaskFinished) {
         ScanRequest scan = new ScanRequest(isTaskFinished, new CompletableFuture<>());
-        loop.execute(() -> requestedScans.add(scan));
+        loop.execute(() -> {
+            requestedScans.add(scan);
+            uploadScans.add(scan);
+        });
         return scan.completion();
     }
 
@@ -135,11 +141,7 @@ final class GarbageCollector {
                 .collect(Collectors.toSet());
         hasRepairSources = storedKeys.stream().anyMatch(repairSourceKeys::contains);
         deleteObjects(
-                selectOrphans(
-                        storedKeys,
-                        garbage,
-                        key -> requestedScans.stream()
-                                .anyMatch(scan -> scan.isTaskFinished().test(key))),
+                selectOrphans(storedKeys, garbage, key -> isTaskFinished(requestedScans, key)),
                 keys -> LOG.info("Deleted {} orphan objects", keys.size()));
     }
 
@@ -153,8 +155,13 @@ final class GarbageCollector {
 
     private void abortOrphanUploads() throws IOException {
         Garbage references = awaitResult(controller.getGarbage(true));
-        store.abortUploads(
-                key -> !selectOrphans(List.of(key), references, _ -> false).isEmpty());
+        store.abortUploads(key -> !selectOrphans(List.of(key), references, _ -> isTaskFinished(uploadScans, key))
+                .isEmpty());
+        uploadScans.clear();
+    }
+
+    private static boolean isTaskFinished(List<ScanRequest> scans, String key) {
+        return scans.stream().anyMatch(scan -> scan.isTaskFinished().test(key));
     }
 
     /** A key that cannot be deleted fails the call, but only after all others are deleted and passed on. */

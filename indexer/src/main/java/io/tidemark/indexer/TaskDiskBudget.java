@@ -67,10 +67,19 @@ final class TaskDiskBudget {
         return canLinkObjects;
     }
 
-    /** Returns {@code merge} if it fits, or else a merge of its newer inputs, so that segments do not accumulate. */
+    /** Returns {@code merge} if it fits, or else a rewrite that frees space, or else a merge of its newer inputs. */
     Optional<MergePolicy.Merge> selectFittingMerge(int partition, MergePolicy.Merge merge, Retention retention) {
         if (hasSpace(estimateDemand(partition, merge, retention))) {
             return Optional.of(merge);
+        }
+        for (SegmentInfo input : merge.inputs()) {
+            MergePolicy.Merge rewrite = new MergePolicy.Merge(
+                    List.of(input),
+                    merge.includesOldest() && input.equals(merge.inputs().getFirst()));
+            if (MergePolicy.selectRewrite(rewrite.inputs(), retention).isPresent()
+                    && hasSpace(estimateDemand(partition, rewrite, retention))) {
+                return Optional.of(rewrite);
+            }
         }
         return MergePolicy.selectMerge(merge.inputs().subList(1, merge.inputs().size()), retention)
                 .flatMap(smaller ->

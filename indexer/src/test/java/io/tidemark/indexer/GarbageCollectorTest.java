@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.testsupport.FakeController;
 import java.nio.file.Files;
@@ -55,6 +56,32 @@ class GarbageCollectorTest {
             assertThat(cluster.store.listKeys("")).doesNotContain(LOCKED_ORPHAN, lockedKey);
             assertThat(upload).doesNotExist();
         }
+    }
+
+    @Test
+    void abortsTheUploadsOfFinishedTasksOfAnActiveAttempt() throws Exception {
+        cluster = new FakeCluster(directory, 1);
+        cluster.controller.assignPartitions(Role.INDEXER, "indexer", cluster.listPartitions());
+        cluster.writeRecords(1);
+        NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);
+        try (Indexer _ = new Indexer(config, cluster.controller, cluster.log, cluster.store, 1 << 24).startThreads()) {
+            cluster.waitUntilFlushed();
+        }
+        long attemptId = cluster.controller.getGarbage(true).join().getActiveAttemptIds(0);
+        String finishedKey = "a" + attemptId + "-p0-98.text";
+        Path abandonedUpload = Files.createFile(directory.resolve("store/.upload-" + finishedKey));
+        Path runningUpload = Files.createFile(directory.resolve("store/.upload-a" + attemptId + "-p0-99.text"));
+        StoreInventory inventory = new StoreInventory(
+                config, cluster.controller, cluster.store, new VerifiedStore(cluster.store, cluster.controller));
+        GarbageCollector collector = new GarbageCollector(config, cluster.controller, cluster.store, inventory);
+        collector.start();
+        try {
+            AWAIT.until(collector.requestOrphanScan(finishedKey::equals)::isDone);
+        } finally {
+            collector.close();
+        }
+        assertThat(abandonedUpload).doesNotExist();
+        assertThat(runningUpload).exists();
     }
 
     private Map<String, String> getFailures() {

@@ -38,6 +38,18 @@ class IndexerDiskSpaceTest {
     }
 
     @Test
+    void aBacklogOnAFullDiskStillFreesDroppedRows() {
+        Retention retention = new Retention(0, id -> id == 1);
+        SegmentInfo dropped = createSegment(1, 5000);
+        SegmentInfo live =
+                createSegment(2, 5000).toBuilder().setSampledCollectionIds(0, 2).build();
+        MergePolicy.Merge rewrite = new MergePolicy.Merge(List.of(dropped), true);
+        assertThat(MergePolicy.selectLazyMerge(List.of(dropped), retention)).contains(rewrite);
+        assertThat(budget.selectFittingMerge(0, new MergePolicy.Merge(List.of(dropped, live), true), retention))
+                .contains(rewrite);
+    }
+
+    @Test
     void mergesNewerSegmentsIfTheOldestDoesNotFit() {
         List<SegmentInfo> inputs = List.of(createSegment(1, 600), createSegment(2, 300), createSegment(3, 300));
         assertThat(budget.selectFittingMerge(0, new MergePolicy.Merge(inputs, true), Retention.KEEP_ALL))

@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
  * @param replicaTimeout how long a replica may be silent or lagging before the controller places another
  * @param replicaCount readers for each partition and lane
  * @param logShardCount Raft groups of the write log
+ * @param initialLogNodeCount the log nodes that must be alive before a new cluster places its shards
  * @param readersPerMerger a query with more readers is divided between the brokers
  * @param maxDeltaRowCount the delta size at which a partition refuses writes
  * @param minFreeDiskBytes the free space below which a disk is low; 0 to derive it from the disk's size
@@ -39,6 +40,7 @@ public record Settings(
         Duration replicaTimeout,
         int replicaCount,
         int logShardCount,
+        int initialLogNodeCount,
         int readersPerMerger,
         int maxDeltaRowCount,
         long minFreeDiskBytes) {
@@ -56,6 +58,7 @@ public record Settings(
             Map.entry("replica_timeout", "10s"),
             Map.entry("replica_count", "2"),
             Map.entry("log_shard_count", "2"),
+            Map.entry("initial_log_node_count", "3"),
             Map.entry("readers_per_merger", "16"),
             Map.entry("max_delta_row_count", "50000000"),
             Map.entry("min_free_disk_mib", "auto"));
@@ -80,6 +83,7 @@ public record Settings(
                 getDuration(values, "replica_timeout"),
                 getCount(values, "replica_count"),
                 getCount(values, "log_shard_count"),
+                getCount(values, "initial_log_node_count"),
                 getCount(values, "readers_per_merger"),
                 getCount(values, "max_delta_row_count"),
                 "auto".equals(values.get("min_free_disk_mib"))

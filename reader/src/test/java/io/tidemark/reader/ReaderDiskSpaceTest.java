@@ -21,10 +21,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReaderDiskSpaceTest extends ReaderFixture {
-    private static final long RESERVED_BYTES = 16 << 20;
     private static final long TURN_MICROS = 20_000_000;
     private static final NodeInfo PEER =
             NodeInfo.newBuilder().setName("peer").addRoles("keyword-reader").build();
@@ -33,8 +32,8 @@ class ReaderDiskSpaceTest extends ReaderFixture {
     private volatile boolean isPeerAlive;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void reloadsAPartitionWhoseOldAndNewSegmentsDoNotFitTogether(boolean hasPeer) throws Exception {
+    @CsvSource({"false, 16777216", "true, 16777216", "false, 1"})
+    void reloadsAPartitionWhoseOldAndNewSegmentsDoNotFitTogether(boolean hasPeer, long reservedBytes) throws Exception {
         cluster = new FakeCluster(directory, new FakeController(1, FakeCluster.START_TS) {
             @Override
             public CompletableFuture<ClusterStatus> getStatus() {
@@ -53,7 +52,7 @@ class ReaderDiskSpaceTest extends ReaderFixture {
         });
         DiskLimits.registerDirectory(
                 directory.resolve("keyword-reader/keyword-reader/segments"),
-                new DiskSpace(() -> freeBytes, 1 << 30, 4 * RESERVED_BYTES),
+                new DiskSpace(() -> freeBytes, 1 << 30, 4 * reservedBytes),
                 null);
         cluster.writeRecords(200);
         startIndexer();
@@ -83,7 +82,7 @@ class ReaderDiskSpaceTest extends ReaderFixture {
                                     .build()))
                     .toList();
         }
-        freeBytes = RESERVED_BYTES + largestFileBytes - 1;
+        freeBytes = reservedBytes + largestFileBytes - 1;
         if (hasPeer) {
             AWAIT.during(Duration.ofSeconds(2))
                     .until(() -> cluster.controller.buildReport().getProgressCount() == 1);

@@ -17,8 +17,11 @@ import java.util.List;
 
 /** The handlers that drain or replace nodes and set replica and shard counts. Each returns before the controller has moved data. */
 record TopologyRoutes(ControllerClient controller) {
-    private static final List<String> DRAINABLE_ROLES =
-            List.of(Role.KEYWORD_READER.getWireName(), Role.VECTOR_READER.getWireName(), Role.INDEXER.getWireName());
+    private static final List<String> DRAINABLE_ROLES = List.of(
+            Role.KEYWORD_READER.getWireName(),
+            Role.VECTOR_READER.getWireName(),
+            Role.INDEXER.getWireName(),
+            Role.BROKER.getWireName());
 
     List<JsonRoute> listRoutes() {
         return List.of(
@@ -39,7 +42,8 @@ record TopologyRoutes(ControllerClient controller) {
                                 && !Collections.disjoint(node.getRolesList(), DRAINABLE_ROLES));
         if (!isKnown) {
             throw new TidemarkException(
-                    ErrorCode.INVALID_REQUEST, "'node' is not the name of a reader or an indexer in GET /v1/status");
+                    ErrorCode.INVALID_REQUEST,
+                    "'node' is not the name of a reader, an indexer or a broker in GET /v1/status");
         }
         submitChange(change, exchange);
         return json -> {

@@ -4,6 +4,7 @@ import static io.tidemark.broker.json.JsonArrays.writeStrings;
 
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Lane;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -103,9 +105,24 @@ public final class StatusResponse implements JsonBody {
             String name = node.getReport().getNode().getName();
             writeNode(json, node);
             json.writeNumberProperty("assigned_partition_count", assignedCounts.getOrDefault(name, 0));
+            json.writeNumberProperty("loading_partition_count", countLoadingPartitions(node));
             json.writeBooleanProperty(
                     "draining", status.getTopology().getDrainingNodesList().contains(name));
         });
+    }
+
+    /** Counts the partitions that are assigned to the node as a reader, and that it does not serve. */
+    private long countLoadingPartitions(ClusterStatus.Node node) {
+        String name = node.getReport().getNode().getName();
+        Set<Integer> servedPartitions = node.getReport().getProgressList().stream()
+                .flatMap(progress -> progress.getPartitionsList().stream())
+                .collect(Collectors.toSet());
+        return view.getAssignments().stream()
+                .filter(assignment -> assignment.getNode().getName().equals(name)
+                        && !assignment.getRole().equals(Role.INDEXER.getWireName()))
+                .flatMap(assignment -> assignment.getPartitionsList().stream())
+                .filter(partition -> !servedPartitions.contains(partition))
+                .count();
     }
 
     public long getDeltaRowCount(int partition) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster implements AutoCloseable {
     public static final int CONTROLLER_COUNT = 3;
     static final String LOG_DIRECTORY = "logs";
-    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(15);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
@@ -89,6 +89,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns once every broker is ready and {@code cluster.json} is written. */
     public static LocalCluster start(Options options) throws IOException, InterruptedException {
+        return start(options, System::nanoTime);
+    }
+
+    /** @param nanoClock times the progress reports */
+    public static LocalCluster start(Options options, LongSupplier nanoClock) throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(options.dataDirectory());
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::killNodes));
         try {
@@ -100,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
             Path descriptorPath = options.dataDirectory().resolve("cluster.json");
             Files.deleteIfExists(descriptorPath);
             cluster.startNodes(NodePlan.planNodes(options));
-            cluster.waitUntilReady(tlsContext);
+            cluster.waitUntilReady(tlsContext, nanoClock);
             JsonFiles.writeAtomically(descriptorPath, cluster.getDescriptor());
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -144,9 +149,10 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void waitUntilReady(@Nullable SSLContext tlsContext) throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
-        long nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+    /** Has no timeout: a migration or a repair can take any time, and the other partitions serve meanwhile. */
+    private void waitUntilReady(@Nullable SSLContext tlsContext, LongSupplier nanoClock)
+            throws IOException, InterruptedException {
+        long nextReportNanos = nanoClock.getAsLong() + REPORT_INTERVAL.toNanos();
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
         try (HttpClient client = (tlsContext == null ? builder : builder.sslContext(tlsContext)).build()) {
@@ -155,12 +161,8 @@ public final class LocalCluster implements AutoCloseable {
                 while (!logs.stream().allMatch(StartupLog::isRunning) || !isReady(client, broker)) {
                     Thread.sleep(POLL_INTERVAL);
                     checkProcesses();
-                    if (System.nanoTime() - deadlineNanos > 0) {
-                        throw new IOException("The cluster was not ready after " + STARTUP_TIMEOUT.toMinutes()
-                                + " minutes; see " + dataDirectory.resolve(LOG_DIRECTORY));
-                    }
-                    if (System.nanoTime() - nextReportNanos > 0) {
-                        nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+                    if (nanoClock.getAsLong() - nextReportNanos > 0) {
+                        nextReportNanos = nanoClock.getAsLong() + REPORT_INTERVAL.toNanos();
                         reportProblems();
                     }
                 }

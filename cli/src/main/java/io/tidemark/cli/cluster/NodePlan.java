@@ -80,6 +80,9 @@ record NodePlan(
         }
         TreeMap<String, String> settings = new TreeMap<>(options.settings());
         settings.putIfAbsent("replica_count", Integer.toString(options.replicaCount()));
+        if (options.logNodeCount() > LocalCluster.CONTROLLER_COUNT) {
+            settings.putIfAbsent("initial_log_node_count", Integer.toString(options.logNodeCount()));
+        }
         settings.forEach((key, value) -> command.add("--set=" + key + "=" + value));
         String scheme = options.credentials() == null ? "http://" : "https://";
         URI url = mainRole == Role.BROKER ? URI.create(scheme + HOST + ":" + httpPort) : null;

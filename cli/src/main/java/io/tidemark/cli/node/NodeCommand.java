@@ -156,6 +156,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     private static void startRoles(NodeContext context) throws Exception {
         Set<Role> roles = context.getConfig().roles();
+        UnusedLogFiles.checkAbsent(context.getConfig().dataDirectory(), roles);
         ClusterHandshake handshake = ClusterHandshake.chooseCluster(context);
         DiskMonitor diskMonitor = new DiskMonitor(context.getConfig());
         RatisHost raftHost = new RatisHost(context, NodeCommand::haltProcess);
@@ -175,11 +176,6 @@ public final class NodeCommand implements Callable<Integer> {
             LogServer.start(context, raftHost, controller);
         }
         LogClient log = new RemoteLogClient(context, controller);
-        if (roles.contains(Role.INDEXER)) {
-            ObjectStore store = storeOwnership.openForWriting();
-            rollbackGuard.awaitStoreCheck();
-            Indexer.start(context, controller, log, store);
-        }
         if (isReader(roles)) {
             ReaderServer reader = ReaderServer.start(
                     context,
@@ -194,6 +190,12 @@ public final class NodeCommand implements Callable<Integer> {
                 broker.drainClients();
                 broker.close();
             }));
+        }
+        // Last, because only this role waits for the object store.
+        if (roles.contains(Role.INDEXER)) {
+            ObjectStore store = storeOwnership.openForWriting();
+            rollbackGuard.awaitStoreCheck();
+            Indexer.start(context, controller, log, store);
         }
     }
 

@@ -53,11 +53,7 @@ public final class ClusterHealth implements AutoCloseable {
             }
             if (!node.required("alive").booleanValue()) {
                 problems.add(name + " is not alive");
-            } else if (node.required("roles")
-                            .valueStream()
-                            .anyMatch(role -> role.stringValue().endsWith("-reader"))
-                    && node.required("served_partition_count").intValue()
-                            < node.required("assigned_partition_count").intValue()) {
+            } else if (node.required("loading_partition_count").intValue() > 0) {
                 problems.add(name + " is loading partitions");
             }
         }

@@ -12,11 +12,11 @@ final class ClusterHealthTest {
             {"under_replicated_partition_count": 0, "warming_reader_count": 0,
              "raft_groups": [{"name": "log-0", "state": "healthy"}],
              "nodes": [
-               {"name": "reader", "roles": ["vector-reader"], "alive": true, "draining": false,
-                "served_partition_count": 4, "assigned_partition_count": 4},
+               {"name": "reader", "roles": ["vector-reader", "indexer"], "alive": true, "draining": false,
+                "served_partition_count": 4, "assigned_partition_count": 8, "loading_partition_count": 0},
                {"name": "removed", "roles": ["indexer"], "alive": false, "draining": true},
                {"name": "indexer", "roles": ["indexer"], "alive": true, "draining": false,
-                "served_partition_count": 0, "assigned_partition_count": 4}]}""";
+                "served_partition_count": 0, "assigned_partition_count": 4, "loading_partition_count": 0}]}""";
 
     @Test
     void ignoresDrainedNodesAndTheUnservedPartitionsOfIndexers() {
@@ -26,7 +26,7 @@ final class ClusterHealthTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             alive": true,                  alive": false,                 reader is not alive
-            served_partition_count": 4,    served_partition_count": 3,    reader is loading partitions
+            loading_partition_count": 0,   loading_partition_count": 1,   reader is loading partitions
             healthy,                       degraded,                      Raft group log-0 is degraded
             cated_partition_count": 0,     cated_partition_count": 1,     partitions are under-replicated
             warming_reader_count": 0,      warming_reader_count": 1,      readers are warming up

@@ -222,7 +222,10 @@ public final class ControllerMember {
         Placement placement =
                 PlacementPlanner.planPlacement(committed.getPlacement(), committed.listManifests(), topology, registry);
         current.newPlacement = placement.equals(committed.getPlacement()) ? null : placement;
-        current.newLogShards = groups.planShards(committed, topology.getLogShardCount());
+        // A shard never moves by itself, so a log node that registers after the first placement would stay unused.
+        boolean awaitsLogNodes = committed.listLogShards().isEmpty()
+                && registry.listLiveNodes(Role.LOG).size() < config.settings().initialLogNodeCount();
+        current.newLogShards = awaitsLogNodes ? List.of() : groups.planShards(committed, topology.getLogShardCount());
         current.newMemberships = groups.planMemberships(committed);
     }
 

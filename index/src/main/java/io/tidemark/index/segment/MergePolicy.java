@@ -72,7 +72,9 @@ public final class MergePolicy {
     /** As {@link #selectMerge}, but leaves more segments and rewrites rows less often. */
     public static Optional<Merge> selectLazyMerge(List<SegmentInfo> segments, Retention retention) {
         return selectTieredMerge(segments, LAZY_SIZE_RATIO, LAZY_SIZE_RATIO, 0)
-                .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()));
+                .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()))
+                // The backlog may be waiting for the space that this frees.
+                .or(() -> selectRewrite(segments, retention));
     }
 
     /** Returns the next merge that removes data which {@code target} covers. Its output is not selected again. */
@@ -131,7 +133,7 @@ public final class MergePolicy {
     }
 
     /** Frees the rows of dropped collections without waiting for writes. History segments expire instead. */
-    private static Optional<Merge> selectRewrite(List<SegmentInfo> segments, Retention retention) {
+    public static Optional<Merge> selectRewrite(List<SegmentInfo> segments, Retention retention) {
         List<SegmentInfo> ordinary = listOrdinarySegments(segments);
         for (int index = 0; index < ordinary.size(); index++) {
             List<Long> samples = ordinary.get(index).getSampledCollectionIdsList();

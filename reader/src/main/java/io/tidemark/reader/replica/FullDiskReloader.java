@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica frees its old segments only after it has downloaded their replacements. If a low disk cannot hold both, it
- * would stay low for ever, so this closes the replica, and the supervisor loads it again. Confined to the supervisor.
+ * A replica frees its old segments only after it has downloaded their replacements. If the disk cannot hold both, it
+ * would keep the old ones for ever, so this closes the replica, and the supervisor loads it again. Confined to the supervisor.
  */
 final class FullDiskReloader {
     private static final Logger LOG = LoggerFactory.getLogger(FullDiskReloader.class);
@@ -115,6 +115,6 @@ final class FullDiskReloader {
                 .sum();
         DiskSpace disk = DiskLimits.getDisk(directory);
         long deficitBytes = missingBytes - disk.readUnreservedBytes();
-        return disk.isLow() && missingBytes > 0 && deficitBytes > 0 && deficitBytes <= obsoleteBytes;
+        return missingBytes > 0 && deficitBytes > 0 && deficitBytes <= obsoleteBytes;
     }
 }

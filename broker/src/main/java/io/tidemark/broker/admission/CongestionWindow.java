@@ -28,8 +28,11 @@ final class CongestionWindow {
     /** Shedding ends after one {@code Retry-After} interval without a refusal, and a limit after one without congestion. */
     private static final long EXPIRY_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** A backlog may grow for this long before it counts as an overload. Covers a loss of capacity for one second. */
+    private static final long MAX_BACKLOG_GROWTH_NANOS =
+            Duration.ofMillis(1_200).toNanos();
+
     int readCount;
-    int deferredCount;
 
     /** Counts only the writes that were admitted during a backlog or shedding. */
     int writeCount;
@@ -48,7 +51,15 @@ final class CongestionWindow {
     /** The reads that ended in about the last second. So many may run beyond a burst, which covers any longer round trip. */
     private double recentReadCount;
 
+    /** The time of the latest arrival. */
     private long decayNanos;
+
+    private int deferredCount;
+
+    /** The highest {@link #deferredCount} since {@link #backlogStartNanos}, when it was last zero. */
+    private int peakDeferredCount;
+
+    private long backlogStartNanos;
 
     /** @param burstSize bounds the reads that a surge starts before the first of them reports a delay */
     CongestionWindow(int minSize, int burstSize, long sheddingTargetNanos, long nowNanos) {
@@ -84,6 +95,28 @@ final class CongestionWindow {
     /** Returns true if the deferred reads would fill the window again, as they soon do in an overload. */
     boolean hasBacklog() {
         return deferredCount > getSize();
+    }
+
+    void addDeferredCount(int change) {
+        if (deferredCount == 0) {
+            backlogStartNanos = decayNanos;
+            peakDeferredCount = 0;
+        }
+        deferredCount += change;
+        peakDeferredCount = Math.max(peakDeferredCount, deferredCount);
+    }
+
+    /**
+     * Returns true if the deferred reads show no overload: their count falls, or it began to rise lately and is less than one
+     * second of reads. They then keep their turn, because behind newer reads they would expire and begin the shedding.
+     */
+    boolean isBacklogTransient() {
+        if (isShedding(decayNanos)) {
+            // The count falls because reads expire.
+            return false;
+        }
+        return deferredCount < peakDeferredCount * 15 / 16
+                || (deferredCount <= recentReadCount && decayNanos - backlogStartNanos < MAX_BACKLOG_GROWTH_NANOS);
     }
 
     /** Records whether a read started without being deferred or refused. */

@@ -42,6 +42,11 @@ final class ReadQueue {
                     .thenComparing(reads -> reads.recent.isEmpty())
                     .thenComparingLong(reads -> reads.sequenceNumber));
 
+    /** The same collections without the priority of recent reads, for a transient backlog of the shared window. */
+    private final NavigableSet<CollectionReads> readyCollectionsByAge =
+            new TreeSet<>(Comparator.<CollectionReads>comparingInt(reads -> reads.window.readCount)
+                    .thenComparingLong(reads -> reads.sequenceNumber));
+
     private final CongestionWindow sharedWindow;
     private int waitingCount;
     private long nextSequenceNumber;
@@ -53,11 +58,10 @@ final class ReadQueue {
         final CongestionWindow window;
         final SequencedSet<ReadTicket> recent = new LinkedHashSet<>();
         final SequencedSet<ReadTicket> deferred = new LinkedHashSet<>();
+        /** That of the read that starts next. */
         long sequenceNumber;
-        long lastReadNanos;
 
-        /** The most waiting reads since {@link #deferred} was last empty. */
-        int peakWaitingCount;
+        long lastReadNanos;
 
         CollectionReads(long nowNanos) {
             window = new CongestionWindow(
@@ -68,11 +72,10 @@ final class ReadQueue {
             return recent.size() + deferred.size();
         }
 
-        /** A backlog that shrinks is no overload, so its oldest read starts before it can expire and begin the shedding. */
-        ReadTicket removeNextRead() {
-            peakWaitingCount = deferred.isEmpty() ? 0 : Math.max(peakWaitingCount, countWaitingReads());
-            boolean isDraining = countWaitingReads() < peakWaitingCount * 15 / 16;
-            return (isDraining || recent.isEmpty() ? deferred : recent).removeFirst();
+        /** Only in an overload do the reads that can still be on time go before older ones. */
+        SequencedSet<ReadTicket> selectNextReads() {
+            boolean isDeferredFirst = !deferred.isEmpty() && window.isBacklogTransient();
+            return isDeferredFirst || recent.isEmpty() ? deferred : recent;
         }
     }
 
@@ -116,7 +119,7 @@ final class ReadQueue {
     /** Starts, queues or refuses the read. */
     void offerRead(ReadTicket ticket, long nowNanos) {
         CollectionReads reads = collections.computeIfAbsent(ticket.collectionId, _ -> new CollectionReads(nowNanos));
-        readyCollections.remove(reads);
+        removeReadyCollection(reads);
         reads.lastReadNanos = nowNanos;
         removeIdleCollections(nowNanos);
         reads.window.expireLimit(nowNanos);
@@ -130,6 +133,7 @@ final class ReadQueue {
             // It would be refused after its wait.
             shedRead(reads, ticket, nowNanos);
         } else {
+            ticket.sequenceNumber = ++nextSequenceNumber;
             reads.recent.add(ticket);
             waitingCount++;
         }
@@ -179,8 +183,10 @@ final class ReadQueue {
 
     private void startWaitingReads() {
         while (!sharedWindow.isFull() && !readyCollections.isEmpty()) {
-            CollectionReads next = readyCollections.removeFirst();
-            ReadTicket started = next.removeNextRead();
+            CollectionReads next =
+                    (sharedWindow.isBacklogTransient() ? readyCollectionsByAge : readyCollections).getFirst();
+            removeReadyCollection(next);
+            ReadTicket started = next.selectNextReads().removeFirst();
             waitingCount--;
             addDeferredCount(next, started.state == State.DEFERRED ? -1 : 0);
             startRead(next, started);
@@ -231,8 +237,8 @@ final class ReadQueue {
     }
 
     private void addDeferredCount(CollectionReads reads, int change) {
-        reads.window.deferredCount += change;
-        sharedWindow.deferredCount += change;
+        reads.window.addDeferredCount(change);
+        sharedWindow.addDeferredCount(change);
     }
 
     private void recordAdmission(CollectionReads reads, boolean isPrompt) {
@@ -275,14 +281,20 @@ final class ReadQueue {
     /** The caller passes the result to {@link #updateCollection}. */
     private CollectionReads detachCollection(long collectionId) {
         CollectionReads reads = Objects.requireNonNull(collections.get(collectionId));
-        readyCollections.remove(reads);
+        removeReadyCollection(reads);
         return reads;
+    }
+
+    private void removeReadyCollection(CollectionReads reads) {
+        readyCollections.remove(reads);
+        readyCollectionsByAge.remove(reads);
     }
 
     private void updateCollection(CollectionReads reads) {
         if (reads.countWaitingReads() > 0 && !reads.window.isFull()) {
-            reads.sequenceNumber = ++nextSequenceNumber;
+            reads.sequenceNumber = reads.selectNextReads().getFirst().sequenceNumber;
             readyCollections.add(reads);
+            readyCollectionsByAge.add(reads);
         }
     }
 }

@@ -9,7 +9,7 @@ final class ReadTicket {
 
     enum State {
         RECENT,
-        /** Has waited longer than it would under overload. Recent reads go first unless the backlog shrinks. */
+        /** Has waited longer than it would under overload. Recent reads go first unless the backlog is transient. */
         DEFERRED,
         RUNNING,
         REFUSED,
@@ -26,6 +26,9 @@ final class ReadTicket {
     final Runnable stateListener;
 
     volatile State state = State.RECENT;
+
+    /** The order of arrival among the reads that had to wait. */
+    long sequenceNumber;
 
     ReadTicket(long collectionId, Deadline deadline, long nowNanos, Runnable stateListener) {
         this.collectionId = collectionId;

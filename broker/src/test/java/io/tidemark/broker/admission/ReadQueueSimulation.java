@@ -51,6 +51,17 @@ final class ReadQueueSimulation {
         return outcomes;
     }
 
+    /** Schedules exactly {@code readCount} reads of collection 1 within one millisecond. */
+    List<Outcome> addBurst(ReadQueue queue, SimulatedServer server, int readCount, int startMs) {
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int index = 0; index < readCount; index++) {
+            scheduleEvent(
+                    startMs * MS + index * MS / readCount,
+                    () -> new SimulatedRead(queue, server, 1, outcomes).offerRead());
+        }
+        return outcomes;
+    }
+
     void scheduleEvent(long timeNanos, Runnable action) {
         events.add(new Event(timeNanos, action));
     }

@@ -10,6 +10,7 @@ import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
 import io.tidemark.query.QueueDelay;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,40 @@ class ReadQueueTest {
         assertThat(countRefusals(outcomes) + countRefusals(burst)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 5_000})
+    void halfOfTheCapacityForOneSecondRefusesNothing(int collectionCount) {
+        server.reportsSharedDelay = collectionCount > 1;
+        server.readsPerSecond = 4_000;
+        simulation.scheduleEvent(5_000 * MS, () -> server.readsPerSecond = 2_000);
+        simulation.scheduleEvent(6_000 * MS, () -> server.readsPerSecond = 4_000);
+        List<Outcome> outcomes =
+                simulation.addLoad(queue, server, () -> simulation.random.nextInt(collectionCount), 3_000, 0, 8_000);
+        simulation.runEvents();
+        assertThat(countRefusals(outcomes)).isZero();
+    }
+
+    @Test
+    void aBurstOfHalfASecondOfCapacityRefusesNothing() {
+        server.readsPerSecond = 4_000;
+        List<Outcome> outcomes = addLoad(3_000, 0, 8_000);
+        List<Outcome> burst = simulation.addBurst(queue, server, 2_000, 5_000);
+        simulation.runEvents();
+        assertThat(countRefusals(outcomes) + countRefusals(burst)).isZero();
+    }
+
+    @Test
+    void aPauseASlowdownAndABurstInSuccessionRefuseNothing() {
+        server.readsPerSecond = 4_000;
+        simulation.scheduleEvent(5_000 * MS, () -> server.busyUntilNanos = 5_400 * MS);
+        simulation.scheduleEvent(7_400 * MS, () -> server.readsPerSecond = 2_000);
+        simulation.scheduleEvent(8_400 * MS, () -> server.readsPerSecond = 4_000);
+        List<Outcome> outcomes = addLoad(3_000, 0, 13_400);
+        List<Outcome> burst = simulation.addBurst(queue, server, 2_000, 10_400);
+        simulation.runEvents();
+        assertThat(countRefusals(outcomes) + countRefusals(burst)).isZero();
+    }
+
     /** The other broker's clients repeat 300 reads here, and the capacity follows the load after 300 ms. */
     @ParameterizedTest
     @ValueSource(ints = {5_000, 6_000})
@@ -95,10 +130,18 @@ class ReadQueueTest {
     void aSurgeMakesLessThanHalfASecondOfAnswersLate() {
         List<Outcome> outcomes = addLoad(3 * CAPACITY, 0, 3_000);
         simulation.runEvents();
-        assertThat(listAnswers(outcomes, 0).stream()
-                        .filter(outcome -> outcome.latencyMs() > 100)
-                        .count())
-                .isLessThan(CAPACITY / 2);
+        assertThat(countLateAnswers(outcomes)).isLessThan(CAPACITY / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5_000})
+    void aSurgeAfterNormalLoadMakesLessThanHalfASecondOfAnswersLate(int collectionCount) {
+        server.reportsSharedDelay = collectionCount > 1;
+        LongSupplier collectionIds = () -> simulation.random.nextInt(collectionCount);
+        simulation.addLoad(queue, server, collectionIds, CAPACITY * 3 / 4, 0, 5_000);
+        List<Outcome> outcomes = simulation.addLoad(queue, server, collectionIds, 3 * CAPACITY, 5_000, 8_000);
+        simulation.runEvents();
+        assertThat(countLateAnswers(outcomes)).isLessThan(CAPACITY / 2);
     }
 
     @Test
@@ -203,6 +246,12 @@ class ReadQueueTest {
         return outcomes.stream()
                 .filter(outcome -> outcome.isAnswered() && outcome.arrivalMs() >= startMs)
                 .toList();
+    }
+
+    private static long countLateAnswers(List<Outcome> outcomes) {
+        return listAnswers(outcomes, 0).stream()
+                .filter(outcome -> outcome.latencyMs() > 100)
+                .count();
     }
 
     private static long countRefusals(List<Outcome> outcomes) {

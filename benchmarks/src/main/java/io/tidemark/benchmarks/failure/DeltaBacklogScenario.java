@@ -12,6 +12,7 @@ import io.tidemark.benchmarks.workload.WorkloadGenerator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +134,7 @@ final class DeltaBacklogScenario extends Scenario {
         verdict.putFigure("reader_heap_mib", heapMebibytes);
         verdict.putFigure("backlog_disk_mib", measureDiskMebibytes(testbed.cluster));
         verdict.checkGate(
-                "fixed_heap", heapMebibytes.getLast() <= heapMebibytes.getFirst() + MAX_HEAP_GROWTH_MEBIBYTES);
+                "fixed_heap", Collections.max(heapMebibytes) <= heapMebibytes.getFirst() + MAX_HEAP_GROWTH_MEBIBYTES);
     }
 
     private static Map<String, Long> measureDiskMebibytes(ManagedCluster cluster) {

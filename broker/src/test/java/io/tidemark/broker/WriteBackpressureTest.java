@@ -30,20 +30,24 @@ class WriteBackpressureTest extends BrokerFixture {
     void refusedWriteNamesThePartitionAndDoesNotCommit() {
         assertThat(sendWrite("refused", 100).requireError(429, "overloaded")).containsPattern("partition \\d");
 
-        assertThat(sendRequest("GET", TICKETS + "/changes", null)
-                        .requireSuccess()
-                        .toString())
-                .doesNotContain("refused");
+        assertThat(fetchChanges()).doesNotContain("refused");
     }
 
     @Test
     void waitingWriteCommitsOnceOneReplicaCatchesUp() {
         CompletableFuture<Response> waiting =
                 CompletableFuture.supplyAsync(() -> sendWrite("waiting", 30_000), Thread::startVirtualThread);
+        // Each refusal takes 500 ms, and shows that the credits are still exhausted.
+        for (int count = 0; count < 2; count++) {
+            sendWrite("refused", 1_000).requireError(429, "overloaded");
+        }
+        assertThat(waiting).isNotDone();
+        assertThat(fetchChanges()).doesNotContain("waiting");
 
         vectorReaders.getFirst().collectionLags = List.of();
 
         waiting.join().requireSuccess();
+        AWAIT.until(() -> fetchChanges().contains("waiting"));
     }
 
     @Test
@@ -58,6 +62,10 @@ class WriteBackpressureTest extends BrokerFixture {
         vectorReaders.forEach(reader -> reader.maxAppliedTs = 1);
 
         sendWrite("waiting", 30_000).requireSuccess();
+    }
+
+    private String fetchChanges() {
+        return sendRequest("GET", TICKETS + "/changes", null).requireSuccess().toString();
     }
 
     private Response sendWrite(String word, int timeoutMs) {

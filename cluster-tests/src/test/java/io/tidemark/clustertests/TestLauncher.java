@@ -10,18 +10,18 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** A substitute for {@code bin/tidemark} that runs the classes under test and never starts a build. */
-final class TestLauncher {
+public final class TestLauncher {
     private TestLauncher() {}
 
     /** Runs {@code cluster up} with {@code arguments}, and with its data in the subdirectory "cluster". */
-    static ManagedCluster startCluster(Path directory, List<String> arguments, String... commandPrefix)
+    public static ManagedCluster startCluster(Path directory, List<String> arguments, String... commandPrefix)
             throws IOException {
         return ManagedCluster.start(
                 writeScript(directory), directory.resolve("cluster"), arguments, List.of(commandPrefix));
     }
 
     /** Returns the RPC address of the node that {@code command} starts. */
-    static String getRpcAddress(List<String> command) {
+    public static String getRpcAddress(List<String> command) {
         return command.stream()
                 .filter(argument -> argument.startsWith("--rpc-port="))
                 .map(argument -> argument.replace("--rpc-port=", "127.0.0.1:"))

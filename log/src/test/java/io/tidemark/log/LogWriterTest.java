@@ -219,6 +219,21 @@ class LogWriterTest {
         assertThat(simulation.shards).allSatisfy(shard -> assertThat(shard.log).hasSizeBetween(18, 23));
         assertThat(simulation.writes)
                 .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(70));
+        assertThat(simulation.writes.stream()
+                        .mapToLong(LogWriterTest::getLatencyMs)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(40);
+    }
+
+    @Test
+    void theDefaultBatchIntervalDelaysNoWriteUnderLightLoad() {
+        WriterSimulation simulation = simulateLoad(23, 2_000);
+
+        simulation.runUntil(3_000);
+
+        assertThat(simulation.writes)
+                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(40));
     }
 
     @Test

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -184,6 +187,46 @@ class WriteCreditsTest {
         }
 
         assertThat(waitingRequests).isEmpty();
+    }
+
+    /** The log commits 10 writes a millisecond, each after at least 40 ms, and gets 30. The last 5 s are measured. */
+    @Test
+    @ExpectedFailure(bug = "availability/k48_commit_latency_in_overload", message = "the commit latency in an overload")
+    void overloadOfTheLogIsRefusedAtFullThroughputAndLowLatency() {
+        record Write(WriteCredits.Request request, long admissionMs) {}
+        int capacityPerMs = 10;
+        List<WriteCredits.Request> waitingRequests = new ArrayList<>();
+        Deque<Write> committingWrites = new ArrayDeque<>();
+        LongSummaryStatistics latenciesMs = new LongSummaryStatistics();
+
+        while (nowMs < 15_000) {
+            try {
+                for (int index = 0; index < 3 * capacityPerMs; index++) {
+                    waitingRequests.add(requestCredits(new WriteFlow(1, false), 0, 640));
+                }
+            } catch (TidemarkException refusal) {
+                // The queue stays full for the rest of this millisecond.
+                assertThat(refusal.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+            }
+            waitingRequests.removeIf(
+                    request -> request.isAdmitted() && committingWrites.add(new Write(request, nowMs)));
+            for (int index = 0;
+                    index < capacityPerMs
+                            && !committingWrites.isEmpty()
+                            && nowMs - committingWrites.getFirst().admissionMs() >= 40;
+                    index++) {
+                Write write = committingWrites.removeFirst();
+                write.request().recordCommit(++appliedTs);
+                if (nowMs >= 10_000) {
+                    latenciesMs.accept(nowMs - write.admissionMs());
+                }
+            }
+            advanceTime(1);
+        }
+
+        assertThat(waitingRequests.size()).isLessThanOrEqualTo(WriteCredits.MAX_WAITING_COUNT_PER_FLOW);
+        assertThat(latenciesMs.getCount()).isEqualTo(5_000L * capacityPerMs);
+        assertThat(latenciesMs.getMax()).as("the commit latency in an overload").isLessThan(100);
     }
 
     private void commitTwoLargeWrites() {

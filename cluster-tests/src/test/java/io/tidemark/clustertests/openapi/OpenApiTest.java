@@ -7,14 +7,14 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.benchmarks.cluster.ManagedCluster;
+import io.tidemark.clustertests.TestLauncher;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 class OpenApiTest {
     private static final int MAX_ATTEMPT_COUNT = 100;
 
-    private static LocalCluster cluster;
+    private static ManagedCluster cluster;
     private static SpecifiedApi api;
 
     private final Set<String> calledOperationIds = new HashSet<>();
@@ -39,7 +39,8 @@ class OpenApiTest {
 
     @BeforeAll
     static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-        cluster = LocalCluster.start(new LocalCluster.Options(directory, 0, 3, 1, 3, Map.of("flush_interval", "1s")));
+        cluster = TestLauncher.startCluster(
+                directory, List.of("--partitions=3", "--replicas=1", "--set=flush_interval=1s"));
         api = new SpecifiedApi(cluster.getBrokers().getFirst());
     }
 
@@ -118,10 +119,8 @@ class OpenApiTest {
         callOperation("accept_loss", "", "{'segments': [], 'older_documents': 'keep'}");
         callOperation("set_replicas", "", "{'keyword': 1, 'vector': 1}");
         callOperation("set_log_shards", "", "{'count': " + status.get("log_shard_count") + "}");
-        // MemberReplacementTest has the spare node that this operation needs to succeed.
         assertThat(api.callOperation("replace_member", "", "{}").statusCode()).isEqualTo(400);
-        calledOperationIds.add("replace_member");
-        observedFieldNames.addAll(List.of("old", "new", "pending_groups"));
+        replaceLogNode();
         List.of("healthz", "readyz", "metrics", "openapi").forEach(operationId -> callOperation(operationId, "", ""));
         collectFieldNames(
                 JSON.readTree(api.callOperation("get_collection", "b", "").body()));
@@ -179,6 +178,20 @@ class OpenApiTest {
             }
         }
         assertThat(operationIds).allMatch(operationId -> successes.count(operationId) > 100, successes.toString());
+    }
+
+    private void replaceLogNode() {
+        String body = "{'old': '%s', 'new': '%s'}"
+                .formatted(
+                        TestLauncher.getRpcAddress(cluster.getNode("log-2").command()),
+                        TestLauncher.getRpcAddress(
+                                cluster.getNode(cluster.addNode("log")).command()));
+        // The request is refused until the new node has started.
+        await().atMost(Duration.ofMinutes(3))
+                .untilAsserted(() -> assertThat(api.callOperation("replace_member", "", body.replace('\'', '"'))
+                                .body())
+                        .contains("\"pending_groups\":[]"));
+        callOperation("replace_member", "", body);
     }
 
     private void callSearches(long commitTs) {

@@ -32,6 +32,7 @@ import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.vector.Searches.Hit;
 import io.tidemark.index.vector.code.VectorSpace;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Collections share real partitions. A collection's id is its dimension count, and id 0 has the built-in embedding. */
@@ -119,19 +121,32 @@ class FloatVectorTest {
         }
     }
 
+    /** With 8 partitions, the collection has just too many documents for an exact search. */
     @ParameterizedTest
-    @ValueSource(ints = {100, 384})
-    void recallMeetsTarget(int dimensionCount) {
+    @CsvSource({"100, 8", "384, 8", "100, 1000"})
+    void recallMeetsTarget(int dimensionCount, int partitionCount) {
+        checkRecall(dimensionCount, partitionCount);
+    }
+
+    /** The search aims at the collection's top 100, and the top 10 of one partition in 1,000 reach rank 10,000. */
+    @Test
+    @ExpectedFailure(bug = "search/partition_recall_at_1000_partitions", message = "recall at 10 of one partition")
+    void recallMeetsTargetWithManyPartitionsAndDimensions() {
+        checkRecall(384, LARGE_PARTITION_COUNT);
+    }
+
+    private static void checkRecall(int dimensionCount, int partitionCount) {
         Random random = new Random(dimensionCount);
         List<VectorQuery> queries = Stream.generate(() -> createQuery(random, dimensionCount, 100))
-                // Just too many documents for an exact search, so the partition's top 10 are within the collection's
-                // top 100.
-                .map(query -> withRequest(query, query.request().toBuilder().setCollectionPartitionCount(8)))
+                .map(query ->
+                        withRequest(query, query.request().toBuilder().setCollectionPartitionCount(partitionCount)))
                 .limit(100)
                 .toList();
         List<Hits> actual = searchInBatches(queries, 10);
         List<Hits> expected = searchExactly(queries);
-        assertThat(computeRecall(actual, expected, 10)).isGreaterThanOrEqualTo(0.95);
+        assertThat(computeRecall(actual, expected, 10))
+                .as("recall at 10 of one partition")
+                .isGreaterThanOrEqualTo(0.95);
         // Below 1 shows that these tests exercise the approximate path.
         assertThat(computeRecall(actual, expected, 100)).isBetween(0.90, 0.9999);
     }

@@ -269,7 +269,13 @@ class VectorSearchTest {
                         createRequest(queryVector, 100).build()),
                 30);
         assertThat(search(query)).isEqualTo(search(withPartitions(query, buildLayout(rows.reversed(), 0.001, 1))));
-        assertThat(search(query).getIdsCount()).isEqualTo(100);
+        List<ByteString> expectedIds =
+                IntStream.range(0, 100).mapToObj(TestDocument::formatId).toList();
+        assertThat(search(withPartitions(withPartitionCount(query, PARTITION_COUNT), buildLayout(rows, 1)))
+                        .getIdsList())
+                .isEqualTo(expectedIds);
+        assertThat(search(query).getIdsList().subList(0, 10)).isEqualTo(expectedIds.subList(0, 10));
+        checkRecallOfFullPage(query);
     }
 
     @Test
@@ -294,6 +300,18 @@ class VectorSearchTest {
                 LARGE_PARTITION_COUNT);
         assertThat(search(query))
                 .isEqualTo(search(withPartitions(query, query.partitions().reversed())));
+        assertThat(search(query).getIdsList())
+                .startsWith(IntStream.range(0, 80)
+                        .mapToObj(index -> TestDocument.formatId(2 * index))
+                        .toArray(ByteString[]::new));
+        checkRecallOfFullPage(query);
+    }
+
+    private static void checkRecallOfFullPage(VectorQuery query) {
+        Hits hits = search(query);
+        assertThat(hits.getIdsCount()).isEqualTo(100);
+        assertThat(computeRecall(List.of(hits), searchExactly(List.of(query)), 100))
+                .isGreaterThanOrEqualTo(0.92);
     }
 
     /** The duplicates exceed what one scan may hold, at one level. */

@@ -5,7 +5,7 @@
 **Cause.** A phrase of one word was decided from postings, which include the joined form `id` of "I'd".
 
 **Fix.** The joined form of an English contraction or a French elision has its own role, which no phrase matches. `O'Brien` and `McDonald's` still match
-without their apostrophe; `L'Oréal` has the form of an elision, and no longer matches `"loreal"`. Stored tokens and unquoted queries are unchanged.
+without their apostrophe; so do [names like `L'Oréal`](quoted-name-with-apostrophe.md). Stored tokens and unquoted queries are unchanged.
 
 **Test.** `SearchSemanticsTest.phraseSelectsAndExcludesOnlyTheTextThatContainsIt`.
 

@@ -123,6 +123,7 @@ class SearchSemanticsTest {
             환불 | 환불을 | 교환 불가
             ID | I'd show my ID | I'd need a refund
             lune | la lune | l'une
+            dsouza | D'Souza | Souza
             obrien | O'Brien | Brien
             """)
     void phraseSelectsAndExcludesOnlyTheTextThatContainsIt(String phrase, String matchingText, String otherText) {

@@ -14,15 +14,18 @@ final class Contractions {
             Set.of("i you he she it we they who what where how that there here let".split(" "));
     private static final Set<String> CLITICS = Set.of("d", "ll", "m", "re", "s", "ve");
     private static final Set<String> ELIDED_WORDS = Set.of("c", "d", "j", "l", "m", "n", "qu", "s", "t");
+    /** Any other word after an elided one can be a name, as in "D'Souza". */
+    private static final Set<String> FRENCH_FUNCTION_WORDS =
+            Set.of("a ai as elle elles en es est il ils on ont un une y".split(" "));
 
     private Contractions() {}
 
     /** The two folded words span {@code start} to {@code end} of {@code text}. */
     static boolean isContraction(byte[] text, int start, int apostropheOffset, int end) {
         String first = new String(text, start, apostropheOffset - start, UTF_8);
-        return ELIDED_WORDS.contains(first)
-                || (HOSTS.contains(first)
-                        && CLITICS.contains(new String(text, apostropheOffset + 1, end - apostropheOffset - 1, UTF_8)));
+        String second = new String(text, apostropheOffset + 1, end - apostropheOffset - 1, UTF_8);
+        return (ELIDED_WORDS.contains(first) && FRENCH_FUNCTION_WORDS.contains(second))
+                || (HOSTS.contains(first) && CLITICS.contains(second));
     }
 
     /** Returns the indexed first word of each contraction that {@code analyzer} can index as {@code term}. */

@@ -126,10 +126,13 @@ final class CursorCodec {
         return ENCODER.encodeToString(buffer.array());
     }
 
-    /** Release 0.4.0 changed the order of sorted hits and the matches of a prefix, but its cursors look like those of 0.3.0. */
+    /** Sorting and prefixes changed in release 0.4.0, whose cursors look like those of 0.3.0, and phrases in 0.5.0. */
     Cursor decodeCursor(String token, SearchRequest request) {
         Cursor cursor = decodeCursor(token);
-        if ((request.sort() != null || request.syntax().hasPrefix())
+        if ((request.sort() != null
+                        || request.syntax().hasPrefix()
+                        || request.syntax().hasPhrases()
+                        || request.syntax().hasExclusions())
                 && (Base64.getUrlDecoder().decode(token)[0] & REVISION_FLAG) == 0) {
             throw Cursor.createExpiryFailure("an earlier release issued it, and may have ordered the hits differently");
         }

@@ -10,6 +10,7 @@ import io.tidemark.api.proto.SearchAfter;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.broker.json.ReadParser;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -60,7 +61,12 @@ class CursorCodecTest {
                 .setId(ByteString.copyFromUtf8("t-1"))
                 .build();
 
-        assertThat(codec.decodeCursor(token))
+        for (String option : List.of("phrases", "exclusions")) {
+            SearchRequest changed = ReadParser.parseSearch(
+                    requestBody.replace("}", ", \"" + option + "\": true}").getBytes(StandardCharsets.UTF_8));
+            assertThatThrownBy(() -> codec.decodeCursor(token, changed)).hasMessageContaining("an earlier release");
+        }
+        assertThat(codec.decodeCursor(token, request))
                 .isEqualTo(new Cursor(1, 2, 3, 4, queryDigest, 10, 0, statistics, lastHit));
     }
 

@@ -1,5 +1,7 @@
 package io.tidemark.index.io;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -177,6 +179,8 @@ public final class BlockVerifier {
     }
 
     private byte[] getVerifiedCopy(long block) {
+        // A cached copy must not hide a read after the last snapshot was closed.
+        checkState(content.scope().isAlive(), "%s is closed", path);
         BlockCache cache = CACHES.get();
         long blockId = firstBlockId + block;
         int slot = (int) ((blockId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_SLOT_BITS));

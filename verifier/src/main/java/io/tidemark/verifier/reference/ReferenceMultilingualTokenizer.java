@@ -25,8 +25,9 @@ final class ReferenceMultilingualTokenizer {
 
     private static final Pattern CONNECTOR = Pattern.compile("::|[-_./\\\\:@'\"&]");
     private static final Pattern DROPPED_CONNECTOR = Pattern.compile("[-_/\\\\:@'\"&]|(?<!\\d)\\.|\\.(?!\\d)");
-    private static final Pattern CONTRACTION = Pattern.compile(
-            "(?:i|you|s?he|it|we|they|who|what|where|how|that|t?here|let)'(?:[dms]|ll|[rv]e)|(?:[cdjlmst]|qu|n(?!'t))'.+");
+    private static final Pattern CONTRACTION =
+            Pattern.compile("(?:i|you|s?he|it|we|they|who|what|where|how|that|t?here|let)'(?:[dms]|ll|[rv]e)"
+                    + "|(?:[cdjlmnst]|qu)'(?:a|ai|as|elle|elles|en|es|est|il|ils|on|ont|un|une|y)");
     private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final Pattern NAME_WITH_SUFFIX = Pattern.compile("[a-z](?:#|\\+\\+)");
     private static final Pattern LEADING_DOT = Pattern.compile("(?<![.)])\\.[a-z]");

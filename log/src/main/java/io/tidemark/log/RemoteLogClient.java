@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link LogClient} of a process. An append whose collection is dropped before its cut fails with {@code
@@ -28,6 +29,10 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     private static final int CHANGE_PAGE_BYTES = 8 << 20;
     /** A page of changes, the objects of its last record, and the small pages of the shards. */
     private static final int CHANGE_READ_BYTES = CHANGE_PAGE_BYTES + (4 << 20);
+    /** What a read reserves until its changes exceed {@link #SMALL_PAGE_BYTES}. */
+    private static final int SMALL_READ_BYTES = 2 << 20;
+
+    private static final int SMALL_PAGE_BYTES = 256 << 10;
     /** The heap of a parsed operation besides its serialized size. */
     private static final long OPERATION_OVERHEAD_BYTES = 160;
 
@@ -79,9 +84,9 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
         // The view is updated before the cut listeners run, and the caller may have seen it.
         history.addCut(controller.getView().getLatestCut());
         long targetTs = history.getLatestTs();
-        memoryReserver.accept(CHANGE_READ_BYTES);
+        memoryReserver.accept(SMALL_READ_BYTES);
         Deadline deadline = Deadline.after(CHANGE_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        ChangeCollector collector = new ChangeCollector(limit);
+        ChangeCollector collector = new ChangeCollector(limit, memoryReserver);
         try (LogScanner scanner = new LogScanner(
                 controller.getView(),
                 history,
@@ -91,6 +96,9 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
             scanner.checkNotTruncated();
             while (scanner.getPositionTs() < targetTs && !collector.isFull()) {
                 TidemarkException failure = scanner.scanCuts(collector);
+                if (collector.memoryRefusal != null) {
+                    throw collector.memoryRefusal;
+                }
                 if (deadline.isExpired() || (failure != null && isMemoryRefusal(failure))) {
                     if (failure != null && collector.changes.isEmpty()) {
                         throw failure;
@@ -122,16 +130,28 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     private static final class ChangeCollector implements LogScanner.RecordSink {
         private final List<Change> changes = new ArrayList<>();
         private final int limit;
+        private final LongConsumer memoryReserver;
         private long changeBytes;
+        private @Nullable TidemarkException memoryRefusal;
 
-        ChangeCollector(int limit) {
+        ChangeCollector(int limit, LongConsumer memoryReserver) {
             this.limit = limit;
+            this.memoryReserver = memoryReserver;
         }
 
         @Override
         public boolean acceptRecord(long commitTs, WriteRecord record) {
             changes.add(new Change(commitTs, record));
+            boolean wasSmall = changeBytes <= SMALL_PAGE_BYTES;
             changeBytes += record.getSerializedSize() + OPERATION_OVERHEAD_BYTES * record.getOperationsCount();
+            if (wasSmall && changeBytes > SMALL_PAGE_BYTES) {
+                try {
+                    memoryReserver.accept(CHANGE_READ_BYTES - SMALL_READ_BYTES);
+                } catch (TidemarkException refusal) {
+                    memoryRefusal = refusal;
+                    return false;
+                }
+            }
             return !isFull();
         }
 

@@ -56,6 +56,26 @@ class FeedPageBudgetTest {
     }
 
     @Test
+    void onlyALargePageOfChangesNeedsTheFullReservation() throws Exception {
+        try (LogFixture log = new LogFixture()) {
+            for (int sizeBytes : List.of(10, 300 << 10)) {
+                log.client
+                        .appendRecord(TestRecords.buildRecord(1, "a" + sizeBytes, sizeBytes, 0), Duration.ofSeconds(30))
+                        .get();
+            }
+            LongConsumer smallBudget = sizeBytes -> {
+                if (sizeBytes > 2 << 20) {
+                    throw new TidemarkException(ErrorCode.OVERLOADED, "No memory");
+                }
+            };
+
+            assertThat(log.client.readChanges(1, 0, 1, smallBudget).changes()).hasSize(1);
+            assertThatThrownBy(() -> log.client.readChanges(1, 0, 2, smallBudget))
+                    .hasMessage("No memory");
+        }
+    }
+
+    @Test
     void pageOfChangesIsBoundedByItsParsedSize() throws Exception {
         try (LogFixture log = new LogFixture()) {
             WriteRecord single = TestRecords.buildRecord(1, "a", 1, 0);

@@ -134,9 +134,24 @@ final class CsvHeader {
                 .filter(distinctNames::contains)
                 .forEach(foundNames::add);
         boolean isIdAName = foundNames.contains(getId(cells));
-        return foundNames.size() > 1
-                ? isIdAName || foundNames.contains(getName(names, idIndex))
-                : isIdAName && previousIdHasDigit && foundNames.contains(getName(names, idIndex));
+        if (foundNames.contains(getName(names, idIndex))) {
+            return foundNames.size() > 1 || (isIdAName && previousIdHasDigit);
+        }
+        if (foundNames.size() < 2) {
+            return false;
+        }
+        boolean isUnlikelyRow = previousIdHasDigit || foundNames.size() > 2;
+        if (isIdAName) {
+            // In a table of labels, the text often repeats the id.
+            return isUnlikelyRow
+                    || cells.stream()
+                                    .map(CsvHeader::normalizeName)
+                                    .filter(getId(cells)::equalsIgnoreCase)
+                                    .count()
+                            == 1;
+        }
+        // Only the id column has another name.
+        return isUnlikelyRow && foundNames.size() == distinctNames.size() - 1;
     }
 
     private static String getName(List<String> cells, int index) {

@@ -21,7 +21,7 @@ public record FeedColumns(
     public static final FeedColumns NONE = new FeedColumns(null, null, null);
 
     private static final Pattern INTEGER = Pattern.compile("[0-9]+(\\.0{1,2})?");
-    private static final Pattern SUB_MILLISECOND = Pattern.compile(":[0-9]{2}[.,][0-9]{4}");
+    private static final Pattern SECOND_FRACTION = Pattern.compile("(:[0-9]{2}|[Tt][0-9]{6})[.,][0-9]");
     private static final Pattern DECIMAL = Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?");
     private static final CharMatcher VECTOR_PADDING =
             CharMatcher.anyOf("[](){}").or(CharMatcher.whitespace());
@@ -50,9 +50,12 @@ public record FeedColumns(
         return version;
     }
 
-    /** Returns what {@link #parseVersion} drops of a date, or null if it has no digits beyond milliseconds. */
+    /**
+     * Returns what {@link #parseVersion} drops of a date, or null if it has no fraction of a second. A short fraction counts,
+     * because PostgreSQL, Go and Java omit trailing zeros.
+     */
     static @Nullable Integer parseVersionNanos(JsonNode value) {
-        return value.isString() && SUB_MILLISECOND.matcher(value.stringValue()).find()
+        return value.isString() && SECOND_FRACTION.matcher(value.stringValue()).find()
                 ? Timestamps.parseInstant(value.stringValue())
                         .map(date -> date.get(ChronoField.NANO_OF_SECOND) % 1_000_000)
                         .orElse(null)

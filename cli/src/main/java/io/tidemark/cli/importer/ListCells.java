@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
@@ -15,8 +16,14 @@ import tools.jackson.databind.json.JsonMapper;
 final class ListCells {
     static final String DESCRIPTION = "a list of strings, such as a, b or [\"a\", \"b\"] or {a,b}";
 
-    private static final Pattern ELEMENT = Pattern.compile(
-            "\\G\\s*+(?:(?<quoted>\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+')\\s*+|(?<bare>[^,]*+))(?:,|\\z)");
+    private static final Pattern JSON_ELEMENT = compileElement("\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'");
+    private static final Pattern POSTGRES_ELEMENT = compileElement("\"(?:[^\"\\\\]++|\\\\.)*+\"");
+    private static final Pattern PLAIN_ELEMENT = compileElement("\"[^\"]*+\"");
+    private static final Pattern POSTGRES_ESCAPE = Pattern.compile("\\\\(.)");
+    /** PostgreSQL writes no space after a comma. */
+    private static final Pattern PYTHON_SET_START = Pattern.compile("\\{(?:'[^'\"]*+'|\"[^\"\\\\]*+\"),\\s++['\"]");
+
+    private static final Pattern BRACKETED_ELEMENT_START = Pattern.compile("\\[[^\\[\\]\"']*+\\].");
     private static final Pattern QUOTED_LIST_START = Pattern.compile("[\\[{(]\\s*[\"']|\\(\\)$");
     private static final Predicate<String> IS_NUMBER =
             Pattern.compile("-?[0-9.]+").asMatchPredicate();
@@ -32,23 +39,54 @@ final class ListCells {
     static Optional<List<String>> parseCell(String cell) {
         String text = cell.strip();
         if (text.startsWith("{") && text.endsWith("}")) {
-            return parseElements(text.substring(1, text.length() - 1), IS_POSTGRES_ELEMENT);
+            return PYTHON_SET_START.matcher(text).lookingAt()
+                    ? parseElements(
+                            stripDelimiters(text), JSON_ELEMENT, ListCells::parseJsonString, IS_POSTGRES_ELEMENT)
+                    : parseElements(
+                            stripDelimiters(text),
+                            POSTGRES_ELEMENT,
+                            ListCells::parsePostgresString,
+                            IS_POSTGRES_ELEMENT);
         }
         boolean startsQuotedList = QUOTED_LIST_START.matcher(text).lookingAt();
-        if ((text.startsWith("[") && text.endsWith("]"))
+        if ((text.startsWith("[")
+                        && text.endsWith("]")
+                        && !BRACKETED_ELEMENT_START.matcher(text).lookingAt())
                 || (startsQuotedList && text.startsWith("(") && text.endsWith(")"))) {
-            return parseElements(text.substring(1, text.length() - 1), IS_NUMBER);
+            return parseElements(stripDelimiters(text), JSON_ELEMENT, ListCells::parseJsonString, IS_NUMBER);
         }
-        return startsQuotedList ? Optional.empty() : parseElements(text, _ -> true);
+        return startsQuotedList
+                ? Optional.empty()
+                : parseElements(text, PLAIN_ELEMENT, ListCells::stripDelimiters, _ -> true);
     }
 
-    private static Optional<List<String>> parseElements(String text, Predicate<String> isValidWithoutQuotes) {
+    private static Pattern compileElement(String quotedRegex) {
+        return Pattern.compile("\\G\\s*+(?:(?<quoted>" + quotedRegex + ")\\s*+|(?<bare>[^,]*+))(?:,|\\z)");
+    }
+
+    private static String stripDelimiters(String text) {
+        return text.substring(1, text.length() - 1);
+    }
+
+    private static String parseJsonString(String quoted) {
+        return STRING_MAPPER.readValue(quoted, String.class);
+    }
+
+    private static String parsePostgresString(String quoted) {
+        return POSTGRES_ESCAPE.matcher(stripDelimiters(quoted)).replaceAll("$1");
+    }
+
+    private static Optional<List<String>> parseElements(
+            String text,
+            Pattern elementPattern,
+            UnaryOperator<String> quotedParser,
+            Predicate<String> isValidWithoutQuotes) {
         List<String> elements = new ArrayList<>();
-        for (Matcher element = ELEMENT.matcher(text); element.find(); ) {
+        for (Matcher element = elementPattern.matcher(text); element.find(); ) {
             String bare = element.group("bare");
             if (bare == null) {
                 try {
-                    elements.add(STRING_MAPPER.readValue(element.group("quoted"), String.class));
+                    elements.add(quotedParser.apply(element.group("quoted")));
                 } catch (JacksonException unknownEscape) {
                     return Optional.empty();
                 }

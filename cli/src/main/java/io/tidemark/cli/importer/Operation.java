@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What one input row does to its id.
  *
  * @param document only its id and version matter in a delete
- * @param versionNanos the nanoseconds after the version's millisecond, if the version is a date with such digits
+ * @param versionNanos the nanoseconds after the version's millisecond, if the version is a date with a fraction
  */
 public record Operation(
         Document document,

@@ -3,12 +3,14 @@ package io.tidemark.cli.importer;
 import io.tidemark.client.StoredDocument;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class VersionTies {
     private final StoredCollection collection;
     /** For recent ids, the row of this import that the collection has. */
     private final SequencedMap<String, Operation.Rank> storedRanks = new LinkedHashMap<>();
+
+    /** The ids in {@link #storedRanks} whose row only equals the stored content, which may have a later date. */
+    private final Set<String> contentMatchedIds = new HashSet<>();
 
     private final Map<String, Tie> ties = new HashMap<>();
 
@@ -54,7 +59,12 @@ final class VersionTies {
         }
         Operation.Rank storedRank = storedRanks.get(delete.getId());
         if (storedRank != null && storedRank.version() == rank.version()) {
-            return !storedRank.isAbove(rank);
+            if (storedRank.isAbove(rank)) {
+                return false;
+            }
+            if (!contentMatchedIds.contains(delete.getId())) {
+                return true;
+            }
         }
         if (delete.hasVersionOf(stored)) {
             addTie(delete.getId(), new Tie(rank, delete.formatLocation(), batch.getStart(), true));
@@ -84,23 +94,29 @@ final class VersionTies {
                     : operation.hasVersionOf(stored)
                             && (content == null || content.toDocument().equals(operation.document()));
             if (isStored) {
-                addStoredRow(operation);
+                addStoredRow(operation, content != null);
             } else if (stored == null || content != null) {
                 addSkippedRow(operation, batch, stored != null);
             }
         }
     }
 
-    private synchronized void addStoredRow(Operation operation) {
+    private synchronized void addStoredRow(Operation operation, boolean isContentMatch) {
         Operation.Rank rank = operation.getRank();
         Tie tie = ties.get(operation.getId());
         if (tie != null && rank != null && !tie.rank().isAbove(rank)) {
             ties.remove(operation.getId());
         }
         if (rank != null && operation.versionNanos() != null) {
+            Operation.Rank previousRank = storedRanks.get(operation.getId());
+            if (!isContentMatch) {
+                contentMatchedIds.remove(operation.getId());
+            } else if (previousRank == null || previousRank.version() != rank.version()) {
+                contentMatchedIds.add(operation.getId());
+            }
             storedRanks.merge(operation.getId(), rank, (earlier, later) -> later.isAbove(earlier) ? later : earlier);
             if (storedRanks.size() > MAX_REMEMBERED_COUNT) {
-                storedRanks.pollFirstEntry();
+                contentMatchedIds.remove(storedRanks.sequencedKeySet().removeFirst());
             }
         }
     }

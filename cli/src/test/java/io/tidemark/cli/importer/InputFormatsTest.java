@@ -3,11 +3,13 @@ package io.tidemark.cli.importer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -140,6 +142,7 @@ class InputFormatsTest {
     @ValueSource(
             strings = {
                 "id,team,text",
+                "ticket_id,team,text",
                 "text,id,team",
                 "id,text,owner",
                 "owner,id,text",
@@ -211,6 +214,40 @@ class InputFormatsTest {
     }
 
     @Test
+    void appliesOnlyTheQuotesAndEscapesOfTheListFormat() throws IOException {
+        assertThat(readListCell("{'90s,kids'}")).isEqualTo(List.of("'90s", "kids'"));
+        assertThat(readListCell("{'draft',\"a\\\\b\\\"\"}")).isEqualTo(List.of("'draft'", "a\\b\""));
+        assertThat(readListCell("'C:\\temp', \"C:\\new\\\"")).isEqualTo(List.of("'C:\\temp'", "C:\\new\\"));
+        assertThat(readListCell("{'a', 'b'}")).isEqualTo(List.of("a", "b"));
+    }
+
+    @Test
+    void readsAPlainListOfBracketedElements() throws IOException {
+        assertThat(readListCell("[bug], [ui]")).isEqualTo(List.of("[bug]", "[ui]"));
+    }
+
+    @Test
+    void readsARowWhoseIdAndTextAreTheSameColumnName() throws IOException {
+        assertThat(readDocuments("id,text,type\nsave,Save,button\ntype,Type,text\n"))
+                .hasSize(2);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clients/import_false_refusals", message = "'priority' could be meant")
+    void readsAFeedWithoutDeletesThatHasTheInteger1() {
+        mapping = FEED;
+
+        assertThatCode(() -> readJson("{'id':1,'text':'a','priority':1}")).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clients/import_false_refusals", message = "after a valid .gz stream")
+    void readsAGzipFileWithZeroPadding() {
+        assertThatCode(() -> readDocuments(Bytes.concat(compressText("id,text\n1,a\n"), new byte[512])))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
     void readsEmptyAndPlainListCells() throws IOException {
         assertThat(readListCell("[]")).isEqualTo(readListCell("{}")).isEqualTo(List.of());
         assertThat(readListCell("[UI] menu,, 27\", (none)")).isEqualTo(List.of("[UI] menu", "27\"", "(none)"));
@@ -218,7 +255,8 @@ class InputFormatsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"['a' 'b']", "{a,NULL}", "{{a},{b}}", "[\"a\", null]", "{\"a\": 1}", "[a], [b]", "[\"a\", \"b"})
+            strings = {"['a' 'b']", "{a,NULL}", "{{a},{b}}", "[\"a\", null]", "{\"a\": 1}", "[[a], [b]]", "[\"a\", \"b"
+            })
     void refusesAnAmbiguousListCell(String cell) {
         assertThatThrownBy(() -> readListCell(cell)).hasMessageStartingWith("file:2: attribute 'tags'");
     }

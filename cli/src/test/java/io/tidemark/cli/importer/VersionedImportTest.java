@@ -8,6 +8,7 @@ import io.tidemark.client.Document;
 import io.tidemark.client.Patch;
 import io.tidemark.client.StoredDocument;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -64,6 +65,34 @@ class VersionedImportTest {
             assertThat(listTexts()).containsExactly("stored");
             assertThat(writer.getCommittedPosition().rowCount()).isZero();
         }
+    }
+
+    @Test
+    void olderDeleteWithoutTrailingZerosFails() {
+        importRows(1, formatRow(100456, "stored"));
+
+        for (int fraction : List.of(100, 10, 1)) {
+            assertThatThrownBy(() -> importRows(1, formatRow(fraction, ""))).hasMessageContaining("same millisecond");
+            assertThat(listTexts()).containsExactly("stored");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clients/import_older_delete_wins", message = "Expecting code to raise a throwable")
+    void olderDeleteWithoutAFractionFails() {
+        importRows(1, "2026-03-04 10:00:00.000456+00,a,stored,false\n");
+
+        assertThatThrownBy(() -> importRows(1, "2026-03-04 10:00:00+00,a,,true\n"))
+                .hasMessageContaining("same millisecond");
+    }
+
+    @Test
+    void equalContentDoesNotAdmitAnOlderDelete() {
+        importRows(1, formatRow(123900, "stored"));
+
+        assertThatThrownBy(() -> importRows(1, formatRow(123100, "stored"), formatRow(123500, "")))
+                .hasMessageContaining("same millisecond");
+        assertThat(listTexts()).containsExactly("stored");
     }
 
     @Test

@@ -12,5 +12,5 @@ became 0.
 
 **Cost.** None.
 
-The fixer also found that `echo toas | tidemark search --prefix --query-file -` had no hits, because the line break ended the
+Work on the fix also showed that `echo toas | tidemark search --prefix --query-file -` had no hits, because the line break ended the
 word. A file's final line break is now dropped (`searchDropsTheFinalLineBreakOfAQueryFile`).

@@ -24,14 +24,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Prefixes the method name of every RPC with the cluster id. A call to a node of another cluster reaches no handler,
- * even if that node's release knows no cluster ids, and fails as if the node were down.
+ * Prefixes the method name of every RPC with the cluster id and the protocol version. A call to a node with another
+ * one reaches no handler, even if that node's release knows neither, and fails as if the node were down.
  */
 public final class RpcNamespace implements ClientInterceptor {
     private static final Logger LOG = LoggerFactory.getLogger(RpcNamespace.class);
     private static final String IDENTITY_METHOD =
             IdentityGrpc.getGetIdentityMethod().getFullMethodName();
     private static final Pattern PREFIXED_METHOD = Pattern.compile("(" + ClusterId.REGEX + ")\\.(.*)");
+    /** Change it when a message changes its meaning. Release 0.4.0 sends none. */
+    private static final String PROTOCOL_PREFIX = "v2.";
+
     private static final String REFUSAL_PREFIX = "Cluster ids differ: ";
 
     private final RateLimiter warningRate = RateLimiter.create(0.1);
@@ -58,7 +61,7 @@ public final class RpcNamespace implements ClientInterceptor {
             return next.newCall(method, options);
         }
         MethodDescriptor<Q, R> prefixed = method.toBuilder()
-                .setFullMethodName(ownId + "." + method.getFullMethodName())
+                .setFullMethodName(ownId + "." + PROTOCOL_PREFIX + method.getFullMethodName())
                 .build();
         return new SimpleForwardingClientCall<>(next.newCall(prefixed, options)) {
             @Override
@@ -84,21 +87,31 @@ public final class RpcNamespace implements ClientInterceptor {
                 Matcher prefixed = PREFIXED_METHOD.matcher(name);
                 ClusterId callerId = prefixed.matches() ? new ClusterId(prefixed.group(1)) : null;
                 ClusterId ownId = clusterId;
-                return Objects.equals(callerId, ownId) || name.equals(IDENTITY_METHOD)
-                        ? services.lookupMethod(callerId == null ? name : prefixed.group(2), authority)
-                        : createRefusal(callerId, ownId);
+                if (!Objects.equals(callerId, ownId) && !name.equals(IDENTITY_METHOD)) {
+                    return createRefusal(describeIdMismatch(callerId, ownId));
+                }
+                if (callerId == null) {
+                    return services.lookupMethod(name, authority);
+                }
+                return prefixed.group(2).startsWith(PROTOCOL_PREFIX)
+                        ? services.lookupMethod(prefixed.group(2).substring(PROTOCOL_PREFIX.length()), authority)
+                        : createRefusal(
+                                "The caller and the server run incompatible releases; upgrade all nodes together");
             }
         };
     }
 
-    private ServerMethodDefinition<?, ?> createRefusal(@Nullable ClusterId callerId, @Nullable ClusterId ownId) {
+    private static String describeIdMismatch(@Nullable ClusterId callerId, @Nullable ClusterId ownId) {
         boolean isStarting =
                 ownId == null || ownId.equals(ClusterId.UNASSIGNED) || ClusterId.UNASSIGNED.equals(callerId);
-        Status status = Status.UNAVAILABLE.withDescription(
-                isStarting
-                        ? "The caller or the server has not joined a cluster yet"
-                        : REFUSAL_PREFIX + "the server has " + ownId + ", and the caller "
-                                + (callerId == null ? "none (release 0.3.0)" : callerId));
+        return isStarting
+                ? "The caller or the server has not joined a cluster yet"
+                : REFUSAL_PREFIX + "the server has " + ownId + ", and the caller "
+                        + (callerId == null ? "none (release 0.3.0)" : callerId);
+    }
+
+    private ServerMethodDefinition<?, ?> createRefusal(String description) {
+        Status status = Status.UNAVAILABLE.withDescription(description);
         // No message is read, so any method descriptor serves.
         return ServerMethodDefinition.create(IdentityGrpc.getGetIdentityMethod(), (call, _) -> {
             reportRefusal("from " + call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR), status);

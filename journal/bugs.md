@@ -1,0 +1,273 @@
+# Bugs of 0.4.0, and those found since
+
+Names are those of the independent testers' scripts. K numbers come from the project's own records, R numbers from benchmark runs,
+and D numbers are disagreements between documents.
+
+## Open, with an expected-to-fail test
+
+| Bug | Test | Journal |
+|---|---|---|
+| K13, the rest: a search index that changes within 100 ms of its verification | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
+| A copy of the store from before a second `accept-loss` | `AcceptedLossTest` | [entry](restore-after-accepted-loss.md) |
+| K8: a linked cache file | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
+| K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
+| K23, the rest, and `lost_segment_refuses_later_collections`: over 128 collections | `LostSegmentTest` | [entry](k23-lost-segment-refuses-partition.md) |
+| K36: 10,000 undeletable objects hide the others | `ObjectLedgerTest` | |
+| K42: a paused log shard; the test covers the delay of writes | `LogWriterTest` | [entry](k42-paused-shard.md) |
+| `import_older_delete_wins`, the rest: a delete whose date has no fraction | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
+| `import_false_refusals`: an absent deleted column; padded gzip | `InputFormatsTest` | [entry](import-false-refusals.md) |
+| `broker_cut_off_from_shard_leaders` | `SlowLinkTest` | [entry](broker-cut-off-from-shard-leaders.md) |
+| `restore_at_new_location_never_ends` | `StoreInventoryTest` | [entry](restore-at-new-location-never-ends.md) |
+| `new_reader_accepts_stale_copy` | `StoreOwnershipTest` | [entry](new-reader-accepts-stale-copy.md) |
+| `quoted_han_word_reads_all_text` | `PhraseTermsTest` | [entry](quoted-han-word-reads-all-text.md) |
+| K58: a write as the port closes; intermittent | `BrokerShutdownTest` | [entry](k58-write-as-port-closes.md) |
+| K49, K50: other collections' large requests; intermittent | `ConcurrentLargeWritesTest`, `StalledClientTest` | |
+| K57: other collections' writes end a pinned feed | `ErasuresTest` | |
+| K39, R3: a drain takes the readers' cores; intermittent | `AvailabilityTest` | [entry](k39-drain-takes-cores.md) |
+| R2, K44, K45, K46, K62, K64: failures below capacity. The tests accept none, but have not yet reproduced one. | `AvailabilityTest` | [entry](k44-requests-fail-below-capacity.md) |
+| K48: latency in overload; the test covers writes | `WriteCreditsTest` | [entry](restored-tests.md) |
+| One partition's vector recall at 1,000 partitions is 0.94, not 0.95 | `FloatVectorTest` | [entry](restored-tests.md) |
+
+## Open, without a test
+
+| Bug | State |
+|---|---|
+| K28, K43, K55: slow restarts and late refusals | Not measured again |
+| K40, K41, K51, K53, K54, K63, K65, K68, K69, K71: refusals and latency in large runs | Not investigated |
+| K66, K67, K70: refusals near saturation | May share the cause of K47; not measured again |
+| R4: a reader's heap grew with its backlog | The `fixed_heap` gate now checks every sample; not run again |
+| K10, the rest: foreign log disks of 0.3.0 that no retained cut contradicts | From the code; [entry](k10-foreign-log-disks-confirm-each-other.md) |
+| K36, the rest: interrupted uploads on an old MinIO, or without the permission to list them | Not attempted |
+| With a lost segment, `cluster up` writes no `cluster.json` | [entry](cluster-up-kills-cluster-with-lost-segment.md) |
+| A repeated restore returns removed attributes to a document that exceeds one upsert | From the code; [entry](import-skipped-row-patches.md) |
+| Highlighting takes time in proportion to a page's text | [entry](large-tickets-fail-highlight.md) |
+| `MergerFaultTest` misses its availability bound on 4 cores, as it did on 0.4.0 | Cause unknown |
+
+## Fixed: bugs with a script
+
+The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59.
+
+| Bug | Tests |
+|---|---|
+| [clients/attempt_timeout](attempt-timeout.md) | `TidemarkClientTest`, `test_transport.py` |
+| [clients/drop_retried_twice](drop-retried-twice.md) | `CollectionDropTest`, `CatalogTest` |
+| [clients/export_colliding_attribute_names](export-colliding-attribute-names.md) | `InputFormatsTest`, `RequestValuesTest` |
+| [clients/failed_export_imports_as_empty](failed-export-imports-as-empty.md) | `InputFormatsTest` |
+| [clients/http_1_0_error_message](http-1-0-error-message.md) | `RequestFramingTest` |
+| [clients/import_backslash_values](import-backslash-values.md) | `InputFormatsTest` |
+| [clients/import_bad_row_position](import-bad-row-position.md) | `InputFormatsTest` |
+| [clients/import_concatenated_csv](import-concatenated-csv.md) | `InputFormatsTest` |
+| [clients/import_gzip_partial](import-gzip-partial.md) | `InputFormatsTest` |
+| [clients/import_list_cells](import-list-cells.md) | `InputFormatsTest` |
+| [clients/import_microsecond_versions](import-microsecond-versions.md) | `VersionedImportTest` |
+| [clients/import_missing_deleted_column](import-missing-deleted-column.md) | `InputFormatsTest` |
+| [clients/import_resume_changed_input](import-resume-changed-input.md) | `VersionedImportTest` |
+| [clients/import_skipped_row_patches](import-skipped-row-patches.md) | `VersionedImportTest` |
+| [clients/java_mutable_requests](java-mutable-requests.md) | `RequestValuesTest` |
+| [clients/java_write_retried_after_proxy_408](java-write-retried-after-proxy-408.md) | `TidemarkClientTest`, `test_transport.py` |
+| [clients/python_write_at_broker_stop](python-write-at-broker-stop.md) | `test_transport.py` |
+| [clients/search_command_input](search-command-input.md) | `CommandOutcomeTest` |
+| [clients/stopping_broker_abandons_write](stopping-broker-abandons-write.md) | `BrokerShutdownTest` |
+| [clients/url_path_ignored](url-path-ignored.md) | `TidemarkClientTest`, `test_transport.py` |
+| [faults/clock_jump_after_controller_outage](clock-jump-after-controller-outage.md) | `ClockFailoverTest` |
+| [faults/cut_off_indexer_keeps_partitions](cut-off-indexer-keeps-partitions.md) | `FlushMonitorTest`, `PlacementPlannerTest` |
+| [faults/feed_crosses_drop](feed-crosses-drop.md) | `CollectionDropTest`, `CatalogTest` |
+| [faults/k11_paused_broker_overwrites_import](k11-paused-broker-overwrites-import.md) | `InterruptedImportTest`, `FencedWriterTest`, `RemoteLogClientTest` |
+| [faults/k16_vector_pages_omit_documents](k16-vector-pages-omit-documents.md) | `VectorSearchTest` |
+| [faults/k19_search_uses_dropped_settings](k19-search-uses-dropped-settings.md) | `CollectionDropTest` |
+| [faults/k25_damaged_leader_segment](k25-damaged-leader-segment.md) | `DamagedFileTest` |
+| [faults/k2_request_commits_without_patch](k2-request-commits-without-patch.md) | `ConcurrentPatchTest`, `AttributeGrowthHistoryTest`, `PatchGuardTest` |
+| [faults/k59_wall_clock_expires_cursor](k59-wall-clock-expires-cursor.md) | `SearchTest`, `ClockFailoverTest` |
+| [faults/patch_across_recreation](patch-across-recreation.md) | `PatchGuardTest` |
+| [faults/paused_reader_refuses_writes](paused-reader-refuses-writes.md) | `ReaderPoolTest` |
+| [faults/power_cycled_node_never_rejoins](power-cycled-node-never-rejoins.md) | `ConnectionTimeoutTest` |
+| [faults/quick_restarts_expire_cursor](quick-restarts-expire-cursor.md) | `SearchTest` |
+| [faults/reader_without_brokers_not_replaced](reader-without-brokers-not-replaced.md) | `PlacementPlannerTest`, `ReaderPoolTest` |
+| [faults/reader_without_store_refuses_writes](reader-without-store-refuses-writes.md) | `ReaderPoolTest`, `StalledReplicaTest`, `InstallationProgressTest`, `PlacementPlannerTest` |
+| [faults/six_log_nodes_share_shards](six-log-nodes-share-shards.md) | `OperatorCommandsTest` |
+| [faults/slow_follower_never_catches_up](slow-follower-never-catches-up.md) | `SlowFollowerTest` |
+| [faults/slow_link_never_reads_large_write](slow-link-never-reads-large-write.md) | `SlowLinkTest` |
+| [faults/unreachable_leader_keeps_leading](unreachable-leader-keeps-leading.md) | `LeaderProgressTest` |
+| [limits/attribute_names_break_all_searches](attribute-names-break-all-searches.md) | `FieldNameTest` |
+| [limits/batched_deletes_exhaust_broker](batched-deletes-exhaust-broker.md) | `BodyParserTest` |
+| [limits/change_feed_exhausts_broker](change-feed-exhausts-broker.md) | `FeedPageBudgetTest` |
+| [limits/chunk_size_line_returns_500](chunk-size-line-returns-500.md) | `RequestFramingTest` |
+| [limits/chunked_body_exhausts_broker](chunked-body-exhausts-broker.md) | `RequestFramingTest` |
+| [limits/colliding_ids_stall_readers](colliding-ids-stall-readers.md) | `CollidingKeysTest` |
+| [limits/filter_ignores_timeout](filter-ignores-timeout.md) | `CallExecutorTest` |
+| [limits/highlight_blocks_broker](highlight-blocks-broker.md) | `HitAnnotatorTest` |
+| [limits/long_attribute_name_stalls_readers](long-attribute-name-stalls-readers.md) | `ResolvedMutationTest` |
+| [limits/numbered_attribute_names_refused](numbered-attribute-names-refused.md) | `FieldNameTest` |
+| [limits/parsed_filters_exhaust_broker](parsed-filters-exhaust-broker.md) | `BodyParserTest` |
+| [log/broker_cut_off_from_controller_leader](broker-cut-off-from-controller-leader.md) | `ControllerClusterTest` |
+| [log/controller_clock_drift](controller-clock-drift.md) | `ClockFailoverTest` |
+| [log/crash_during_snapshot_install](crash-during-snapshot-install.md) | `SnapshotContinuityTest` |
+| [log/damage_below_snapshot](damage-below-snapshot.md) | `SnapshotContinuityTest` |
+| [log/damaged_leader_snapshot](damaged-leader-snapshot.md) | `DamagedFileTest` |
+| [log/empty_or_missing_raft_file](empty-or-missing-raft-file.md) | `DamagedFileTest` |
+| [log/failed_open_leaks_direct_memory](failed-open-leaks-direct-memory.md) | `MemberStartTest` |
+| [log/feed_reads_exhaust_leader_heap](feed-reads-exhaust-leader-heap.md) | `EntryReaderTest` |
+| [log/recovery_bound_of_lost_member](recovery-bound-of-lost-member.md) | `MemberExclusionTest` |
+| [log/restart_replay_heap](restart-replay-heap.md) | `MemberStartTest` |
+| [log/stale_entries_below_snapshot](stale-entries-below-snapshot.md) | `SnapshotContinuityTest`, `ReplicaAgreementTest`, `DivergedMemberTest` |
+| [log/stalled_leader_disk](stalled-leader-disk.md) | `LeaderProgressTest` |
+| [log/timestamps_lag_after_outage](timestamps-lag-after-outage.md) | `ClockFailoverTest` |
+| [log/wait_healthy_with_reader_and_indexer](wait-healthy-with-reader-and-indexer.md) | `ClusterHealthTest` |
+| [operator/accepted_loss_client_versions](accepted-loss-client-versions.md) | `AcceptedLossTest` |
+| [operator/cluster_up_kills_cluster_with_lost_segment](cluster-up-kills-cluster-with-lost-segment.md) | `OperatorCommandsTest` |
+| [operator/controller_outage_during_restore_truncates_log](controller-outage-during-restore-truncates-log.md) | `LogRetentionTest` |
+| [operator/drop_does_not_free_full_store](drop-does-not-free-full-store.md) | `IndexerDiskSpaceTest` |
+| [operator/history_segment_not_rebuilt](history-segment-not-rebuilt.md) | `HistoryRepairTest` |
+| [operator/inode_exhaustion_stops_writes](inode-exhaustion-stops-writes.md) | `FullDiskRecoveryTest`, `FreeInodesTest` |
+| [operator/k13_open_file_damage](k13-open-file-damage.md) | `OpenFileDamageTest` |
+| [operator/k14_controller_rollback](k14-controller-rollback.md) | `RollbackGuardTest`, `RollbackGateTest` |
+| [operator/k1_patch_copies_damaged_row](k1-patch-copies-damaged-row.md) | `OpenFileDamageTest` |
+| [operator/k4_empty_controllers_copy_stale_third](k4-empty-controllers-copy-stale-third.md) | `ControllerRollbackTest`, `RollbackGuardTest` |
+| [operator/k56_repair_ends_pinned_snapshot](k56-repair-ends-pinned-snapshot.md) | `HistoryRepairTest` |
+| [operator/k9_stale_store_copy](k9-stale-store-copy.md) | `StoreOwnershipTest` |
+| [operator/log_hold_ends_during_restore](log-hold-ends-during-restore.md) | `LogRetentionTest` |
+| [operator/low_disk_reload_without_peer](low-disk-reload-without-peer.md) | `ReaderDiskSpaceTest` |
+| [operator/mistyped_bucket_stops_flushes](mistyped-bucket-stops-flushes.md) | `ClusterIdentityTest`, `S3FaultTest`, `PlacementPlannerTest` |
+| [operator/recent_backup_after_backlog](recent-backup-after-backlog.md) | `ControllerSimulationTest`, `LogRetentionTest` |
+| [operator/recover_after_repair_omits_documents](recover-after-repair-omits-documents.md) | `RecoveryPointTest`, `HistoryRepairTest` |
+| [operator/recover_reports_old_timestamp](recover-reports-old-timestamp.md) | `CatalogBackupWriterTest` |
+| [operator/repair_after_loss_deletes_documents](repair-after-loss-deletes-documents.md) | `AcceptedLossTest` |
+| [operator/restore_keeps_reader_runs](restore-keeps-reader-runs.md) | `DeltaCheckpointTest` |
+| [operator/restore_loses_history_only_output](restore-loses-history-only-output.md) | `HistoryRepairTest` |
+| [operator/restore_loses_merged_history](restore-loses-merged-history.md) | `HistoryRepairTest` |
+| [operator/store_errors_after_restore_truncate_log](store-errors-after-restore-truncate-log.md) | `LogRetentionTest`, `StoreInventoryTest` |
+| [operator/upgrade_with_older_segments](upgrade-with-older-segments.md) | `UpgradeTest` |
+| [operator/wait_healthy_after_broker_removal](wait-healthy-after-broker-removal.md) | `OperatorCommandsTest` |
+| [reader/full_disk_exhausts_reader_heap](full-disk-exhausts-reader-heap.md) | `FailedSealTest` |
+| [reader/parallel_flushes_exhaust_indexer](parallel-flushes-exhaust-indexer.md) | `TaskHeapBudgetTest` |
+| [reader/patch_gets_snapshot_expired](patch-gets-snapshot-expired.md) | `PatchGuardTest` |
+| [reader/reader_disk_blocks_erasure](reader-disk-blocks-erasure.md) | `ReaderDiskSpaceTest` |
+| [reader/run_merge_hides_damage](run-merge-hides-damage.md) | `OpenFileDamageTest` |
+| [search/cjk_phrase_punctuation](cjk-phrase-punctuation.md) | `SearchSemanticsTest` |
+| [search/contraction_matches_other_word](contraction-matches-other-word.md) | `SearchSemanticsTest` |
+| [search/exclusion_only_client_vectors](exclusion-only-client-vectors.md) | `SearchSemanticsTest` |
+| [search/highlight_drops_boundary_match](highlight-drops-boundary-match.md) | `HighlighterTest` |
+| [search/large_tickets_fail_highlight](large-tickets-fail-highlight.md) | None |
+| [search/thai_phrase_across_words](thai-phrase-across-words.md) | `SearchSemanticsTest` |
+| [search/ubiquitous_term_loses_hits](ubiquitous-term-loses-hits.md) | `DecodeKernelsTest`, `ExtremeWeightTest` |
+
+## Fixed: new finds
+
+| Bug | Tests |
+|---|---|
+| [cluster_up_kills_long_migration](cluster-up-kills-long-migration.md) | `OperatorCommandsTest` |
+| [commands_exit_zero_on_failure](commands-exit-zero-on-failure.md) | `CommandOutcomeTest` |
+| [connection_close_ignored](connection-close-ignored.md) | `RequestFramingTest` |
+| [failed_vote_stops_candidate](failed-vote-stops-candidate.md) | `FullDiskRecoveryTest` |
+| [feed_polls_close_uploads](feed-polls-close-uploads.md) | `FeedPageBudgetTest` |
+| [full_stop_ends_log_hold](full-stop-ends-log-hold.md) | `LogRetentionTest` |
+| [hung_indexer_disk_keeps_partitions](hung-indexer-disk-keeps-partitions.md) | `FlushMonitorTest` |
+| [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
+| [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |
+| [import_list_unescapes_text](import-list-unescapes-text.md) | `InputFormatsTest` |
+| [import_mysql_output](import-mysql-output.md) | `InputFormatsTest` |
+| [import_renamed_second_header](import-renamed-second-header.md) | `InputFormatsTest` |
+| [invalid_key_line_stops_restart](invalid-key-line-stops-restart.md) | `AuthenticatorTest` |
+| [java_batch_waits_for_large_response](java-batch-waits-for-large-response.md) | `BatchTest`, `RequestBatcherTest` |
+| [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `AcceptedLossTest` |
+| [phrase_cursor_across_upgrade](phrase-cursor-across-upgrade.md) | `CursorCodecTest` |
+| [purge_leaves_reader_upload](purge-leaves-reader-upload.md) | `GarbageCollectorTest` |
+| [purge_skips_unused_raft_files](purge-skips-unused-raft-files.md) | `OperatorCommandsTest` |
+| [quoted_name_with_apostrophe](quoted-name-with-apostrophe.md) | `PhraseTermsTest` |
+| [recover_after_accepted_loss](recover-after-accepted-loss.md) | `RecoveryPointTest` |
+| [restarted_indexer_deletes_last_copy](restarted-indexer-deletes-last-copy.md) | `StoreRepairTest` |
+| [restore_after_accepted_loss](restore-after-accepted-loss.md) | `AcceptedLossTest` |
+| [restore_with_truncated_objects](restore-with-truncated-objects.md) | `StoreInventoryTest` |
+| [rolling_upgrade_cjk_phrases](rolling-upgrade-cjk-phrases.md) | `RpcNamespaceTest` |
+| [slow_broker_link_repeats_write](slow-broker-link-repeats-write.md) | `SlowLinkTest` |
+| [slow_download_disconnected](slow-download-disconnected.md) | `StalledClientTest` |
+| [stop_not_announced_to_slow_calls](stop-not-announced-to-slow-calls.md) | `BrokerShutdownTest` |
+| [stopped_reader_deletes_last_copy](stopped-reader-deletes-last-copy.md) | `LostSegmentTest` |
+| [store_outage_blocks_other_roles](store-outage-blocks-other-roles.md) | `OperatorCommandsTest` |
+| [truncated_open_file_returns_500](truncated-open-file-returns-500.md) | `DamagedMappingTest` |
+| [unlinked_file_never_scrubbed](unlinked-file-never-scrubbed.md) | `DamagedMappingTest` |
+| [wait_healthy_ignores_low_log_disk](wait-healthy-ignores-low-log-disk.md) | `ClusterHealthTest` |
+
+## Fixed: others
+
+| Bug | Journal |
+|---|---|
+| K6: `recover` now fails if it restored a part of a request | [entry](recover-after-repair-omits-documents.md) |
+| K10, while a retained cut names the disk's entries | [entry](k10-foreign-log-disks-confirm-each-other.md) |
+| K12 | [entry](raft-configuration-checksum.md) |
+| K15 | [entry](k15-feed-omits-accepted-loss.md) |
+| K17: excerpts and quoted single characters | [entry](cjk-phrase-punctuation.md) |
+| K20, K21, K61, and the console's twelve faults | [entry](console-false-states.md) |
+| K23, up to 128 collections | [entry](k23-lost-segment-refuses-partition.md) |
+| K24 | [entry](one-low-log-disk-stops-writes.md) |
+| K26 | [entry](vote-after-member-replacement.md) |
+| K29: cursors | [entry](k29-cursors-of-earlier-releases.md) |
+| K31: pins | [entry](k31-one-key-takes-all-pins.md) |
+| K47, shown in simulation only | [entry](k47-read-queue-sheds-below-capacity.md) |
+| K52, shown in simulation only | [entry](k52-one-way-cut-at-merger.md) |
+| K60, without nested JSON | [entry](import-ordinary-files.md) |
+| R1; its cause is inferred | [entry](r1-resets-cut-nodes-off.md) |
+| Query tokens with one hash | [entry](colliding-query-tokens.md) |
+
+## No broken promise
+
+| Bug | Reason |
+|---|---|
+| K3, K5, K22 | Two members of one group are lost or down. |
+| K7 | The store has the only durable copy, and lost it. |
+| K9, the rest | An older copy at the store's own location is the documented restore. |
+| K17, the rest | Phrases of several words compare words, not variants, as `docs/search.md` defines. |
+| K18 | No effect is known, and timestamps would need to name their cluster. |
+| K27 | No lifetime bug is known. |
+| K29, the rest; `rolling_upgrade_stops_cluster`, `rolling_upgrade_stops_old_controllers`, `java_client_refused_by_old_broker` | The changelog requires a full stop for this upgrade, and the cluster before its clients. |
+| K31, the rest; K32, K33, K34, K37 | They need quotas, revocation, key distribution or encryption; `docs/security.md` and P9 state them. |
+| K38 | A scale target, not a promise about answers; the README says that it is not shown. |
+| K72 | A missing check. Histories under faults were checked on one machine only. |
+
+## Leads
+
+| Lead | State |
+|---|---|
+| `excludedAddresses`, `recordProgress` | Not reproduced on processes; fixed from the code: [entry](recovery-bound-of-lost-member.md), [entry](restart-replay-heap.md) |
+| `proposeEntry` | Not reproduced: with both followers' disks frozen for 32 s, the leader stored one entry |
+| `reconcileMember` | Fixed: [entry](failed-vote-stops-candidate.md) |
+| `sendToLeader` | Not reproduced: spares took over. The relay covers it too. |
+| `APPEND_TIMEOUT`, `DATA_TIMEOUT` | Fixed: [entry](slow-broker-link-repeats-write.md), [entry](slow-follower-never-catches-up.md) |
+| The feed with a paused shard | Reproduced; needs a lost majority, as K42 does |
+| `reportMissingObjects`, `isLogHeld`, `findSnapshot` | Fixed: [entry](restore-with-truncated-objects.md), [entry](full-stop-ends-log-hold.md), [entry](recover-after-accepted-loss.md) |
+| A move of the store marks a segment lost | Not reproduced in one run; the false reports are fixed: [entry](k9-stale-store-copy.md) |
+| `waitUntilReady` | Fixed: [entry](cluster-up-kills-long-migration.md) |
+| `assessReplica` | Fixed for an indexer's disk ([entry](hung-indexer-disk-keeps-partitions.md)) and a reader without the log ([entry](reader-without-log-not-replaced.md)). A reader's hung disk was not tried again. |
+| Truncated files, `Scrubber.run`, `EndTimestamps` | Fixed: [entry](truncated-open-file-returns-500.md), [entry](unlinked-file-never-scrubbed.md), [entry](damaged-id-outlives-delete.md) |
+| `findPreviousRuns` | Reproduced: the reader replayed its delta, and answered correctly |
+| `LARGE_MERGE` | Not tried; concurrent merges are now bounded, and one alone is not |
+| `scanDocuments` | Fixed: [entry](filter-ignores-timeout.md) |
+| `publishSources` | Not reproduced with 400,000 documents |
+| Files over 2 GiB; over 2^24 vectors | Not tried |
+| `sendPage` | Its memory is bounded ([entry](feed-reads-exhaust-leader-heap.md)); a neighbour's refusal was not reproduced |
+| `commitWrite` on carrier threads | Fixed from 32 KiB: [entry](batched-deletes-exhaust-broker.md) |
+| `offerCall`, `listPins`, `QueryTerms` | Not reproduced with 120 long phrases, 2,000 calls and 256 KiB queries |
+| `rankHybridPage`, `unpackMatches`, `splitText` | Fixed: [entry](k16-vector-pages-omit-documents.md), [entry](highlight-drops-boundary-match.md), [entry](exclusion-hyphen-variants.md) |
+| Random Unicode texts | No bug: all 60 misses among 600 texts have no tokens |
+| `Connection: close`; a 100 MB write | Fixed: [entry](connection-close-ignored.md). The large write was not tried again. |
+| `/dev/full`, `finishImport` | Fixed: [entry](commands-exit-zero-on-failure.md) |
+| `_commit_lock` across `fork` | Not reproduced in 1,413 forks |
+| `runBatch` | Fixed: [entry](java-batch-waits-for-large-response.md) |
+
+New leads, not followed up:
+
+- A copy of the store that takes over a minute may miss both a merge's inputs and its output.
+- `MarkedObjectStore.restoreMarker` lets running nodes write into an empty replacement bucket.
+- A reader at an old store location may clear real damage through `reportValid`.
+- A return to a backup of 0.3.0 without a marker may never confirm the restore.
+- An idle indexer of partition 0 without the store may stop garbage collection and catalog backups.
+- All incomplete replicas reload at once after a repair.
+- A permanently unreadable object, with patches, may fill the indexer's shared buffer. A symlinked reader directory may block purges.
+- A spare log node's files of a shard that it is not a member of may survive a purge.
+- In one history, two searches got `min_ts_not_reached` after all faults had ended.
+- `import` stored `0.00000012` as the string `1.2E-7`, refused an empty JSON vector, took a `--,----` line for a document, and read `04-MAR-65` as 2065.
+- `"lt": null` is refused, and `fields` counts all attributes against the 64 MiB limit. An empty line between two requests gets 400.
+
+## Documents
+
+D1, D2, D3, D4, D10 and D11 are settled. D5 waits for K13, D6 for K44, and D7 for K49. D8 is open, and so is D9 for `accept-loss`.

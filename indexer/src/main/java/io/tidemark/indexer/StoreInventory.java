@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares a listing of the store with all manifests, which finds missing and truncated objects long before the scrub
  * would. The controller truncates the log only on the report of a complete inventory. Every indexer takes one when it
- * starts, and that of partition 0 periodically.
+ * starts, and periodically while it has partitions, so that the log does not depend on one indexer.
  */
 final class StoreInventory {
     private static final Logger LOG = LoggerFactory.getLogger(StoreInventory.class);
@@ -78,8 +78,8 @@ final class StoreInventory {
                 || view.getErasurePlan().getFlushTs() > lastStartTs;
         if (!isDue
                 || (isChecked
-                        && !Assignments.getPartitions(view, config.name(), Role.INDEXER)
-                                .get(0))) {
+                        && Assignments.getPartitions(view, config.name(), Role.INDEXER)
+                                .isEmpty())) {
             return;
         }
         Duration delay = Comparators.min(

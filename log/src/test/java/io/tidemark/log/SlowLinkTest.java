@@ -3,6 +3,7 @@ package io.tidemark.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
 import java.time.Duration;
@@ -58,5 +59,18 @@ class SlowLinkTest {
         assertThat(reader.readChanges(1, commitTs - 1, 10, _ -> {}).changes())
                 .map(change -> change.commitTs() == commitTs && change.record().equals(record))
                 .containsExactly(true);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "log/broker_cut_off_from_shard_leaders", message = "a write without a link to the leader")
+    void recordCommitsWithoutALinkToTheLeader() throws Exception {
+        proxies.get(log.addresses.getFirst()).close();
+
+        assertThat(slowClient
+                        .appendRecord(TestRecords.buildRecord(1, "small", 10, 0), Duration.ofSeconds(5))
+                        .handle((_, failure) -> failure)
+                        .get())
+                .as("the failure of a write without a link to the leader")
+                .isNull();
     }
 }

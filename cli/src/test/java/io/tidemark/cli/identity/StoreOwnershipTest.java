@@ -26,6 +26,7 @@ import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -301,5 +302,17 @@ class StoreOwnershipTest {
                 location.toString(),
                 1,
                 Settings.parseOverrides(Map.of()));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/new_reader_accepts_stale_copy", message = "the refusal of a stale copy")
+    void aReaderWithoutPartitionsRefusesAStaleCopy() throws Exception {
+        putObject(openForWriting(own, store));
+        Path copy = copyStore();
+        commitSegment(own, store, 1);
+
+        assertThat(catchThrowable(() -> openForReading(copy)))
+                .as("the refusal of a stale copy")
+                .isInstanceOf(IdentityException.class);
     }
 }

@@ -11,6 +11,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Tells whether a cluster has all its redundancy, so that any one node may be restarted. Thread-safe. */
 public final class ClusterHealth implements AutoCloseable {
+    private static final Set<String> RAFT_ROLES = Set.of("controller", "log");
     private static final Set<String> CREDENTIAL_ERROR_CODES = Set.of("unauthorized", "forbidden");
 
     /** The cluster is healthy if {@code problems} is empty. */
@@ -55,6 +56,8 @@ public final class ClusterHealth implements AutoCloseable {
                 problems.add(name + " is not alive");
             } else if (node.required("loading_partition_count").intValue() > 0) {
                 problems.add(name + " is loading partitions");
+            } else if (hasLowRaftDisk(status, node)) {
+                problems.add(name + " has a low disk");
             }
         }
         for (JsonNode group : status.required("raft_groups")) {
@@ -70,6 +73,15 @@ public final class ClusterHealth implements AutoCloseable {
             problems.add("readers are warming up");
         }
         return problems;
+    }
+
+    /** Such a member does not count towards the majority that writes need. */
+    private static boolean hasLowRaftDisk(JsonNode status, JsonNode node) {
+        return node.required("roles").valueStream().map(JsonNode::stringValue).anyMatch(RAFT_ROLES::contains)
+                && status.required("disks")
+                        .valueStream()
+                        .anyMatch(disk -> disk.required("low").booleanValue()
+                                && disk.required("node").equals(node.required("name")));
     }
 
     @Override

@@ -10,10 +10,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ClusterHealthTest {
     private static final String HEALTHY_STATUS = """
             {"under_replicated_partition_count": 0, "warming_reader_count": 0,
+             "disks": [{"node": "log", "low": false}, {"node": "indexer", "low": true}],
              "raft_groups": [{"name": "log-0", "state": "healthy"}],
              "nodes": [
                {"name": "reader", "roles": ["vector-reader", "indexer"], "alive": true, "draining": false,
                 "served_partition_count": 4, "assigned_partition_count": 8, "loading_partition_count": 0},
+               {"name": "log", "roles": ["log"], "alive": true, "draining": false, "loading_partition_count": 0},
                {"name": "removed", "roles": ["indexer"], "alive": false, "draining": true},
                {"name": "indexer", "roles": ["indexer"], "alive": true, "draining": false,
                 "served_partition_count": 0, "assigned_partition_count": 4, "loading_partition_count": 0}]}""";
@@ -27,6 +29,7 @@ final class ClusterHealthTest {
     @CsvSource(textBlock = """
             alive": true,                  alive": false,                 reader is not alive
             loading_partition_count": 0,   loading_partition_count": 1,   reader is loading partitions
+            low": false,                   low": true,                    log has a low disk
             healthy,                       degraded,                      Raft group log-0 is degraded
             cated_partition_count": 0,     cated_partition_count": 1,     partitions are under-replicated
             warming_reader_count": 0,      warming_reader_count": 1,      readers are warming up

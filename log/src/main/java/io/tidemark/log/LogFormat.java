@@ -90,6 +90,10 @@ final class LogFormat {
         return record.hasCommitDeadlineTs() ? Math.min(record.getCommitDeadlineTs(), batchDeadlineTs) : batchDeadlineTs;
     }
 
+    static boolean isRevoked(ShardRange range, long batchDeadlineTs) {
+        return range.getRevokedDeadlinesList().contains(batchDeadlineTs);
+    }
+
     static boolean hasPatchConflict(ShardRange range, long commitTs) {
         return Collections.binarySearch(range.getConflictTimestampsList(), commitTs) >= 0;
     }

@@ -122,6 +122,7 @@ final class LogScanner implements AutoCloseable {
                     positionTs = commitTs;
                     boolean isSelected = record.getCollectionId() != 0;
                     boolean isVoid = commitTs > LogFormat.getCommitDeadlineTs(record, entry.getCommitDeadlineTs())
+                            || LogFormat.isRevoked(range, entry.getCommitDeadlineTs())
                             || LogFormat.hasPatchConflict(range, commitTs)
                             || LogFormat.isAfterDrop(view, record, commitTs);
                     if (isSelected && !isVoid && !sink.acceptRecord(commitTs, record)) {

@@ -56,7 +56,7 @@ public final class LogServer implements AutoCloseable {
     public static LogServer start(NodeContext context, RaftHost raftHost, ControllerClient controller) {
         LogServer server = new LogServer(context.getConfig().toNodeInfo(), raftHost, controller);
         context.addService(new ShardRpcService(
-                server.shards, DiskLimits.getDisk(context.getConfig().dataDirectory())));
+                server.shards, DiskLimits.getDisk(context.getConfig().dataDirectory()), context::getChannel));
         controller.addCutListener(
                 _ -> server.shards.values().forEach(shard -> shard.publisher().publishDuePages()));
         server.scheduleTask(server.maintainer, "start", START_INTERVAL_MS, server::reconcileMember);

@@ -4,7 +4,9 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.ControllerClient.CutPage;
+import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.log.proto.BatchId;
 import java.util.ArrayDeque;
@@ -46,6 +48,7 @@ final class LogWriter {
 
     private final long writerId;
     private final long batchIntervalMicros;
+    private final ControllerClient controller;
     private final ClusterView view;
     private final CutHistory history;
     private final ShardAppender.Transport transport;
@@ -69,14 +72,15 @@ final class LogWriter {
     LogWriter(
             long writerId,
             long batchIntervalMicros,
-            ClusterView view,
+            ControllerClient controller,
             CutHistory history,
             ShardAppender.Transport transport,
             LongSupplier nanoClock,
             Executor executor) {
         this.writerId = writerId;
         this.batchIntervalMicros = batchIntervalMicros;
-        this.view = view;
+        this.controller = controller;
+        this.view = controller.getView();
         this.history = history;
         this.transport = transport;
         this.nanoClock = nanoClock;
@@ -131,7 +135,8 @@ final class LogWriter {
         List<LogShard> shards = view.getLogShards();
         shards.subList(appenders.size(), shards.size())
                 .forEach(shard -> appenders.add(new ShardAppender(shard.getId(), transport, nanoClock)));
-        appenders.forEach(appender -> appender.probeIfUnavailable(shards.get(appender.getShardId())));
+        appenders.forEach(appender -> appender.sendDueProbes(shards.get(appender.getShardId())));
+        revokeStalledBatches(nowNanos);
         // A deadline that is derived from an old cut would make the batch void or its outcome unknown.
         if (nowNanos - latestCutNanos < MAX_CUT_AGE_NANOS) {
             for (ShardAppender appender = chooseShard(nowNanos); appender != null; appender = chooseShard(nowNanos)) {
@@ -190,6 +195,27 @@ final class LogWriter {
             }
             return isResolved;
         });
+    }
+
+    /** Asks the sequencer to void batches ahead of their deadlines. If the command fails, the deadline still applies. */
+    private void revokeStalledBatches(long nowNanos) {
+        batches.forEach((batch, appender) -> {
+            if (batch.isRevocationDue(latestCutNanos) && hasFasterShard(appender, nowNanos)) {
+                appender.penalizeIfLate(batch);
+                var _ = controller
+                        .submitCommand(Command.newBuilder()
+                                .setRevokeBatches(batch.startRevocation())
+                                .build())
+                        .thenAcceptAsync(result -> batch.confirmRevocation(result.getTs()), executor);
+            }
+        });
+    }
+
+    private boolean hasFasterShard(ShardAppender stalled, long nowNanos) {
+        return appenders.stream()
+                .anyMatch(appender -> !appender.equals(stalled)
+                        && appender.isAvailable()
+                        && appender.estimateDelayNanos(nowNanos) < PendingBatch.REVOCATION_DELAY_NANOS / 2);
     }
 
     private void expireQueuedRecords(long nowNanos) {

@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient.CutPage;
 import io.tidemark.api.log.PatchConflictException;
+import io.tidemark.api.proto.BatchRevocation;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.log.proto.AppendReply;
@@ -29,17 +30,24 @@ final class PendingBatch {
     /** Leaves a record the time to learn that its copy is void. */
     private static final long TIMEOUT_MARGIN_MICROS = 1_000_000;
 
+    /** Longer than most changes of a shard's leader, and than the start of forwarding. */
+    static final long REVOCATION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final int shardId;
     private final Batch batch;
     private final List<PendingRecord> records;
     private final long createdNanos;
     private final long windowMicros;
-    // The shard's ranges that start by the deadline, from the batch's creation through scannedTs.
+    // The shard's ranges in which the batch could commit, from the batch's creation through scannedTs.
     private final List<ShardRange> ranges = new ArrayList<>();
     private long scannedTs;
     /** A member has shown that no entry through this index holds the batch. */
     private long absentThroughIndex = -1;
 
+    /** No record commits above this: the batch's deadline, or an earlier cut by which it was revoked. */
+    private long lastCommitTs;
+
+    private boolean isRevocationRequested;
     private long replyNanos;
     private boolean hasMetFullDisk;
     private AppendReply reply = AppendReply.getDefaultInstance();
@@ -55,6 +63,7 @@ final class PendingBatch {
         this.records = records;
         this.createdNanos = createdNanos;
         this.scannedTs = latestTs;
+        this.lastCommitTs = batch.getCommitDeadlineTs();
     }
 
     /** The window must cover the transfers to the leader and its followers, so it grows with size and with void copies. */
@@ -78,6 +87,33 @@ final class PendingBatch {
 
     Duration getCallTimeout() {
         return computeCallTimeout(windowMicros);
+    }
+
+    /** Returns the transfer time on the slowest link that the commit window allows for. */
+    long estimateMaxTransferNanos() {
+        return TimeUnit.MICROSECONDS.toNanos(
+                COMMIT_WINDOW_MICROS * batch.getRecords().size() / LogWriter.MAX_BATCH_BYTES);
+    }
+
+    /** Only first copies are revoked, so that a record commits even if every shard is slow. */
+    boolean isRevocationDue(long latestCutNanos) {
+        return !isRevocationRequested
+                && !hasMetFullDisk
+                && latestCutNanos - createdNanos >= REVOCATION_DELAY_NANOS + estimateMaxTransferNanos()
+                && records.stream().allMatch(record -> record.voidCount() == 0);
+    }
+
+    BatchRevocation startRevocation() {
+        isRevocationRequested = true;
+        return BatchRevocation.newBuilder()
+                .setShardId(shardId)
+                .setCommitDeadlineTs(batch.getCommitDeadlineTs())
+                .build();
+    }
+
+    /** Records that the batch is void in every cut above {@code ts}. */
+    void confirmRevocation(long ts) {
+        lastCommitTs = Math.min(lastCommitTs, ts);
     }
 
     Batch getBatch() {
@@ -116,7 +152,11 @@ final class PendingBatch {
                         && range.getShardId() == shardId
                         && range.getRecordCount() > 0
                         && range.getFirstCommitTs() <= batch.getCommitDeadlineTs()) {
-                    ranges.add(range);
+                    if (LogFormat.isRevoked(range, batch.getCommitDeadlineTs())) {
+                        confirmRevocation(cut.getTs());
+                    } else {
+                        ranges.add(range);
+                    }
                 }
             }
         }
@@ -144,7 +184,7 @@ final class PendingBatch {
         }
         // Without a reply, the batch could be in any range of its shard that no member has checked.
         boolean isAbsent = ranges.isEmpty() || ranges.getLast().getLastIndex() <= absentThroughIndex;
-        if (scannedTs >= batch.getCommitDeadlineTs() && (isApplied || isAbsent)) {
+        if (scannedTs >= lastCommitTs && (isApplied || isAbsent)) {
             records.forEach(
                     hasMetFullDisk ? this::refuseForFullDisk : record -> voidSink.accept(record.countVoidCopy()));
             return true;

@@ -52,7 +52,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
         this.controller = controller;
         this.environment = new GrpcConsumerEnvironment(channels);
         this.history = new CutHistory(controller);
-        this.writer = new WriterLoop(controller.getView(), history, channels);
+        this.writer = new WriterLoop(controller, history, channels);
         controller.addCutListener(cut -> {
             history.addCut(cut);
             writer.handleCut();

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Delivers batches to one shard across leader changes. Confined to the writer's thread.
  *
  * <p>A paused leader fails no call, so once a batch is late all members are probed, and the batch goes to any other
- * member that claims to lead. Probes carry no records, so they add little load to a leader that is merely slow.
+ * member that claims to lead. Probes carry no records, so they add little load to a leader that is merely slow. If no
+ * leader replies directly, the followers are asked to forward the probes, and the first that reaches one forwards the batches.
  */
 final class ShardAppender {
     /** A batch without a reply for this long is late: it triggers probes and a penalty. */
@@ -31,6 +32,11 @@ final class ShardAppender {
     private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final long FORWARD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long DIRECT_RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A call to {@code member}, which passes it to its leader if {@code isForwarded}. */
+    private record Route(String member, boolean isForwarded) {}
 
     /** Calls a member. */
     interface Transport {
@@ -41,11 +47,13 @@ final class ShardAppender {
     private final int shardId;
     private final Transport transport;
     private final LongSupplier nanoClock;
-    // The unanswered batches, oldest first, each with the members that have an outstanding call for it.
-    private final LinkedHashMap<PendingBatch, Set<String>> recipients = new LinkedHashMap<>();
-    private final Set<String> probedMembers = new HashSet<>();
-    private final Map<String, Long> probeNanos = new HashMap<>();
-    private @Nullable String leader;
+    // The unanswered batches, oldest first, each with the routes that have an outstanding call for it.
+    private final LinkedHashMap<PendingBatch, Set<Route>> recipients = new LinkedHashMap<>();
+    private final Set<Route> probedRoutes = new HashSet<>();
+    private final Map<Route, Long> probeNanos = new HashMap<>();
+    private @Nullable Route leader;
+    // The time of the first probe since a leader's last direct reply.
+    private @Nullable Long leaderSilenceStartNanos;
     private long penaltyEndNanos;
 
     ShardAppender(int shardId, Transport transport, LongSupplier nanoClock) {
@@ -93,59 +101,84 @@ final class ShardAppender {
         }
     }
 
-    void probeIfUnavailable(LogShard shard) {
+    void sendDueProbes(LogShard shard) {
+        long nowNanos = nanoClock.getAsLong();
         if (isAvailable()) {
+            if (leader != null && leader.isForwarded()) {
+                shard.getMembersList()
+                        .forEach(member -> sendProbe(new Route(member, false), DIRECT_RETRY_INTERVAL_NANOS));
+            }
             return;
         }
-        long nowNanos = nanoClock.getAsLong();
-        PendingBatch oldest =
-                recipients.isEmpty() ? null : recipients.firstEntry().getKey();
-        AppendRequest request = AppendRequest.newBuilder()
-                .setShardId(shardId)
-                .setProbe(
-                        oldest == null
-                                ? BatchId.getDefaultInstance()
-                                : oldest.getBatch().getId())
-                .build();
+        if (leaderSilenceStartNanos == null) {
+            leaderSilenceStartNanos = nowNanos;
+        }
+        // On a slow link a probe queues behind the batch, and a second copy would only halve the bandwidth.
+        PendingBatch oldest = findOldestBatch();
+        boolean isLeaderSilent = nowNanos - leaderSilenceStartNanos
+                >= FORWARD_DELAY_NANOS + (oldest == null ? 0 : oldest.estimateMaxTransferNanos() / 2);
         for (String member : shard.getMembersList()) {
-            Long lastNanos = probeNanos.get(member);
-            if ((lastNanos == null || nowNanos - lastNanos >= PROBE_INTERVAL_NANOS) && probedMembers.add(member)) {
-                probeNanos.put(member, nowNanos);
-                transport.sendRequest(member, request, PROBE_TIMEOUT, reply -> {
-                    probedMembers.remove(member);
-                    handleReply(member, oldest, reply);
-                    if (reply.getIsLeader()) {
-                        sendBatchesToLeader();
-                    }
-                });
+            sendProbe(new Route(member, false), PROBE_INTERVAL_NANOS);
+            if (isLeaderSilent) {
+                sendProbe(new Route(member, true), PROBE_INTERVAL_NANOS);
             }
         }
     }
 
-    private void sendBatchesToLeader() {
-        String member = leader;
-        if (member == null) {
+    private @Nullable PendingBatch findOldestBatch() {
+        return recipients.isEmpty() ? null : recipients.firstEntry().getKey();
+    }
+
+    private void sendProbe(Route route, long intervalNanos) {
+        long nowNanos = nanoClock.getAsLong();
+        Long lastNanos = probeNanos.get(route);
+        if ((lastNanos != null && nowNanos - lastNanos < intervalNanos) || !probedRoutes.add(route)) {
             return;
         }
-        recipients.forEach((batch, members) -> {
-            if (members.add(member)) {
-                AppendRequest request = AppendRequest.newBuilder()
-                        .setShardId(shardId)
-                        .setBatch(batch.getBatch())
-                        .build();
-                transport.sendRequest(member, request, batch.getCallTimeout(), reply -> {
-                    members.remove(member);
-                    handleReply(member, batch, reply);
-                });
+        probeNanos.put(route, nowNanos);
+        PendingBatch oldest = findOldestBatch();
+        BatchId id = oldest == null
+                ? BatchId.getDefaultInstance()
+                : oldest.getBatch().getId();
+        sendRequest(route, AppendRequest.newBuilder().setProbe(id), PROBE_TIMEOUT, reply -> {
+            probedRoutes.remove(route);
+            handleReply(route, oldest, reply);
+            if (reply.getIsLeader()) {
+                sendBatchesToLeader();
             }
         });
     }
 
-    private void handleReply(String member, @Nullable PendingBatch batch, AppendReply reply) {
-        if (reply.getIsLeader()) {
-            leader = member;
-        } else if (member.equals(leader)) {
-            leader = null;
+    private void sendBatchesToLeader() {
+        Route route = leader;
+        if (route == null) {
+            return;
+        }
+        recipients.forEach((batch, routes) -> {
+            if (routes.add(route)) {
+                sendRequest(
+                        route, AppendRequest.newBuilder().setBatch(batch.getBatch()), batch.getCallTimeout(), reply -> {
+                            routes.remove(route);
+                            handleReply(route, batch, reply);
+                        });
+            }
+        });
+    }
+
+    private void sendRequest(
+            Route route, AppendRequest.Builder request, Duration timeout, Consumer<AppendReply> callback) {
+        request.setShardId(shardId).setForwardTimeoutMs(route.isForwarded() ? timeout.toMillis() : 0);
+        transport.sendRequest(route.member(), request.build(), timeout, callback);
+    }
+
+    private void handleReply(Route route, @Nullable PendingBatch batch, AppendReply reply) {
+        if (!reply.getIsLeader()) {
+            leader = route.equals(leader) ? null : leader;
+        } else if (!route.isForwarded()) {
+            leader = route;
+            leaderSilenceStartNanos = null;
+        } else if (leader == null || (!leader.isForwarded() && leaderSilenceStartNanos != null)) {
+            leader = route;
         }
         if (batch != null) {
             batch.addReply(reply, nanoClock.getAsLong());
@@ -155,7 +188,7 @@ final class ShardAppender {
         }
     }
 
-    private void penalizeIfLate(PendingBatch batch) {
+    void penalizeIfLate(PendingBatch batch) {
         if (isLate(batch)) {
             long nowNanos = nanoClock.getAsLong();
             long penaltyNanos = Math.min(MAX_PENALTY_NANOS, PENALTY_FACTOR * (nowNanos - batch.getCreatedNanos()));

@@ -53,6 +53,10 @@ final class ShardReader implements AutoCloseable {
     // Every entry above `verifiedIndex` and through this index is in `entries`.
     private long throughIndex = -1;
     private @Nullable PageStream stream;
+    private @Nullable Probe probe;
+
+    /** A stream without entries, whose first page shows that {@code member} is reachable. */
+    private record Probe(String member, PageStream stream) {}
 
     ShardReader(Supplier<LogShard> latestShard, RecordFilter filter, ConsumerEnvironment environment) {
         this.latestShard = latestShard;
@@ -149,13 +153,14 @@ final class ShardReader implements AutoCloseable {
         }
     }
 
-    private boolean redirectToPreferredMember() {
+    private boolean redirectToPreferredMember() throws InterruptedException {
         int preferredIndex = shard.getMembersList().indexOf(preferredMember);
         if (preferredIndex < 0 || preferredIndex == memberIndex || (stream != null && stream.hasEvent())) {
             return false;
         }
         Long failedNanos = failureNanos.get(preferredMember);
-        if (failedNanos != null && environment.readNanos() - failedNanos < FAILED_MEMBER_PENALTY_NANOS) {
+        if (failedNanos != null
+                && (environment.readNanos() - failedNanos < FAILED_MEMBER_PENALTY_NANOS || !probePreferredMember())) {
             return false;
         }
         close();
@@ -163,15 +168,40 @@ final class ShardReader implements AutoCloseable {
         return true;
     }
 
+    /** Returns true once the member has replied. Does not wait, because a silence timeout for each shard would stall the consumer. */
+    private boolean probePreferredMember() throws InterruptedException {
+        if (probe == null || !probe.member().equals(preferredMember)) {
+            cancelProbe();
+            probe = new Probe(preferredMember, openStream(preferredMember, Long.MAX_VALUE));
+        }
+        Event event = probe.stream().pollEvent(0);
+        if (event != null) {
+            cancelProbe();
+            failureNanos.put(preferredMember, environment.readNanos());
+        }
+        return event instanceof Event.Page;
+    }
+
+    private void cancelProbe() {
+        if (probe != null) {
+            probe.stream().cancelCall();
+            probe = null;
+        }
+    }
+
+    private PageStream openStream(String member, long afterIndex) {
+        return environment.openStream(
+                member,
+                filter.toRequest()
+                        .setShardId(shard.getId())
+                        .setAfterIndex(afterIndex)
+                        .build());
+    }
+
     private void receivePage() throws InterruptedException {
         String member = shard.getMembers(memberIndex);
         if (stream == null) {
-            stream = environment.openStream(
-                    member,
-                    filter.toRequest()
-                            .setShardId(shard.getId())
-                            .setAfterIndex(throughIndex)
-                            .build());
+            stream = openStream(member, throughIndex);
         }
         // The timeout doubles after each round over all members, so that a member that is merely slow can reply.
         long timeoutMs =
@@ -225,6 +255,7 @@ final class ShardReader implements AutoCloseable {
     /** Cancels the current stream. A later read opens another. */
     @Override
     public void close() {
+        cancelProbe();
         if (stream != null) {
             stream.cancelCall();
             stream = null;

@@ -1,5 +1,6 @@
 package io.tidemark.log;
 
+import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -15,6 +16,8 @@ import io.tidemark.platform.DiskSpace;
 import io.tidemark.raft.CallStreams;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Serves the RPCs of this node's shard members. */
 final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
@@ -23,8 +26,10 @@ final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
 
     private final Map<Integer, HostedShard> shards;
     private final DiskSpace disk;
+    private final CallStreams<AppendRequest, AppendReply> leaderStreams;
 
-    ShardRpcService(Map<Integer, HostedShard> shards, DiskSpace disk) {
+    ShardRpcService(Map<Integer, HostedShard> shards, DiskSpace disk, Function<String, Channel> channels) {
+        this.leaderStreams = new CallStreams<>(ShardServiceGrpc.getStreamAppendsMethod(), channels);
         this.disk = disk;
         this.shards = shards;
     }
@@ -35,6 +40,9 @@ final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
     }
 
     private CompletableFuture<AppendReply> handleAppend(AppendRequest request) {
+        if (request.getForwardTimeoutMs() > 0) {
+            return forwardAppend(request);
+        }
         // Brokers learn of a low disk only after a heartbeat, and a bulk load could take all free space in that time.
         if (request.hasBatch() && !hasSpace(request.getBatch())) {
             return handleAppend(request.toBuilder()
@@ -46,6 +54,22 @@ final class ShardRpcService extends ShardServiceGrpc.ShardServiceImplBase {
         return shard == null
                 ? CompletableFuture.completedFuture(AppendReply.getDefaultInstance())
                 : shard.member().appendBatch(request).exceptionally(_ -> AppendReply.getDefaultInstance());
+    }
+
+    /** Makes at most one hop, so members that disagree about the leader cause no loop. */
+    private CompletableFuture<AppendReply> forwardAppend(AppendRequest request) {
+        AppendRequest directRequest =
+                request.toBuilder().clearForwardTimeoutMs().build();
+        HostedShard shard = shards.get(request.getShardId());
+        String leader = shard == null || shard.member().getRaftMember().isLeader()
+                ? null
+                : shard.member().getRaftMember().findLeader();
+        return leader == null
+                ? handleAppend(directRequest)
+                : leaderStreams
+                        .sendRequest(leader, directRequest)
+                        .orTimeout(request.getForwardTimeoutMs(), TimeUnit.MILLISECONDS)
+                        .exceptionally(_ -> AppendReply.getDefaultInstance());
     }
 
     private boolean hasSpace(Batch batch) {

@@ -4,7 +4,7 @@ import io.grpc.Channel;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Stage;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.log.proto.AppendReply;
 import io.tidemark.log.proto.AppendRequest;
@@ -44,12 +44,12 @@ final class WriterLoop implements AutoCloseable {
     private long bytesSinceWakeUp;
     private volatile boolean isBatchWaiting;
 
-    WriterLoop(ClusterView view, CutHistory history, Function<String, Channel> channels) {
+    WriterLoop(ControllerClient controller, CutHistory history, Function<String, Channel> channels) {
         this.streams = new CallStreams<>(ShardServiceGrpc.getStreamAppendsMethod(), channels);
         this.writer = new LogWriter(
                 new SecureRandom().nextLong(),
                 LogWriter.BATCH_INTERVAL_MICROS,
-                view,
+                controller,
                 history,
                 this::sendRequest,
                 System::nanoTime,

@@ -7,7 +7,7 @@
  * <ul>
  *   <li>A shard numbers a batch at most once, however often and however late it arrives.
  *   <li>A record is void if its timestamp is above its own or its batch's commit deadline or its collection's drop,
- *       or if its cut lists a patch conflict for it. The writer and all
+ *       or if its cut lists a patch conflict for it or a revocation of its batch. The writer and all
  *       consumers evaluate that on the same committed data, so they agree.
  *   <li>A record enters a second batch only after the first copy is proved void.
  *   <li>Members report and serve only applied entries, which never change, so any member can do either.

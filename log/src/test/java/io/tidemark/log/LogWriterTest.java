@@ -13,18 +13,20 @@ import io.tidemark.log.WriterSimulation.Commit;
 import io.tidemark.log.WriterSimulation.Shard;
 import io.tidemark.log.WriterSimulation.Write;
 import io.tidemark.log.proto.BatchId;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are virtual. */
 class LogWriterTest {
-    @Test
-    void everyOutcomeMatchesTheLogUnderRandomFaults() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyOutcomeMatchesTheLogUnderRandomFaults(boolean hasFaultyLinks) {
         Multiset<String> outcomes = HashMultiset.create();
-        for (int seed = 0; seed < 100; seed++) {
+        for (int seed = 0; seed < (hasFaultyLinks ? 30 : 100); seed++) {
             WriterSimulation simulation = new WriterSimulation(seed);
             Random random = simulation.random;
             simulation.faultProbability = random.nextDouble(0.2);
@@ -34,6 +36,10 @@ class LogWriterTest {
             }
             for (int count = 0; count < 40; count++) {
                 simulation.scheduleAction(random.nextInt(80_000), () -> injectFault(simulation));
+            }
+            if (hasFaultyLinks) {
+                simulation.cutOffMember = WriterSimulation.MEMBERS.get(seed % 3);
+                simulation.controller.lostReplyCount.set(seed % 5);
             }
             simulation.runUntil(120_000);
             checkOutcomes(simulation, "seed " + seed, outcomes);
@@ -148,7 +154,6 @@ class LogWriterTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "log/k42_paused_shard", message = "the latency of a write that met the paused shard")
     void pauseOfAWholeShardDelaysNoWriteByTwoSeconds() {
         WriterSimulation simulation = simulateLoad(5, 1_000);
         simulation.scheduleAction(500, () -> simulation.shards.getFirst().commitDelayMs = 8_000);
@@ -160,6 +165,51 @@ class LogWriterTest {
                     .as("the latency of a write that met the paused shard")
                     .isLessThan(2_000);
         }
+        checkOutcomes(simulation, "a paused shard", HashMultiset.create());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revokedBatchThatIsSequencedBeforeItsDeadlineCommitsOnce(boolean losesCommandReplies) {
+        WriterSimulation simulation = simulateLoad(5, 1_000);
+        simulation.controller.lostReplyCount.set(losesCommandReplies ? Integer.MAX_VALUE : 0);
+        simulation.scheduleAction(500, () -> simulation.shards.getFirst().isCutOffFromSequencer = true);
+        simulation.scheduleAction(3_000, () -> simulation.shards.getFirst().isCutOffFromSequencer = false);
+
+        simulation.runUntil(10_000);
+
+        assertThat(simulation.controller.commands).isNotEmpty();
+        assertThat(simulation.writes)
+                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(losesCommandReplies ? 2_700 : 1_200));
+        checkOutcomes(simulation, "a shard without a link to the sequencer", HashMultiset.create());
+    }
+
+    @Test
+    void writeCommitsIfEveryShardIsSlow() {
+        WriterSimulation simulation = simulateLoad(5_000, 20_000);
+        simulation.shards.forEach(shard -> shard.commitDelayMs = 3_000);
+
+        simulation.runUntil(25_000);
+
+        assertThat(simulation.writes)
+                .allSatisfy(write -> assertThat(write.result()).isCompleted());
+        assertThat(simulation.listCommits()).hasSameSizeAs(simulation.writes);
+    }
+
+    @Test
+    void followersForwardBatchesOnlyWhileTheLeaderIsUnreachable() {
+        WriterSimulation simulation = simulateLoad(5, 12_000);
+        simulation.scheduleAction(1_000, () -> simulation.cutOffMember = "a");
+        simulation.scheduleAction(6_000, () -> simulation.cutOffMember = "");
+
+        simulation.runUntil(8_000);
+        int forwardedBatchCount = simulation.forwardedBatchCount;
+        simulation.runUntil(13_000);
+
+        assertThat(simulation.forwardedBatchCount).isPositive().isEqualTo(forwardedBatchCount);
+        assertThat(simulation.writes)
+                .allSatisfy(write -> assertThat(getLatencyMs(write)).isLessThan(write.startMs() < 2_000 ? 700 : 70));
+        checkOutcomes(simulation, "an unreachable leader", HashMultiset.create());
     }
 
     @Test

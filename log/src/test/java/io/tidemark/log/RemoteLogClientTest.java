@@ -12,6 +12,9 @@ import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.LogClient.ChangePage;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.BatchRevocation;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.testsupport.Polling;
 import java.io.IOException;
@@ -241,6 +244,32 @@ class RemoteLogClientTest {
                 .isTrue();
         assertThat(recorder.maxBatchSize).isLessThanOrEqualTo(5);
         assertThat(log.client.readChanges(1, 0, 1000, _ -> {}).changes().size()).isEqualTo(9);
+    }
+
+    @Test
+    void recordWhoseDeadlineAnotherWriterRevokedIsDeliveredOnce() throws Exception {
+        Recorder recorder = subscribeRecorder(1, 0);
+        Change first = appendRecord(buildRecord(1, "first", 0, 0)).join();
+        log.pauseSequencer();
+        log.controller.commitCut(1, true);
+        CompletableFuture<Change> second = appendRecord(buildRecord(1, "second", 0, 0));
+        AWAIT.until(() -> log.raft.countEntries() == 2);
+        for (LogShard shard : log.controller.getLogShards()) {
+            log.controller
+                    .submitCommand(Command.newBuilder()
+                            .setRevokeBatches(BatchRevocation.newBuilder()
+                                    .setShardId(shard.getId())
+                                    .setCommitDeadlineTs(
+                                            log.controller.getLatestCut().getTs() + PendingBatch.COMMIT_WINDOW_MICROS))
+                            .build())
+                    .join();
+        }
+        log.resumeSequencer(1);
+
+        List<Change> changes = List.of(first, second.join());
+        assertThat(log.raft.countEntries()).isEqualTo(3);
+        assertThat(awaitMutations(recorder)).isEqualTo(selectMutations(changes, 1, 0));
+        assertThat(log.client.readChanges(1, 0, 10, _ -> {}).changes()).isEqualTo(changes);
     }
 
     @Test

@@ -2,13 +2,20 @@ package io.tidemark.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.log.LogClient;
+import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,7 +69,6 @@ class SlowLinkTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "log/broker_cut_off_from_shard_leaders", message = "a write without a link to the leader")
     void recordCommitsWithoutALinkToTheLeader() throws Exception {
         proxies.get(log.addresses.getFirst()).close();
 
@@ -72,5 +78,38 @@ class SlowLinkTest {
                         .get())
                 .as("the failure of a write without a link to the leader")
                 .isNull();
+    }
+
+    /** The subscriber gets nothing from any member, as if they had stopped between their report and their next page. */
+    @Test
+    @ExpectedFailure(bug = "log/k42_paused_shard", message = "the subscriber's progress")
+    void subscriberPassesAShardThatStopsAfterItsReport() {
+        proxies.values().forEach(proxy -> proxy.setDropping(true));
+        List<Long> commitTimestamps = log.client
+                .appendRecord(TestRecords.buildRecord(1, "small", 10, 0), TIMEOUT)
+                .thenApply(List::of)
+                .exceptionally(_ -> List.of())
+                .join();
+        long latestTs = log.controller.getLatestCut().getTs();
+        CompletableFuture<Long> progress = new CompletableFuture<>();
+        List<Mutation> delivered = new CopyOnWriteArrayList<>();
+
+        slowClient.subscribe(BitSet.valueOf(new long[] {1}), 0, new LogClient.LogConsumer() {
+            @Override
+            public void applyMutations(List<Mutation> mutations, long throughTs) {
+                delivered.addAll(mutations);
+                if (throughTs >= latestTs) {
+                    progress.complete(throughTs);
+                }
+            }
+
+            @Override
+            public void handleFailure(TidemarkException failure) {
+                progress.completeExceptionally(failure);
+            }
+        });
+
+        assertThat(progress).as("the subscriber's progress").succeedsWithin(Duration.ofSeconds(2));
+        assertThat(delivered).map(Mutation::commitTs).isEqualTo(commitTimestamps);
     }
 }

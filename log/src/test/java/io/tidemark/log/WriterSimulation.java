@@ -43,6 +43,10 @@ final class WriterSimulation {
     final FakeController controller = FakeController.createWithShards(2, MEMBERS);
     final List<Write> writes = new ArrayList<>();
     String pausedMember = "";
+    /** Only the writer cannot reach it. */
+    String cutOffMember = "";
+
+    int forwardedBatchCount;
     boolean isSequencerDown;
     double faultProbability;
 
@@ -106,7 +110,8 @@ final class WriterSimulation {
                     Batch batch = shard.log.get((int) entry.index());
                     RecordList records = LogFormat.parseAliased(RecordList.parser(), batch.getRecords());
                     for (int offset = 0; offset < entry.recordCount(); offset++, commitTs++) {
-                        if (commitTs <= batch.getCommitDeadlineTs()) {
+                        if (commitTs <= batch.getCommitDeadlineTs()
+                                && !range.getRevokedDeadlinesList().contains(batch.getCommitDeadlineTs())) {
                             commits.add(new Commit(commitTs, records.getRecords(offset)));
                         }
                     }
@@ -166,10 +171,17 @@ final class WriterSimulation {
             scheduleAction(
                     random.nextInt(random.nextBoolean() ? 6_000 : 90_000), () -> applyBatch(shard, request.getBatch()));
         }
-        if (member.equals(pausedMember) || drawFault()) {
+        String receiver = request.getForwardTimeoutMs() > 0 && !shard.leader.isEmpty() ? shard.leader : member;
+        if (member.equals(cutOffMember)
+                || member.equals(pausedMember)
+                || receiver.equals(pausedMember)
+                || drawFault()) {
             return;
         }
-        boolean isLeader = member.equals(shard.leader);
+        if (request.hasBatch() && !receiver.equals(member)) {
+            forwardedBatchCount++;
+        }
+        boolean isLeader = receiver.equals(shard.leader);
         boolean isProposed = isLeader && request.hasBatch();
         scheduleAction(isProposed ? shard.commitDelayMs : 1, () -> {
             AppendReply reply = isProposed

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public class FakeController implements ControllerClient, ClusterView {
     public final List<Command> commands = new CopyOnWriteArrayList<>();
     public final Map<String, Pin> pins = new ConcurrentHashMap<>();
-    /** This many edit commands are applied, but their replies are lost. */
+    /** This many edits and revocations are applied, but their replies are lost. */
     public final AtomicInteger lostReplyCount = new AtomicInteger();
 
     public volatile List<Assignment> assignments = List.of();
@@ -201,7 +201,8 @@ public class FakeController implements ControllerClient, ClusterView {
         commands.add(command);
         CompletableFuture<CommandResult> reply =
                 CompletableFuture.supplyAsync(() -> applyCommand(command), Runnable::run);
-        if (command.hasEditManifests() && lostReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+        if ((command.hasEditManifests() || command.hasRevokeBatches())
+                && lostReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
             return CompletableFuture.failedFuture(new TidemarkException(ErrorCode.UNAVAILABLE, "The reply was lost"));
         }
         return reply;
@@ -218,6 +219,7 @@ public class FakeController implements ControllerClient, ClusterView {
             }
             case DROP_COLLECTION -> dropCollection(command.getDropCollection().getCollectionId());
             case SET_INDEXING_PAUSED -> isIndexingPaused = command.getSetIndexingPaused();
+            case REVOKE_BATCHES -> sequencer.revokeBatches(command.getRevokeBatches());
             case SET_PIN -> {
                 SetPin setPin = command.getSetPin();
                 result.setPin(Pin.newBuilder()

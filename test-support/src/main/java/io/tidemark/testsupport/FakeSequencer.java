@@ -3,6 +3,7 @@ package io.tidemark.testsupport;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.proto.BatchRevocation;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
@@ -20,6 +21,7 @@ final class FakeSequencer {
     private final List<LogShard> shards = new ArrayList<>();
     private final Map<Integer, ShardReport> reports = new TreeMap<>();
     private final List<Cut> cuts = new ArrayList<>();
+    private final Map<Integer, List<Long>> revokedDeadlinesByShard = new TreeMap<>();
     private Cut latestCut;
     private long truncatedTs;
 
@@ -67,6 +69,7 @@ final class FakeSequencer {
                         .setFirstSequence(firstSequence)
                         .setRecordCount(report.getNextSequence() - firstSequence)
                         .setFirstCommitTs(nextTs)
+                        .addAllRevokedDeadlines(revokedDeadlinesByShard.getOrDefault(shard.getId(), List.of()))
                         .setPartitions(report.getPartitions()));
                 nextTs += report.getNextSequence() - firstSequence;
                 shards.set(
@@ -83,6 +86,12 @@ final class FakeSequencer {
             cuts.add(latestCut);
         }
         return latestCut;
+    }
+
+    synchronized void revokeBatches(BatchRevocation revocation) {
+        revokedDeadlinesByShard
+                .computeIfAbsent(revocation.getShardId(), _ -> new ArrayList<>())
+                .add(revocation.getCommitDeadlineTs());
     }
 
     synchronized List<Cut> listCuts() {

@@ -290,6 +290,7 @@ public final class ControllerState {
                 result.setObjectStore(ledger.bindObjectStore(command.getBindObjectStore()));
                 changes.setObjectStore(result.getObjectStore());
             }
+            case REVOKE_BATCHES -> cutLog.revokeBatches(command.getRevokeBatches());
             case CONFIRM_RESTORE -> epochs.confirmRestore(command.getConfirmRestore(), changes);
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(

@@ -3,6 +3,7 @@ package io.tidemark.controller.state;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.proto.BatchRevocation;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
@@ -11,9 +12,11 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.StateSnapshot;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ final class CutLog {
     private final List<LogShard> shards;
     /** Serialized, because the history grows for as long as indexing is paused. */
     private final NavigableMap<Long, ByteString> cutsByTs = new TreeMap<>();
+
+    /** Each is kept until its deadline has passed. */
+    private final Set<BatchRevocation> revocations;
 
     private long truncatedTs;
     /** Without the cut that is being applied, whose size is {@link #appendedBytes}. */
@@ -50,6 +56,7 @@ final class CutLog {
                 .forEach(cut -> cutsByTs.put(StoredFormat.parseCut(cut).getTs(), cut));
         truncatedTs = snapshot.getView().getLogTruncatedTs();
         logSizeBytes = snapshot.getLogSizeBytes();
+        revocations = new LinkedHashSet<>(snapshot.getBatchRevocationsList());
     }
 
     List<LogShard> listShards() {
@@ -71,6 +78,10 @@ final class CutLog {
 
     void replaceShard(LogShard shard) {
         shards.set(shard.getId(), shard);
+    }
+
+    void revokeBatches(BatchRevocation revocation) {
+        revocations.add(revocation);
     }
 
     boolean isUnsequenced(ShardReport report) {
@@ -104,6 +115,7 @@ final class CutLog {
             cut.addRanges(range.setFirstCommitTs(commitTs));
             commitTs += range.getRecordCount();
         }
+        revocations.removeIf(revocation -> revocation.getCommitDeadlineTs() <= ts);
         return cut.build();
     }
 
@@ -181,6 +193,7 @@ final class CutLog {
     void writeSnapshot(StateSnapshot.Builder snapshot) {
         snapshot.addAllNextSequences(
                         shards.stream().map(LogShard::getNextSequence).toList())
+                .addAllBatchRevocations(revocations)
                 .addAllCuts(cutsByTs.values())
                 .setLogSizeBytes(logSizeBytes);
     }
@@ -202,6 +215,10 @@ final class CutLog {
                 .setLastTerm(report.getLastTerm())
                 .setFirstSequence(firstSequence)
                 .setRecordCount(report.getNextSequence() - firstSequence)
+                .addAllRevokedDeadlines(revocations.stream()
+                        .filter(revocation -> revocation.getShardId() == shardId)
+                        .map(BatchRevocation::getCommitDeadlineTs)
+                        .toList())
                 .setPartitions(
                         report.getAfterIndex() > shard.getSequencedIndex() ? allPartitions : report.getPartitions());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.indexer;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.PartitionManifest;
@@ -23,9 +24,12 @@ final class CatalogBackupWriter {
     /** An older backup stands in for a damaged one, for as long as replaced segments exist. */
     private static final long RETENTION_MICROS = TimeUnit.MINUTES.toMicros(1);
 
+    private static final long TAKEOVER_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(30);
+
     private final ClusterView view;
     private final ObjectStore store;
     private final Path scratchDirectory;
+    private final long createdTs;
     private @Nullable CatalogBackup written;
     private long writtenTs;
 
@@ -33,6 +37,7 @@ final class CatalogBackupWriter {
         this.view = view;
         this.store = store;
         this.scratchDirectory = scratchDirectory;
+        this.createdTs = view.getLatestCut().getTs();
     }
 
     /** Returns those of {@code releasedKeys} that the newest backup does not need, so that a full store is still collected. */
@@ -43,6 +48,13 @@ final class CatalogBackupWriter {
         CatalogBackup newest = readNewestBackup();
         Set<String> neededKeys = newest == null ? Set.of() : Set.copyOf(ObjectKeys.listKeys(listSegments(newest)));
         return releasedKeys.stream().filter(key -> !neededKeys.contains(key)).toList();
+    }
+
+    /** Returns true unless another indexer has recently written the newest backup. */
+    boolean needsTakeover() throws IOException {
+        String oldestRecentKey = CatalogBackups.formatKey(view.getLatestCut().getTs() - TAKEOVER_TIMEOUT_MICROS);
+        String newestKey = Iterables.getLast(CatalogBackups.listKeys(store), CatalogBackups.formatKey(createdTs));
+        return newestKey.compareTo(oldestRecentKey) < 0 || newestKey.equals(CatalogBackups.formatKey(writtenTs));
     }
 
     /** Writes a backup if the view has changed. */

@@ -32,8 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes objects that the controller has released, and orphans of aborted attempts. Only the indexer of partition 0 does
- * so, to avoid duplicate work. A replaced one that continues is harmless: an unused object never becomes used again.
+ * Deletes objects that the controller has released, and orphans of aborted attempts. To avoid duplicate work, the
+ * indexer of partition 0 does so, and the others only while its catalog backups do not reach the store. Concurrent
+ * collectors are harmless: an unused object never becomes used again.
  */
 final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -96,8 +97,7 @@ final class GarbageCollector {
     }
 
     private void collectGarbage() {
-        boolean isResponsible = Assignments.getPartitions(controller.getView(), nodeName, Role.INDEXER)
-                .get(0);
+        boolean isResponsible = isResponsible();
         boolean isScanDue =
                 !requestedScans.isEmpty() || (isResponsible && System.nanoTime() - nextOrphanScanNanos >= 0);
         if (isScanDue) {
@@ -111,6 +111,17 @@ final class GarbageCollector {
         if (areDiscardedDeleted && areOrphansDeleted && !hasRepairSources) {
             requestedScans.forEach(scan -> scan.completion().complete(null));
             requestedScans.clear();
+        }
+    }
+
+    private boolean isResponsible() {
+        try {
+            return Assignments.getPartitions(controller.getView(), nodeName, Role.INDEXER)
+                            .get(0)
+                    || backupWriter.needsTakeover();
+        } catch (IOException e) {
+            LOG.debug("Cannot list the catalog backups", e);
+            return false;
         }
     }
 

@@ -70,6 +70,7 @@ final class StoreScrubber {
         requestRate.acquire();
         try {
             store.checkObjects(List.of(object), byteRate::acquire);
+            store.breakHardLink(object);
             if (Files.exists(cache.getDirectory(object.partition()).resolve(object.getKey()))) {
                 cache.verifyCopies(List.of(object));
             }

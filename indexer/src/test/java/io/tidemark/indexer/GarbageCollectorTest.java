@@ -3,6 +3,7 @@ package io.tidemark.indexer;
 import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.integrity.VerifiedStore;
@@ -82,6 +83,32 @@ class GarbageCollectorTest {
         }
         assertThat(abandonedUpload).doesNotExist();
         assertThat(runningUpload).exists();
+    }
+
+    @Test
+    void anotherIndexerTakesOverWhileNoCatalogBackupArrives() throws Exception {
+        cluster = new FakeCluster(directory, 1);
+        cluster.controller.assignPartitions(Role.INDEXER, "disconnected", cluster.listPartitions());
+        Path orphan = Files.createFile(directory.resolve("store/a0-p0-2.rows"));
+        NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);
+        ClusterView view = cluster.controller.getView();
+        CatalogBackupWriter firstWriter = new CatalogBackupWriter(view, cluster.store, directory);
+        firstWriter.updateBackup();
+        assertThat(new CatalogBackupWriter(view, cluster.store, directory).needsTakeover())
+                .isFalse();
+
+        cluster.controller.commitCut(60_000_000, true);
+        String expectedKey = CatalogBackups.formatKey(view.getLatestCut().getTs());
+        StoreInventory inventory = new StoreInventory(
+                config, cluster.controller, cluster.store, new VerifiedStore(cluster.store, cluster.controller));
+        GarbageCollector collector = new GarbageCollector(config, cluster.controller, cluster.store, inventory);
+        collector.start();
+        try {
+            AWAIT.until(() -> Files.notExists(orphan));
+        } finally {
+            collector.close();
+        }
+        assertThat(CatalogBackups.listKeys(cluster.store)).endsWith(expectedKey);
     }
 
     private Map<String, String> getFailures() {

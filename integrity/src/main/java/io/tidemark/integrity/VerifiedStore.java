@@ -173,6 +173,20 @@ public final class VerifiedStore {
     /** Replaces a damaged object with the copy in {@code directory}, if that is valid. */
     void repairObject(SegmentObject object, Path directory) throws IOException {
         uploadCopy(object, directory);
+        deleteIfUnreferenced(object);
+    }
+
+    /** Makes the cached files that were linked to the object on a low disk independent copies, if there is space now. */
+    public void breakHardLink(SegmentObject object) throws IOException {
+        if (!object.isDamaged(view) && object.isReferenced(view) && store.canBreakHardLink(object.getKey())) {
+            store.breakHardLink(
+                    object.getKey(),
+                    (key, content) -> SegmentFiles.verifyContent(Path.of(key), content, object.file(), _ -> {}));
+            deleteIfUnreferenced(object);
+        }
+    }
+
+    private void deleteIfUnreferenced(SegmentObject object) throws IOException {
         if (!object.isReferenced(view)) {
             // Garbage collection may have passed the key during the upload.
             store.deleteObjects(List.of(object.getKey()));

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 /**
  * Stores each object as a file of one directory. Files are copied, so that a damaged cache file does not damage the
  * object. Only a copy that would leave the disk low is a hard link instead, so that merges can still free space.
+ * {@link #breakHardLink} makes the copy later.
  */
 final class LocalObjectStore implements ObjectStore {
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
@@ -53,7 +54,7 @@ final class LocalObjectStore implements ObjectStore {
 
     private void writeObject(String key, Path source) throws IOException {
         Path object = resolveKey(key);
-        Path upload = directory.resolve(UPLOAD_PREFIX + key + "~" + UUID.randomUUID());
+        Path upload = createUploadPath(key);
         try {
             writeBackCopy(source);
             if (key.contains(".")) {
@@ -63,6 +64,36 @@ final class LocalObjectStore implements ObjectStore {
                 Files.copy(source, upload);
             }
             syncPath(upload);
+            Files.move(upload, object, ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(upload);
+        }
+    }
+
+    private Path createUploadPath(String key) {
+        return directory.resolve(UPLOAD_PREFIX + key + "~" + UUID.randomUUID());
+    }
+
+    @Override
+    public boolean canBreakHardLink(String key) throws IOException {
+        Path object = resolveKey(key);
+        DiskSpace disk = DiskLimits.getDisk(object);
+        // Without the margin, these copies would bring the disk to the limit at which writes are refused.
+        return (int) Files.getAttribute(object, "unix:nlink") > 1
+                && !disk.isLowAfter(Files.size(object) + disk.minFreeBytes() / 2);
+    }
+
+    /** Replaces the store's name of the file, so the caches keep what they have mapped. */
+    @Override
+    public void breakHardLink(String key, ContentVerifier verifier) throws IOException {
+        Path object = resolveKey(key);
+        Path upload = createUploadPath(key);
+        try {
+            copyFile(object, upload);
+            syncPath(upload);
+            try (InputStream content = Files.newInputStream(upload)) {
+                verifier.verifyContent(key, content);
+            }
             Files.move(upload, object, ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(upload);
@@ -115,6 +146,10 @@ final class LocalObjectStore implements ObjectStore {
                 disk.checkUnreservedSpace(sizeBytes);
             }
         }
+        copyFile(source, target);
+    }
+
+    private static void copyFile(Path source, Path target) throws IOException {
         try (InputStream content = Files.newInputStream(source);
                 OutputStream output = new HugePageOutputStream(target)) {
             content.transferTo(output);

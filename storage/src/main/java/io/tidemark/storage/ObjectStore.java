@@ -74,6 +74,14 @@ public interface ObjectStore extends AutoCloseable {
         getObject(key, target);
     }
 
+    /** Returns true if the object shares its file with a cache, and the disk has space for a copy. */
+    default boolean canBreakHardLink(String key) throws IOException {
+        return false;
+    }
+
+    /** Replaces the object with a copy that {@code verifier} has accepted. This can undo a concurrent deletion. */
+    default void breakHardLink(String key, ContentVerifier verifier) throws IOException {}
+
     /**
      * Durably deletes objects, and what this instance's failed uploads of them left. An absent key is not an error.
      *

@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,6 +54,11 @@ final class S3ObjectStore implements ObjectStore {
     private static final int DOWNLOAD_CHUNK_BYTES = 128 << 10;
     private static final double BACKGROUND_BYTES_PER_CORE_SECOND = 16 << 20;
     private static final int MAX_KEYS_PER_DELETE = 1000;
+    /**
+     * While a multipart upload has parts, the object {@code .upload-KEY~UUID} holds its id. Any process can then abort it,
+     * even if the server's listing of uploads is denied or incomplete.
+     */
+    private static final String UPLOAD_RECORD_PREFIX = ".upload-";
 
     private final S3Connection connection;
     private final S3Client client;
@@ -59,11 +66,13 @@ final class S3ObjectStore implements ObjectStore {
     private final RateLimiter backgroundRate = RateLimiter.create(
             BACKGROUND_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors(), Duration.ofMillis(1));
 
-    /** Lets {@link #deleteObjects} abort a failed upload without the permission to list the bucket's uploads. */
-    private final Map<String, String> unfinishedUploadIdsByKey = new ConcurrentHashMap<>();
+    /** Lets {@link #deleteObjects} abort a failed upload without a listing. */
+    private final Map<String, Upload> unfinishedUploadsByKey = new ConcurrentHashMap<>();
 
     private final String bucket;
     private final String keyPrefix;
+
+    private record Upload(String id, String recordKey) {}
 
     /** @param location {@code s3://BUCKET} or {@code s3://BUCKET/PREFIX} */
     S3ObjectStore(URI location, Map<String, String> environment, Duration idleTimeout) {
@@ -132,7 +141,9 @@ final class S3ObjectStore implements ObjectStore {
         String uploadId = client.createMultipartUpload(
                         request -> request.bucket(bucket).key(objectKey))
                 .uploadId();
-        unfinishedUploadIdsByKey.put(key, uploadId);
+        Upload started = new Upload(uploadId, UPLOAD_RECORD_PREFIX + key + "~" + UUID.randomUUID());
+        unfinishedUploadsByKey.put(key, started);
+        writeUploadRecord(started);
         List<CompletedPart> parts = new ArrayList<>();
         for (HashCode digest : digests) {
             int partNumber = parts.size() + 1;
@@ -152,8 +163,30 @@ final class S3ObjectStore implements ObjectStore {
                 .key(objectKey)
                 .uploadId(uploadId)
                 .multipartUpload(upload -> upload.parts(parts)));
-        unfinishedUploadIdsByKey.remove(key, uploadId);
+        try {
+            deleteUploadRecord(key, started);
+        } catch (IOException _) {
+            // An upload needs no permission to delete. The deletion of the object repeats this step.
+        }
         return response;
+    }
+
+    @SuppressWarnings("deprecation")
+    private void writeUploadRecord(Upload upload) throws IOException {
+        ByteSource content = ByteSource.wrap(upload.id().getBytes(StandardCharsets.UTF_8));
+        String md5 = formatMd5(content.hash(Hashing.md5()));
+        client.putObject(
+                request -> request.bucket(bucket)
+                        .key(keyPrefix + upload.recordKey())
+                        .contentMD5(md5),
+                createBody(content));
+    }
+
+    private void deleteUploadRecord(String key, Upload upload) throws IOException {
+        runRequests(
+                "delete " + upload.recordKey(),
+                () -> client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + upload.recordKey())));
+        unfinishedUploadsByKey.remove(key, upload);
     }
 
     private static RequestBody createBody(ByteSource content) throws IOException {
@@ -258,6 +291,12 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public SortedMap<String, Long> listObjectSizes(String prefix) throws IOException {
+        SortedMap<String, Long> sizesByKey = listAllSizes(prefix);
+        sizesByKey.keySet().removeIf(key -> key.startsWith(UPLOAD_RECORD_PREFIX));
+        return sizesByKey;
+    }
+
+    private SortedMap<String, Long> listAllSizes(String prefix) throws IOException {
         return runRequests(
                 "list '" + prefix + "'",
                 () -> client
@@ -274,12 +313,18 @@ final class S3ObjectStore implements ObjectStore {
 
     @Override
     public void abortUploads(Predicate<String> isKeyAbandoned) throws IOException {
-        // MinIO returns no uploads for a prefix that is not a whole key.
+        DeletionFailures failures = new DeletionFailures();
+        for (String recordKey : listAllSizes(UPLOAD_RECORD_PREFIX).keySet()) {
+            String key = recordKey.substring(UPLOAD_RECORD_PREFIX.length()).replaceFirst("~.*", "");
+            if (isKeyAbandoned.test(key)) {
+                failures.runDeletion(key, () -> abortRecordedUpload(key, recordKey));
+            }
+        }
+        // Releases before 0.5.0 wrote no records. MinIO returns no uploads for a prefix that is not a whole key.
         List<MultipartUpload> uploads = runRequests(
                 "list unfinished uploads (s3:ListBucketMultipartUploads)",
                 () -> client.listMultipartUploadsPaginator(request -> request.bucket(bucket)).uploads().stream()
                         .toList());
-        DeletionFailures failures = new DeletionFailures();
         for (MultipartUpload upload : uploads) {
             parseKey(upload.key())
                     .filter(isKeyAbandoned)
@@ -288,10 +333,23 @@ final class S3ObjectStore implements ObjectStore {
         failures.throwIfAny(getLocation());
     }
 
+    private void abortRecordedUpload(String key, String recordKey) throws IOException {
+        String uploadId;
+        try {
+            uploadId = new String(readObject(recordKey), StandardCharsets.UTF_8);
+        } catch (NoSuchFileException _) {
+            // Another process has completed or aborted the upload.
+            return;
+        }
+        abortUpload(key, uploadId);
+        deleteUploadRecord(key, new Upload(uploadId, recordKey));
+    }
+
     private void abortOwnUpload(String key) throws IOException {
-        String uploadId = unfinishedUploadIdsByKey.get(key);
-        if (uploadId != null) {
-            abortUpload(key, uploadId);
+        Upload upload = unfinishedUploadsByKey.get(key);
+        if (upload != null) {
+            abortUpload(key, upload.id());
+            deleteUploadRecord(key, upload);
         }
     }
 
@@ -300,10 +358,11 @@ final class S3ObjectStore implements ObjectStore {
             try {
                 client.abortMultipartUpload(
                         request -> request.bucket(bucket).key(keyPrefix + key).uploadId(uploadId));
+                return true;
             } catch (NoSuchUploadException _) {
                 // It was completed or aborted earlier.
+                return false;
             }
-            return unfinishedUploadIdsByKey.remove(key, uploadId);
         });
     }
 

@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,6 +113,26 @@ class LocalObjectStoreTest {
         assertThat(Files.readString(target))
                 .as("the cached copy of a damaged object")
                 .isEqualTo("content");
+    }
+
+    @Test
+    void aLinkedCopyBecomesIndependentOnceTheDiskHasSpace() throws IOException {
+        AtomicLong freeBytes = new AtomicLong();
+        DiskLimits.registerDirectory(directory, new DiskSpace(freeBytes::get, 1 << 30, 1 << 20), null);
+        store.putObjects(Map.of("a1-0.rows", source));
+        assertThat(store.canBreakHardLink("a1-0.rows")).isFalse();
+
+        freeBytes.set(1 << 29);
+        assertThatThrownBy(() -> store.breakHardLink("a1-0.rows", (_, _) -> {
+                    throw new IOException("The copy is damaged");
+                }))
+                .hasMessage("The copy is damaged");
+        assertThat(store.canBreakHardLink("a1-0.rows")).isTrue();
+        store.breakHardLink("a1-0.rows", (_, content) -> assertThat(content).hasContent("content"));
+
+        assertThat(store.canBreakHardLink("a1-0.rows")).isFalse();
+        Files.writeString(directory.resolve("store/a1-0.rows"), "damaged");
+        assertThat(source).hasContent("content");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.tidemark.storage.MockAwsServer.sendResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -14,7 +15,9 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,10 @@ class S3FaultTest {
 
     @AutoClose
     private final MockAwsServer server = new MockAwsServer();
+
+    private final Map<String, String> contentsByKey = new ConcurrentHashMap<>(Map.of("prefix/a", ""));
+    private final List<String> abortedUploads = new CopyOnWriteArrayList<>();
+    private volatile boolean isUploadListingDenied = true;
 
     @TempDir
     Path directory;
@@ -136,35 +143,85 @@ class S3FaultTest {
 
     @Test
     void onlyAbortUploadsNeedsThePermissionToListUploads() throws IOException {
-        List<String> abortedUploads = new CopyOnWriteArrayList<>();
-        server.addHandler("/", exchange -> {
-            String request =
-                    exchange.getRequestMethod() + " " + exchange.getRequestURI().getQuery();
-            if (request.startsWith("POST uploads")) {
-                sendResponse(
-                        exchange,
-                        200,
-                        "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
-            } else if (request.startsWith("POST delete")) {
-                sendResponse(exchange, 200, "<DeleteResult/>");
-            } else if (request.startsWith("GET list-type")) {
-                sendResponse(
-                        exchange, 200, "<ListBucketResult><Contents><Key>prefix/a</Key></Contents></ListBucketResult>");
-            } else if (request.startsWith("DELETE")) {
-                abortedUploads.add(exchange.getRequestURI().toString());
-                sendResponse(exchange, 204, "");
-            } else {
-                sendResponse(exchange, 403, ACCESS_DENIED);
-            }
-        });
-        Path source = Files.write(directory.resolve("source"), new byte[(int) S3ObjectStore.PART_BYTES + 1]);
-        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
-            assertThatThrownBy(() -> store.putObjects(Map.of("large", source))).hasMessageContaining("Access Denied");
+        try (ObjectStore store = openStoreWithFailedUpload()) {
             store.deleteObjects(List.of("large"));
             assertThat(abortedUploads).containsExactly("/bucket/prefix/large?uploadId=7");
             assertThat(store.listKeys("")).containsExactly("a");
             assertThatThrownBy(() -> store.abortUploads(_ -> true))
                     .hasMessageContaining("s3:ListBucketMultipartUploads");
+        }
+    }
+
+    @Test
+    void anotherProcessAbortsAnUploadThatTheServerDoesNotList() throws IOException {
+        isUploadListingDenied = false;
+        openStoreWithFailedUpload().close();
+        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
+            assertThat(store.listKeys("")).containsExactly("a");
+            store.abortUploads("other"::equals);
+            assertThat(abortedUploads).isEmpty();
+            store.abortUploads("large"::equals);
+        }
+        assertThat(abortedUploads).containsExactly("/bucket/prefix/large?uploadId=7");
+        assertThat(contentsByKey).containsOnlyKeys("prefix/a");
+    }
+
+    @Test
+    void anotherProcessAbortsAnUploadWithoutThePermissionToListUploads() throws IOException {
+        openStoreWithFailedUpload().close();
+        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
+            assertThatThrownBy(() -> store.abortUploads(_ -> true))
+                    .hasMessageContaining("s3:ListBucketMultipartUploads");
+        }
+        assertThat(abortedUploads).containsExactly("/bucket/prefix/large?uploadId=7");
+    }
+
+    private ObjectStore openStoreWithFailedUpload() throws IOException {
+        server.addHandler("/", this::handleBucketRequest);
+        Path source = Files.write(directory.resolve("source"), new byte[(int) S3ObjectStore.PART_BYTES + 1]);
+        ObjectStore store = server.openStore(STATIC_KEYS);
+        assertThatThrownBy(() -> store.putObjects(Map.of("large", source))).hasMessageContaining("Access Denied");
+        return store;
+    }
+
+    /** Stores small objects, refuses parts, and lists no upload. */
+    private void handleBucketRequest(HttpExchange exchange) throws IOException {
+        String request =
+                exchange.getRequestMethod() + " " + exchange.getRequestURI().getQuery();
+        String key = exchange.getRequestURI().getPath().replace("/bucket/", "");
+        if (request.equals("PUT null")) {
+            // The first line is the header of a signed chunk.
+            contentsByKey.put(
+                    key, MockAwsServer.readBody(exchange).lines().toList().get(1));
+            sendResponse(exchange, 200, "");
+        } else if (request.equals("GET null")) {
+            sendResponse(exchange, 200, contentsByKey.getOrDefault(key, ""));
+        } else if (request.equals("DELETE null")) {
+            contentsByKey.remove(key);
+            sendResponse(exchange, 204, "");
+        } else if (request.startsWith("POST uploads")) {
+            sendResponse(
+                    exchange,
+                    200,
+                    "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>");
+        } else if (request.startsWith("POST delete")) {
+            sendResponse(exchange, 200, "<DeleteResult/>");
+        } else if (request.startsWith("GET list-type")) {
+            String prefix = request.replaceFirst(".*prefix=", "");
+            sendResponse(
+                    exchange,
+                    200,
+                    contentsByKey.keySet().stream()
+                            .filter(name -> name.startsWith(prefix))
+                            .map(name -> "<Contents><Key>" + name + "</Key></Contents>")
+                            .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>")));
+        } else if (request.startsWith("GET uploads") && !isUploadListingDenied) {
+            sendResponse(exchange, 200, "<ListMultipartUploadsResult/>");
+        } else if (request.startsWith("DELETE")) {
+            abortedUploads.add(exchange.getRequestURI().toString());
+            sendResponse(exchange, 204, "");
+        } else {
+            sendResponse(exchange, 403, ACCESS_DENIED);
         }
     }
 

@@ -101,6 +101,21 @@ class S3ObjectStoreTest {
             store.getObject("a1-0.text", target);
         }
         assertThat(Files.mismatch(source, target)).isEqualTo(-1);
+        assertThat(client.listObjectsV2(request -> request.bucket("test").prefix("multipart/"))
+                        .contents())
+                .hasSize(1);
+    }
+
+    @Test
+    void deletesTheRecordOfAnUploadToAnotherServer() throws IOException {
+        client.putObject(
+                request -> request.bucket("test").key("copy/.upload-a1-0.text~1"), RequestBody.fromString("other.id"));
+        try (ObjectStore store = openStore("s3://test/copy")) {
+            store.abortUploads(_ -> true);
+        }
+        assertThat(client.listObjectsV2(request -> request.bucket("test").prefix("copy/"))
+                        .contents())
+                .isEmpty();
     }
 
     @Test

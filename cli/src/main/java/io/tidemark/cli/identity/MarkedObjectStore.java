@@ -72,6 +72,17 @@ final class MarkedObjectStore implements ObjectStore {
         delegate.abortUploads(isKeyAbandoned);
     }
 
+    @Override
+    public boolean canBreakHardLink(String key) throws IOException {
+        return delegate.canBreakHardLink(key);
+    }
+
+    @Override
+    public void breakHardLink(String key, ContentVerifier verifier) throws IOException {
+        checkMarker();
+        delegate.breakHardLink(key, verifier);
+    }
+
     private void checkMarker() throws IOException {
         if (verifiedMarker.state() != Future.State.SUCCESS) {
             throw new IOException("The owner of --object-store " + config.objectStore() + " is not verified yet");

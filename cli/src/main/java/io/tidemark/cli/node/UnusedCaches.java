@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.cluster.Role;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +39,7 @@ final class UnusedCaches {
 
     /** Returns none if the directory holds the data directories of other nodes, such as {@code indexer/0}. */
     private static List<Path> listPartitionDirectories(Path roleDirectory) throws IOException {
-        try (Stream<Path> stream = Files.walk(roleDirectory, 2)) {
+        try (Stream<Path> stream = Files.walk(roleDirectory, 2, FileVisitOption.FOLLOW_LINKS)) {
             List<Path> paths = stream.toList();
             return paths.stream().anyMatch(DataDirectory::isLockFile)
                     ? List.of()

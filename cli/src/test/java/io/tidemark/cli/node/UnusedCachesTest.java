@@ -46,4 +46,15 @@ class UnusedCachesTest {
 
         assertThat(nested).isNotEmptyDirectory();
     }
+
+    @Test
+    void deletesACacheBehindASymbolicLink(@TempDir Path otherDisk) throws IOException {
+        Path file = Files.createFile(
+                Files.createDirectories(otherDisk.resolve("segments/0")).resolve("a1-p0-1.text"));
+        Files.createSymbolicLink(directory.resolve("keyword-reader"), otherDisk);
+
+        UnusedCaches.deleteCaches(directory, Set.of(Role.BROKER));
+
+        assertThat(file).doesNotExist();
+    }
 }

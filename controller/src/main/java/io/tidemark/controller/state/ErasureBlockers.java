@@ -58,8 +58,8 @@ record ErasureBlockers(
         }
         if (erasure.getIsPurge()) {
             addAbsentNodes(blockers);
-            addUnfinishedUploads(blockers);
         }
+        addUnfinishedUploads(blockers);
         return blockers;
     }
 
@@ -94,7 +94,8 @@ record ErasureBlockers(
     private boolean hasLogRecords(NodeReport report, Erasure erasure) {
         return shards.stream()
                 .filter(shard ->
-                        shard.getMembersList().contains(report.getNode().getAddress()))
+                        shard.getMembersList().contains(report.getNode().getAddress())
+                                || report.containsErasedLogIndexes(shard.getId()))
                 .anyMatch(shard -> report.getErasedLogIndexesOrDefault(shard.getId(), -1)
                         < erasure.getLogIndexesOrDefault(shard.getId(), -1));
     }

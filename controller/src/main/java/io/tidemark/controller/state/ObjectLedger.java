@@ -8,7 +8,9 @@ import io.tidemark.controller.proto.StateSnapshot;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Upload attempts, and the objects that have left the manifests but are not yet deleted. */
 final class ObjectLedger {
@@ -84,11 +86,18 @@ final class ObjectLedger {
         return deletedFileCount;
     }
 
+    /** The page starts at another key for each {@code throughTs}, so keys that cannot be deleted hide no others. */
     List<String> listGarbageKeys(long throughTs) {
-        return retiredObjects.values().stream()
+        List<String> keys = retiredObjects.values().stream()
                 .filter(object -> object.getRetiredTs() <= throughTs)
-                .limit(MAX_GARBAGE_KEY_COUNT)
                 .map(StateSnapshot.RetiredObject::getKey)
+                .toList();
+        if (keys.size() <= MAX_GARBAGE_KEY_COUNT) {
+            return keys;
+        }
+        int startIndex = new SplittableRandom(throughTs).nextInt(keys.size());
+        return IntStream.range(startIndex, startIndex + MAX_GARBAGE_KEY_COUNT)
+                .mapToObj(index -> keys.get(index % keys.size()))
                 .toList();
     }
 

@@ -167,6 +167,36 @@ class ErasuresTest {
     }
 
     @Test
+    void aScheduledErasureIsIncompleteWhileUploadsCannotBeAborted() {
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
+        logNode.putGarbageCollectionFailures("unfinished_uploads", "AccessDenied");
+        for (int hour = 0; hour < 26; hour++) {
+            advanceClock(Duration.ofHours(1));
+            flushPartitions();
+        }
+        assertThat(getStatus().getErasedThroughTs()).isZero();
+        assertThat(getStatus().getOverdueErasure().getBlockers(0).getMessage()).contains("AccessDenied");
+
+        logNode.clearGarbageCollectionFailures();
+        advanceClock(Duration.ZERO);
+        assertThat(getStatus().getErasedThroughTs()).isPositive();
+    }
+
+    @Test
+    void purgeWaitsForLogFilesOnANodeThatIsNoMember() {
+        appendLogEntry(100);
+        long purgeTs = startPurge("first").getTs();
+        advanceClock(Duration.ofMinutes(11));
+        flushPartitions();
+        logNode.putErasedLogIndexes(0, lastLogIndex);
+        reader.putCleanedTs("keyword-reader", Long.MAX_VALUE).putErasedLogIndexes(0, -1);
+        assertThat(listBlockers(purgeTs)).containsExactly("NODE reader");
+
+        reader.clearErasedLogIndexes();
+        assertThat(listBlockers(purgeTs)).isEmpty();
+    }
+
+    @Test
     void pinDelaysOnlyTheErasureOfLaterDeletions() {
         reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
         long pinnedTs = state.getLatestTs();

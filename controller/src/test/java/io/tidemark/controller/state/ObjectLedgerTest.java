@@ -3,20 +3,27 @@ package io.tidemark.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.controller.proto.StateSnapshot;
-import io.tidemark.testsupport.ExpectedFailure;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ObjectLedgerTest {
     @Test
-    @ExpectedFailure(
-            bug = "operator/k36_undeletable_keys_hide_garbage",
-            message = "the key after 10,000 undeletable ones")
     void undeletableKeysHideNoOtherGarbage() {
         StateSnapshot.Builder snapshot = StateSnapshot.newBuilder();
-        for (int index = 0; index <= 10_000; index++) {
+        for (int index = 0; index < 30_000; index++) {
             snapshot.addRetiredObjects(StateSnapshot.RetiredObject.newBuilder().setKey("key-" + index));
         }
-        boolean isListed = new ObjectLedger(snapshot.build()).listGarbageKeys(1).contains("key-10000");
-        assertThat(isListed).as("the key after 10,000 undeletable ones").isTrue();
+        ObjectLedger ledger = new ObjectLedger(snapshot.build());
+        Set<String> listedKeys = new HashSet<>();
+        for (long throughTs = 1; throughTs <= 40; throughTs++) {
+            List<String> page = ledger.listGarbageKeys(throughTs);
+            assertThat(page).hasSize(10_000);
+            listedKeys.addAll(page);
+        }
+        assertThat(listedKeys.size())
+                .as("the keys that are listed while none is deleted")
+                .isEqualTo(30_000);
     }
 }

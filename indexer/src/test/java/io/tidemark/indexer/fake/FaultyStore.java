@@ -88,6 +88,16 @@ public final class FaultyStore implements ObjectStore {
     }
 
     @Override
+    public boolean canBreakHardLink(String key) throws IOException {
+        return delegate.canBreakHardLink(key);
+    }
+
+    @Override
+    public void breakHardLink(String key, ContentVerifier verifier) throws IOException {
+        delegate.breakHardLink(key, verifier);
+    }
+
+    @Override
     public void close() {
         delegate.close();
     }

@@ -33,6 +33,12 @@ public final class StoredRaftLog {
         }
     }
 
+    /** Returns the last index that the latest snapshot covers, or -1. */
+    public static long readSnapshotIndex(Path directory) throws IOException {
+        List<Path> snapshots = listSnapshots(directory);
+        return snapshots.isEmpty() ? -1 : parseIndex(snapshots.getLast());
+    }
+
     /** Passes the commands to {@code consumer} in log order, including those that are not committed. */
     public static void readCommands(Path directory, Consumer<ByteString> consumer) throws IOException {
         readEntries(directory, entry -> consumer.accept(entry.command()));
@@ -71,6 +77,10 @@ public final class StoredRaftLog {
     }
 
     /** Both kinds of file name end with a log index, which gives the order. */
+    private static long parseIndex(Path file) {
+        return Long.parseLong(file.getFileName().toString().replaceFirst(".*\\D", ""));
+    }
+
     private static List<Path> listFiles(Path directory, Pattern name) throws IOException {
         if (Files.notExists(directory)) {
             return List.of();
@@ -78,8 +88,7 @@ public final class StoredRaftLog {
         try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
             return paths.filter(
                             path -> name.matcher(path.getFileName().toString()).matches())
-                    .sorted(Comparator.comparingLong(
-                            path -> Long.parseLong(path.getFileName().toString().replaceFirst(".*\\D", ""))))
+                    .sorted(Comparator.comparingLong(StoredRaftLog::parseIndex))
                     .toList();
         } catch (UncheckedIOException failure) {
             throw failure.getCause();

@@ -9,6 +9,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.IdentityGrpc;
 import io.tidemark.api.proto.IdentityRequest;
 import io.tidemark.api.proto.NodeIdentity;
+import io.tidemark.api.proto.Writers.Evidence;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import java.io.IOException;
@@ -42,6 +43,7 @@ public final class ClusterHandshake {
     private final JoinPolicy policy;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private volatile boolean isConfirmed;
+    private volatile Evidence diskEvidence = Evidence.PENDING;
 
     private ClusterHandshake(NodeContext context) throws IOException {
         this.context = context;
@@ -59,8 +61,9 @@ public final class ClusterHandshake {
         ClusterId storedId = handshake.stored.clusterId();
         if (storedId != null) {
             context.bindCluster(storedId);
+            handshake.diskEvidence = Evidence.CLUSTER_ID;
         }
-        context.addService(new IdentityService(context, handshake::hasControllerState));
+        context.addService(new IdentityService(context, handshake::hasControllerState, () -> handshake.diskEvidence));
         ClusterId chosenId = handshake.awaitChoice();
         if (chosenId.equals(ClusterId.UNASSIGNED)) {
             StoreOwnership.checkUnused(context.getConfig().objectStore());
@@ -84,7 +87,8 @@ public final class ClusterHandshake {
             isConfirmed = true;
         }
         if (stored.clusterId() == null) {
-            new ShardProvenance(context, controller).checkShards();
+            new ShardProvenance(context, controller).checkShards(evidence -> diskEvidence = evidence);
+            diskEvidence = Evidence.CLUSTER_ID;
         }
         context.confirmCluster(clusterId);
         stored.writeClusterId(clusterId);

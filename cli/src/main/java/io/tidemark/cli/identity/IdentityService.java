@@ -11,15 +11,18 @@ import io.tidemark.node.NodeContext;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Answers the questions by which other nodes find their cluster. */
 final class IdentityService extends IdentityGrpc.IdentityImplBase {
     private final NodeContext context;
     private final BooleanSupplier hasControllerState;
+    private final Supplier<Writers.Evidence> diskEvidence;
 
-    IdentityService(NodeContext context, BooleanSupplier hasControllerState) {
+    IdentityService(NodeContext context, BooleanSupplier hasControllerState, Supplier<Writers.Evidence> diskEvidence) {
         this.context = context;
         this.hasControllerState = hasControllerState;
+        this.diskEvidence = diskEvidence;
     }
 
     @Override
@@ -38,6 +41,7 @@ final class IdentityService extends IdentityGrpc.IdentityImplBase {
         Thread.startVirtualThread(() -> {
             try {
                 observer.onNext(Writers.newBuilder()
+                        .setEvidence(diskEvidence.get())
                         .addAllWriterIds(ShardProvenance.readWriterIds(
                                 context.getConfig().dataDirectory(), request.getShardId()))
                         .build());

@@ -1,5 +1,7 @@
 package io.tidemark.cli.identity;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -11,7 +13,12 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.IdentityGrpc;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.Writers;
+import io.tidemark.api.proto.Writers.Evidence;
 import io.tidemark.api.proto.WritersRequest;
+import io.tidemark.cli.identity.AdoptionPolicy.Decision;
+import io.tidemark.log.StoredShard;
+import io.tidemark.log.StoredShard.Numbering;
 import io.tidemark.log.proto.Batch;
 import io.tidemark.log.proto.ShardSnapshot;
 import io.tidemark.node.NodeContext;
@@ -20,23 +27,26 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Proves that log shards without a cluster id, as release 0.3.0 left them on a node that is no controller, are this
  * cluster's. Each batch has the random 64-bit id of the broker process that wrote it, so two copies of a shard that
- * share such an id come from one cluster. The controllers' cuts show whether that cluster is this one.
+ * share such an id come from one cluster. The controllers' cuts and record counts, or a member's cluster id, show
+ * whether that cluster is this one.
  */
 final class ShardProvenance {
     private static final Logger LOG = LoggerFactory.getLogger(ShardProvenance.class);
     private static final String GROUP_PREFIX = "log-";
+    private static final String ADOPTION_ADVICE =
+            "If you are sure that the directory is this cluster's, copy the file cluster-id of a controller into it,"
+                    + " and restart the node";
     /** The other member reads its whole log. */
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
@@ -55,8 +65,8 @@ final class ShardProvenance {
         this.dataDirectory = context.getConfig().dataDirectory();
     }
 
-    /** Blocks until another member confirms the shards, or until all have replied. */
-    void checkShards() throws IOException, InterruptedException {
+    /** Blocks until the other members' replies decide. {@code evidenceListener} gets what this node must reply meanwhile. */
+    void checkShards(Consumer<Evidence> evidenceListener) throws IOException, InterruptedException {
         Map<Integer, Set<Long>> writerIdsByShard = new TreeMap<>();
         for (Path directory : StoredIdentity.listGroupDirectories(dataDirectory)) {
             String name = directory.getFileName().toString();
@@ -85,55 +95,77 @@ final class ShardProvenance {
                     + "; start this node with its own or an empty --data-directory. If this is its own, and most"
                     + " recent writes timed out, copy the file cluster-id of a controller into it");
         }
-        while (!tryConfirmShards(writerIdsByShard, agreement.isConfirmed())) {
-            Thread.sleep(RETRY_INTERVAL);
+        Evidence evidence = agreement.isConfirmed() ? Evidence.CUTS : compareRecordCounts();
+        evidenceListener.accept(evidence);
+        while (true) {
+            switch (queryMembers(writerIdsByShard, evidence)) {
+                case ADOPT -> {
+                    return;
+                }
+                case REFUSE ->
+                    throw new IdentityException("--data-directory " + dataDirectory + " has no cluster id, and its log"
+                            + " shards share no write with a disk that is known to be of cluster "
+                            + context.findClusterId() + "; start this node with its own or an empty --data-directory. "
+                            + ADOPTION_ADVICE);
+                case WAIT -> {
+                    if (warningRate.tryAcquire()) {
+                        LOG.warn(
+                                "Waiting for all members of this node's log shards to run on their own or empty disks,"
+                                        + " because {} has no cluster id. {}",
+                                dataDirectory,
+                                ADOPTION_ADVICE);
+                    }
+                    Thread.sleep(RETRY_INTERVAL);
+                }
+            }
         }
     }
 
-    /** @param agreesWithCuts if true, members that share no write with this one are foreign, and will exit */
-    private boolean tryConfirmShards(Map<Integer, Set<Long>> writerIdsByShard, boolean agreesWithCuts) {
+    /** The controllers keep these counts after the last cut has left the log. */
+    private Evidence compareRecordCounts() throws IOException {
+        Multiset<Numbering> results = EnumMultiset.create(Numbering.class);
+        for (LogShard shard : view.getLogShards()) {
+            results.add(StoredShard.compareNumbering(getShardDirectory(dataDirectory, shard.getId()), shard));
+        }
+        return results.count(Numbering.EQUAL) > results.count(Numbering.DIFFERENT)
+                ? Evidence.RECORD_COUNT
+                : Evidence.NONE;
+    }
+
+    private Decision queryMembers(Map<Integer, Set<Long>> writerIdsByShard, Evidence evidence) {
         String ownAddress = context.getConfig().getAddress();
-        boolean haveAllReplied = true;
-        boolean hasSequencedShard = false;
-        Set<Long> otherWriterIds = new HashSet<>();
+        AdoptionPolicy policy = new AdoptionPolicy(evidence);
         for (LogShard shard : view.getLogShards()) {
             Set<Long> writerIds = writerIdsByShard.getOrDefault(shard.getId(), Set.of());
             if (writerIds.isEmpty() && !shard.getMembersList().contains(ownAddress)) {
                 continue;
             }
-            hasSequencedShard |= shard.getSequencedIndex() >= 0;
             for (String member : Sets.difference(Set.copyOf(shard.getMembersList()), Set.of(ownAddress))) {
                 try {
-                    otherWriterIds.addAll(fetchWriterIds(member, shard.getId()));
+                    policy.addReply(writerIds, fetchWriters(member, shard.getId()));
                 } catch (StatusRuntimeException failure) {
-                    haveAllReplied = false;
+                    policy.addMissingReply();
                     if (warningRate.tryAcquire()) {
                         LOG.warn(
-                                "Waiting for {} to identify log shard {}: {}",
+                                "Waiting for {} to identify log shard {} ({}). {}",
                                 member,
                                 shard.getId(),
-                                failure.getMessage());
+                                failure.getMessage(),
+                                ADOPTION_ADVICE);
                     }
                 }
-                if (!Collections.disjoint(writerIds, otherWriterIds)) {
-                    return true;
+                if (policy.isConfirmed()) {
+                    return Decision.ADOPT;
                 }
             }
         }
-        boolean isLastCopy = hasSequencedShard && otherWriterIds.isEmpty();
-        if (haveAllReplied && !isLastCopy && !agreesWithCuts) {
-            throw new IdentityException("--data-directory " + dataDirectory + " has no cluster id, and its log shards"
-                    + " share no write with their other members in cluster " + context.findClusterId()
-                    + "; start this node with its own or an empty --data-directory");
-        }
-        return haveAllReplied && isLastCopy;
+        return policy.makeDecision();
     }
 
-    private List<Long> fetchWriterIds(String address, int shardId) {
+    private Writers fetchWriters(String address, int shardId) {
         return IdentityGrpc.newBlockingStub(context.getChannel(address))
                 .withDeadlineAfter(CALL_TIMEOUT)
-                .listWriters(WritersRequest.newBuilder().setShardId(shardId).build())
-                .getWriterIdsList();
+                .listWriters(WritersRequest.newBuilder().setShardId(shardId).build());
     }
 
     static Set<Long> readWriterIds(Path dataDirectory, int shardId) throws IOException {

@@ -11,6 +11,7 @@ import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.client.ClientProtocol;
 import io.tidemark.controller.proto.IdentifiedCommand;
@@ -139,6 +140,13 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     @Override
     public CompletableFuture<ClusterStatus> getStatus() {
         return sendRequest(Request.newBuilder().setGetStatus(Request.GetStatus.getDefaultInstance()), Reply::getStatus);
+    }
+
+    @Override
+    public CompletableFuture<List<PartitionManifest>> fetchManifests() {
+        return sendRequest(
+                Request.newBuilder().setGetManifests(Request.GetManifests.getDefaultInstance()),
+                reply -> reply.getManifests().getManifestsList());
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ConfirmDeletion;
 import io.tidemark.api.proto.Garbage;
+import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
 import io.tidemark.storage.PartialDeletionException;
@@ -45,6 +46,7 @@ final class GarbageCollector {
     private final String nodeName;
     private final ControllerClient controller;
     private final ObjectStore store;
+    private final VerifiedStore verifiedStore;
     private final CatalogBackupWriter backupWriter;
     private final StoreInventory inventory;
     private final StepLoop loop;
@@ -64,6 +66,7 @@ final class GarbageCollector {
         this.nodeName = config.name();
         this.controller = controller;
         this.store = store;
+        this.verifiedStore = new VerifiedStore(store, controller);
         this.backupWriter = new CatalogBackupWriter(controller.getView(), store, config.dataDirectory());
         this.inventory = inventory;
         this.loop = new StepLoop(
@@ -134,9 +137,8 @@ final class GarbageCollector {
         deleteObjects(
                 backupWriter.selectDeletableKeys(
                         awaitResult(controller.getGarbage(false)).getObjectKeysList()),
-                keys -> awaitResult(controller.submitCommand(Command.newBuilder()
-                        .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))
-                        .build())));
+                keys -> verifiedStore.submitFinding(Command.newBuilder()
+                        .setConfirmDeletion(ConfirmDeletion.newBuilder().addAllObjectKeys(keys))));
     }
 
     private void deleteOrphans() throws IOException {

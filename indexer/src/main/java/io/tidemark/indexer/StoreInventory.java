@@ -8,7 +8,6 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.PartitionManifest;
-import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
@@ -33,7 +32,6 @@ final class StoreInventory {
     private static final int LOG_RETENTION_DIVISOR = 10;
 
     private final NodeConfig config;
-    private final ControllerClient controller;
     private final ClusterView view;
     private final ObjectStore store;
     private final VerifiedStore verifiedStore;
@@ -45,7 +43,6 @@ final class StoreInventory {
 
     StoreInventory(NodeConfig config, ControllerClient controller, ObjectStore store, VerifiedStore verifiedStore) {
         this.config = config;
-        this.controller = controller;
         this.view = controller.getView();
         this.store = store;
         this.verifiedStore = verifiedStore;
@@ -88,8 +85,7 @@ final class StoreInventory {
         lastStartTs = view.getLatestCut().getTs();
         try {
             reportMissingObjects();
-            var _ = ControllerCalls.awaitResult(controller.submitCommand(
-                    Command.newBuilder().setReportInventory(lastStartTs).build()));
+            verifiedStore.submitFinding(Command.newBuilder().setReportInventory(lastStartTs));
         } catch (IOException e) {
             LOG.warn("Cannot check the object store for missing objects; retrying: {}", e.toString());
             isChecked = false;

@@ -79,6 +79,9 @@ public final class CacheUploader implements AutoCloseable {
                 if (object.isDamaged(view)) {
                     store.repairObject(object, getDirectory(object));
                 }
+            } catch (UnconfirmedUploadException e) {
+                LOG.info("{}", e.getMessage());
+                nextUploadNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             } catch (IOException e) {
                 LOG.warn("Cannot repair object {} from this node's cache: {}", object.getKey(), e.toString());
                 nextUploadNanos = System.nanoTime() + RETRY_DELAY_NANOS;

@@ -30,7 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Transfers and checks segment objects, and reports findings to the controller. A failed request is not a finding.
+ * Transfers and checks segment objects, and reports findings to the controller. A failed request is not a finding,
+ * and a location that may be a copy shows neither that the store has an object nor that it lacks one.
  * Thread-safe; every method blocks.
  */
 public final class VerifiedStore {
@@ -39,6 +40,8 @@ public final class VerifiedStore {
     private static final int DOWNLOAD_LOCK_COUNT = 1 << 20;
     /** Bounds the downloads of objects that are recorded as damaged, which callers retry every second. */
     private static final int RETRY_KIB_PER_SECOND = 4 << 10;
+
+    private static final String MISSING_REASON = "it is missing";
 
     private final ObjectStore store;
     private final ControllerClient controller;
@@ -89,7 +92,7 @@ public final class VerifiedStore {
                 }
                 getCache(directory).fetchObject(object.getKey(), isBackground);
                 verifyCopy(object, directory);
-                if (wasDamaged) {
+                if (wasDamaged && !store.identifyInstance().mayBeCopy()) {
                     reportValid(object);
                 }
             }
@@ -146,6 +149,11 @@ public final class VerifiedStore {
     /** Does nothing if the object has left the manifest, or its damage is known. */
     private void reportDamage(SegmentObject object, String reason) throws IOException {
         if (object.isReferenced(view) && !object.isDamaged(view)) {
+            // The next inventory finds a missing object, but only a whole scrub would find a corrupt one.
+            if (reason.equals(MISSING_REASON) && store.identifyInstance().mayBeCopy()) {
+                throw new IOException("This node's --object-store lacks object " + object.getKey()
+                        + ". It differs from the indexers' location, so it may be a stale copy");
+            }
             submitReport(ReportDamage.newBuilder()
                     .setPartition(object.partition())
                     .addDamagedObjects(
@@ -157,7 +165,14 @@ public final class VerifiedStore {
         submitReport(ReportDamage.newBuilder().setPartition(object.partition()).addValidKeys(object.getKey()));
     }
 
+    /** Commits what this node has just seen or done in the store, unless that is not the cluster's store any more. */
+    public void submitFinding(Command.Builder command) throws IOException {
+        var _ = ControllerCalls.awaitResult(controller.submitCommand(
+                command.setObjectStoreId(store.identifyInstance().id()).build()));
+    }
+
     public void submitReport(ReportDamage.Builder report) throws IOException {
+        submitFinding(Command.newBuilder().setReportDamage(report));
         for (DamagedObject object : report.getDamagedObjectsList()) {
             LOG.warn(
                     "Object {} of partition {} is damaged in the object store: {}",
@@ -166,8 +181,6 @@ public final class VerifiedStore {
                     object.getReason());
         }
         report.getValidKeysList().forEach(key -> LOG.info("Object {} is valid again", key));
-        var _ = ControllerCalls.awaitResult(controller.submitCommand(
-                Command.newBuilder().setReportDamage(report).build()));
     }
 
     /** Replaces a damaged object with the copy in {@code directory}, if that is valid. */
@@ -198,6 +211,9 @@ public final class VerifiedStore {
         verifyCopy(object, directory);
         LOG.info("Repairing object {} from this node's cache", object.getKey());
         uploadObjects(List.of(object), directory);
+        if (store.identifyInstance().mayBeCopy()) {
+            throw new UnconfirmedUploadException(object.getKey());
+        }
         reportValid(object);
     }
 
@@ -206,7 +222,7 @@ public final class VerifiedStore {
         try (InputStream content = store.openObject(key)) {
             SegmentFiles.verifyContent(Path.of(key), content, object.file(), chunkListener);
         } catch (NoSuchFileException _) {
-            throw new DamagedObjectException(key, "it is missing");
+            throw new DamagedObjectException(key, MISSING_REASON);
         } catch (CorruptSegmentException e) {
             throw new DamagedObjectException(key, e.getReason());
         }

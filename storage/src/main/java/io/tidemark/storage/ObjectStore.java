@@ -23,6 +23,11 @@ public interface ObjectStore extends AutoCloseable {
         return new LocalObjectStore(Path.of(location));
     }
 
+    /** Throws if this location is not the cluster's store. Call it between observing the store and reporting the result. */
+    default StoreInstance identifyInstance() throws IOException {
+        return new StoreInstance(0, false);
+    }
+
     /**
      * Returns once every object survives a power loss. After a failure each one is unchanged or complete. A remote store
      * rejects content that differs from what was read from the source file. An existing object is replaced

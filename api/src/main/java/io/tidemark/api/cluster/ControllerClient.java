@@ -7,10 +7,12 @@ import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.ErasureStatus;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.NodeReport;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ShardReport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One process's connection to the controller group. It registers the node, sends heartbeats and follows leader
@@ -50,6 +52,14 @@ public interface ControllerClient {
     void addReportContributor(Consumer<NodeReport.Builder> contributor);
 
     CompletableFuture<ClusterStatus> getStatus();
+
+    /** Returns the manifests of all partitions. A client whose view can lack some, as a reader's does, overrides it. */
+    default CompletableFuture<List<PartitionManifest>> fetchManifests() {
+        ClusterView view = getView();
+        return CompletableFuture.completedFuture(IntStream.range(0, view.getPartitionCount())
+                .mapToObj(view::getManifest)
+                .toList());
+    }
 
     CompletableFuture<Garbage> getGarbage(boolean includeReferences);
 

@@ -1,9 +1,13 @@
 package io.tidemark.cli.identity;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.ObjectStore;
+import io.tidemark.storage.StoreInstance;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Changes a store only while it has the cluster's marker: a volume can be unmounted or replaced under a running node, and
- * the store can move. An object that the old location lacks is then not reported as absent, because it is not damaged.
+ * Changes a store, and lets a node report on it, only while it has the cluster's current marker: a volume can be unmounted
+ * or replaced under a running node, and the store can move. See {@code journal/new-reader-accepts-stale-copy.md}.
  */
 final class MarkedObjectStore implements ObjectStore {
     private static final Logger LOG = LoggerFactory.getLogger(MarkedObjectStore.class);
@@ -31,17 +35,22 @@ final class MarkedObjectStore implements ObjectStore {
     private final CompletableFuture<StoreMarker> verifiedMarker;
     private final NodeConfig config;
     private final ClusterView view;
+    private final StoreComparison comparison;
     private final @Nullable Object verifiedLocationKey;
     private volatile @Nullable StoreMarker lastSeenMarker;
 
     /** @param verifiedMarker completes once the location has proved to be the cluster's store */
     MarkedObjectStore(
-            ObjectStore delegate, CompletableFuture<StoreMarker> verifiedMarker, NodeConfig config, ClusterView view)
+            ObjectStore delegate,
+            CompletableFuture<StoreMarker> verifiedMarker,
+            NodeConfig config,
+            ControllerClient controller)
             throws IOException {
         this.delegate = delegate;
         this.verifiedMarker = verifiedMarker;
         this.config = config;
-        this.view = view;
+        this.view = controller.getView();
+        this.comparison = new StoreComparison(config, controller);
         this.verifiedLocationKey = readLocationKey(config.objectStore());
     }
 
@@ -83,7 +92,17 @@ final class MarkedObjectStore implements ObjectStore {
         delegate.breakHardLink(key, verifier);
     }
 
-    private void checkMarker() throws IOException {
+    /** An indexer has made its location the recorded one, so it got any later marker as another path to the same store. */
+    @Override
+    public StoreInstance identifyInstance() throws IOException {
+        ObjectStoreBinding binding = checkMarker();
+        return new StoreInstance(
+                binding.getId(),
+                !StoreLocations.isBound(config, binding) && !config.roles().contains(Role.INDEXER));
+    }
+
+    @CanIgnoreReturnValue
+    private ObjectStoreBinding checkMarker() throws IOException {
         if (verifiedMarker.state() != Future.State.SUCCESS) {
             throw new IOException("The owner of --object-store " + config.objectStore() + " is not verified yet");
         }
@@ -97,6 +116,7 @@ final class MarkedObjectStore implements ObjectStore {
             throw new IOException("The object store has moved from " + config.objectStore() + " to "
                     + binding.getLocation() + "; restart this node with the new --object-store");
         }
+        return binding;
     }
 
     private NoSuchFileException confirmAbsence(NoSuchFileException absence) throws IOException {
@@ -114,20 +134,28 @@ final class MarkedObjectStore implements ObjectStore {
             return;
         }
         if (!markers.stream().allMatch(other -> other.clusterId().equals(marker.clusterId()))
-                || verifiedLocationKey == null
-                || !verifiedLocationKey.equals(readLocationKey(config.objectStore()))) {
+                || !isVerifiedLocation()) {
             throw new IOException("--object-store " + config.objectStore() + " has the markers "
                     + markers.stream().map(StoreMarker::getKey).toList() + " instead of " + marker.getKey()
-                    + "; mount or restore the store of cluster " + marker.clusterId());
+                    + "; mount or restore the store of cluster " + marker.clusterId()
+                    + ". If the store is lost and this location replaces it, create an empty object named "
+                    + marker.getKey() + " there");
         }
         LOG.warn("Object {} was deleted from {}; writing it again", marker.getKey(), config.objectStore());
         marker.writeTo(delegate, config.dataDirectory());
     }
 
-    /** Returns the device and inode of a directory. */
+    /** A replacement bucket has the same name, so only its content identifies a bucket. */
+    private boolean isVerifiedLocation() throws IOException {
+        return verifiedLocationKey == null
+                ? comparison.hasIntactObject(delegate)
+                : verifiedLocationKey.equals(readLocationKey(config.objectStore()));
+    }
+
+    /** Returns the device and inode of a directory, or null for a bucket. */
     private static @Nullable Object readLocationKey(String location) throws IOException {
         return location.contains("://")
-                ? location
+                ? null
                 : Files.readAttributes(Path.of(location), BasicFileAttributes.class)
                         .fileKey();
     }

@@ -141,11 +141,7 @@ public final class RollbackGuard implements AutoCloseable {
             return true;
         }
         try (ObjectStore store = ObjectStore.open(config.objectStore())) {
-            List<ClusterId> ownerIds = StoreMarker.listMarkers(store).stream()
-                    .map(StoreMarker::clusterId)
-                    .distinct()
-                    .toList();
-            if (ownerIds.equals(List.of(ClusterId.fromCursorKey(view.getCursorKey())))) {
+            if (isOwnStore(store)) {
                 isStoreAhead = comparison.isAhead(store);
                 if (config.roles().contains(Role.INDEXER)
                         && CatalogBackups.listKeys(store).isEmpty()) {
@@ -162,6 +158,17 @@ public final class RollbackGuard implements AutoCloseable {
             LOG.debug("Cannot compare --object-store {} with the controllers", config.objectStore(), failure);
             return false;
         }
+    }
+
+    /** A backup of release 0.3.0 has no marker. */
+    private boolean isOwnStore(ObjectStore store) throws IOException {
+        List<ClusterId> ownerIds = StoreMarker.listMarkers(store).stream()
+                .map(StoreMarker::clusterId)
+                .distinct()
+                .toList();
+        return ownerIds.isEmpty()
+                ? StoreComparison.hasReferencedFile(store, store.listKeys(""), comparison.listReferencedFiles())
+                : ownerIds.equals(List.of(ClusterId.fromCursorKey(view.getCursorKey())));
     }
 
     private void recordLastWrite() {

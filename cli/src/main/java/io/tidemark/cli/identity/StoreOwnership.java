@@ -1,17 +1,12 @@
 package io.tidemark.cli.identity;
 
-import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.ObjectStoreBinding;
-import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
-import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.segment.CorruptSegmentException;
-import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.indexer.ObjectKeys;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.storage.MissingBucketException;
@@ -21,11 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -44,7 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class StoreOwnership {
     private static final Logger LOG = LoggerFactory.getLogger(StoreOwnership.class);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
-    private static final int MAX_SAMPLED_FILE_COUNT = 8;
     private static final long MAX_STORE_ID = 1_000_000_000_000L;
 
     private final NodeConfig config;
@@ -121,7 +112,7 @@ public final class StoreOwnership {
             checkNotRolledBack(store);
             return true;
         });
-        return new MarkedObjectStore(store, verifiedMarker, config, controller.getView());
+        return new MarkedObjectStore(store, verifiedMarker, config, controller);
     }
 
     private void checkNotRolledBack(ObjectStore store) throws IOException, ExecutionException, InterruptedException {
@@ -158,7 +149,7 @@ public final class StoreOwnership {
         if (firstCheck.await(timeout.toMillis(), TimeUnit.MILLISECONDS) && verifiedMarker.isCompletedExceptionally()) {
             throw (IdentityException) verifiedMarker.exceptionNow();
         }
-        return new MarkedObjectStore(store, verifiedMarker, config, controller.getView());
+        return new MarkedObjectStore(store, verifiedMarker, config, controller);
     }
 
     /** Opening creates a missing directory, which only a new cluster may do. */
@@ -205,9 +196,10 @@ public final class StoreOwnership {
             return true;
         }
         checkMarkers(config.objectStore(), clusterId, StoreMarker.listMarkers(store));
-        Map<String, SegmentFile> referencedFiles = listReferencedFiles();
+        Map<String, SegmentFile> referencedFiles = comparison.listReferencedFiles();
         List<String> keys = listSegmentKeys(store);
-        hasFoundReferencedFile = hasFoundReferencedFile || hasReferencedFile(store, keys, referencedFiles);
+        hasFoundReferencedFile =
+                hasFoundReferencedFile || StoreComparison.hasReferencedFile(store, keys, referencedFiles);
         boolean isContentExpected = !referencedFiles.isEmpty() || (binding.getId() != 0 && keys.isEmpty());
         if (!hasFoundReferencedFile && isContentExpected) {
             throw createUnknownStoreFailure(describeContent(keys), binding);
@@ -227,14 +219,14 @@ public final class StoreOwnership {
             return true;
         }
         boolean isBound = binding.getId() != 0;
-        Map<String, SegmentFile> referencedFiles = listReferencedFiles();
+        Map<String, SegmentFile> referencedFiles = comparison.listReferencedFiles();
         // In this order, because another indexer writes its marker before its segments.
         List<String> keys = listSegmentKeys(store);
         List<StoreMarker> markers = StoreMarker.listMarkers(store);
         checkMarkers(config.objectStore(), clusterId, markers);
         boolean isFirstStore = !isBound && keys.isEmpty() && referencedFiles.isEmpty();
         // A backup from before a move has an earlier marker.
-        if (!isFirstStore && markers.isEmpty() && !hasReferencedFile(store, keys, referencedFiles)) {
+        if (!isFirstStore && markers.isEmpty() && !StoreComparison.hasReferencedFile(store, keys, referencedFiles)) {
             throw createUnknownStoreFailure(describeContent(keys), binding);
         }
 
@@ -271,7 +263,8 @@ public final class StoreOwnership {
             checkMarkers(config.objectStore(), clusterId, StoreMarker.listMarkers(store));
             List<String> keys = listSegmentKeys(store);
             boolean isPreviousLocation = new StoreMarker(clusterId, binding.getReplacedId()).existsIn(store);
-            if (!isPreviousLocation && !hasReferencedFile(store, keys, listReferencedFiles())) {
+            if (!isPreviousLocation
+                    && !StoreComparison.hasReferencedFile(store, keys, comparison.listReferencedFiles())) {
                 throw createUnknownStoreFailure(describeContent(keys), binding);
             }
         }
@@ -350,42 +343,6 @@ public final class StoreOwnership {
                         + ". Correct one of the two options; each cluster needs its own directory or prefix");
             }
         }
-    }
-
-    /** Returns the rows files by key. They have commit timestamps, so no other cluster writes the same bytes. */
-    private Map<String, SegmentFile> listReferencedFiles() {
-        Map<String, SegmentFile> files = new HashMap<>();
-        for (PartitionManifest manifest : comparison.listManifests()) {
-            for (SegmentInfo segment : manifest.getSegmentsList()) {
-                SegmentFiles.listRequiredFiles(segment, List.of())
-                        .forEach(file -> files.put(SegmentFiles.getFileName(segment, file), file));
-            }
-        }
-        return files;
-    }
-
-    /** Keys alone prove nothing, because all clusters number their segments alike. */
-    private boolean hasReferencedFile(ObjectStore store, List<String> keys, Map<String, SegmentFile> referencedFiles)
-            throws IOException {
-        List<Map.Entry<String, SegmentFile>> samples =
-                Maps.filterKeys(referencedFiles, Set.copyOf(keys)::contains).entrySet().stream()
-                        .sorted(Comparator.comparingLong(
-                                entry -> entry.getValue().getSizeBytes()))
-                        .limit(MAX_SAMPLED_FILE_COUNT)
-                        .toList();
-        for (Map.Entry<String, SegmentFile> sample : samples) {
-            Path copy = config.dataDirectory().resolve("store-sample.tmp");
-            try {
-                store.getObject(sample.getKey(), copy);
-                SegmentFiles.verifyFile(copy, sample.getValue(), _ -> {});
-                return true;
-            } catch (CorruptSegmentException mismatch) {
-                LOG.debug("Object {} differs from the manifest", sample.getKey(), mismatch);
-            } finally {
-                Files.deleteIfExists(copy);
-            }
-        }
-        return false;
     }
 
     private static List<String> listSegmentKeys(ObjectStore store) throws IOException {

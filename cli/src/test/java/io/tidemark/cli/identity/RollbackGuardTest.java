@@ -93,6 +93,25 @@ class RollbackGuardTest {
     }
 
     @Test
+    void anIndexerConfirmsTheReturnToABackupWithoutAMarker() throws Exception {
+        Path store = directory.resolve("store");
+        MoreFiles.deleteDirectoryContents(store, RecursiveDeleteOption.ALLOW_INSECURE);
+        StoreOwnershipTest.commitSegment(connectNode(Role.INDEXER), store, 1);
+        stopCluster();
+        copyDirectory("controller", "backup");
+        startController();
+        recordWrite(Role.KEYWORD_READER);
+        closeResources(nodeResources);
+        restoreController();
+
+        ControllerClient indexer = connectNode(Role.INDEXER);
+        startGuard(Role.INDEXER, indexer);
+
+        assertThat(indexer.getView().getEpochHistory().getRestoreVersion()).isPositive();
+        startGuard(Role.KEYWORD_READER, connectNode(Role.KEYWORD_READER));
+    }
+
+    @Test
     void aRunningNodeReportsALostWriteThatNoManifestHas() throws Exception {
         ControllerClient reader = recordWrite(Role.KEYWORD_READER);
         restoreController();

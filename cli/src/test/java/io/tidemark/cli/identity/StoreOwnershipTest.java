@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
@@ -21,12 +22,12 @@ import io.tidemark.controller.RemoteControllerClient;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.stored.StoredTextComponent;
+import io.tidemark.integrity.VerifiedStore;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.node.Settings;
 import io.tidemark.raft.RatisHost;
 import io.tidemark.storage.ObjectStore;
-import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.testsupport.ReservedPorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -246,7 +248,7 @@ class StoreOwnershipTest {
     }
 
     /** Flushes as release 0.3.0 did, without a marker. The key is the same in every cluster. */
-    private static void commitSegment(ControllerClient cluster, Path location, long commitTs) throws IOException {
+    static void commitSegment(ControllerClient cluster, Path location, long commitTs) throws IOException {
         long attemptId = cluster.submitCommand(Command.newBuilder()
                         .setBeginAttempt(BeginAttempt.newBuilder().setNodeName("indexer"))
                         .build())
@@ -289,6 +291,10 @@ class StoreOwnershipTest {
     }
 
     private static NodeConfig createConfig(Role role, Path dataDirectory, int port, Path location) {
+        return createConfig(role, dataDirectory, port, location.toString());
+    }
+
+    private static NodeConfig createConfig(Role role, Path dataDirectory, int port, String location) {
         return new NodeConfig(
                 role.getWireName(),
                 // An indexer's view has all manifests.
@@ -299,13 +305,12 @@ class StoreOwnershipTest {
                 0,
                 dataDirectory,
                 List.of("127.0.0.1:" + port),
-                location.toString(),
+                location,
                 1,
                 Settings.parseOverrides(Map.of()));
     }
 
     @Test
-    @ExpectedFailure(bug = "operator/new_reader_accepts_stale_copy", message = "the refusal of a stale copy")
     void aReaderWithoutPartitionsRefusesAStaleCopy() throws Exception {
         putObject(openForWriting(own, store));
         Path copy = copyStore();
@@ -314,5 +319,99 @@ class StoreOwnershipTest {
         assertThat(catchThrowable(() -> openForReading(copy)))
                 .as("the refusal of a stale copy")
                 .isInstanceOf(IdentityException.class);
+    }
+
+    @Test
+    void aReaderOnACopyThatBecameStaleReportsNoMissingObject() throws Exception {
+        putObject(openForWriting(own, store));
+        VerifiedStore readerStore = new VerifiedStore(openForReading(copyStore()), own);
+        commitSegment(own, store, 1);
+
+        assertThatThrownBy(() -> readerStore.fetchObject(getFirstObject(), directory.resolve("cache"), false))
+                .hasMessageContaining("may be a stale copy");
+        assertThat(getFirstObject().isDamaged(own.getView())).isFalse();
+    }
+
+    @Test
+    void aReaderOnACopyClearsNoDamageOfTheStore() throws Exception {
+        VerifiedStore indexerStore = new VerifiedStore(openForWriting(own, store), own);
+        commitSegment(own, store, 1);
+        VerifiedStore readerStore = new VerifiedStore(openForReading(copyStore()), own);
+
+        verifyDamageOutlastsRepair(store, indexerStore, readerStore);
+    }
+
+    @Test
+    void aNodeAtTheOldLocationNeitherClearsDamageNorReleasesTheLog() throws Exception {
+        VerifiedStore oldStore = new VerifiedStore(openForWriting(own, store), own);
+        commitSegment(own, store, 1);
+        Path copy = copyStore();
+
+        verifyDamageOutlastsRepair(copy, new VerifiedStore(openForWriting(own, copy), own), oldStore);
+        assertThatThrownBy(() -> oldStore.submitFinding(Command.newBuilder().setReportInventory(1)))
+                .hasMessageContaining("has moved");
+    }
+
+    private void verifyDamageOutlastsRepair(Path location, VerifiedStore currentStore, VerifiedStore otherStore)
+            throws IOException {
+        SegmentObject object = getFirstObject();
+        Path cache = directory.resolve("cache");
+        Files.delete(location.resolve(object.getKey()));
+        currentStore.checkObjects(List.of(object), _ -> {});
+
+        var _ = catchThrowable(() -> otherStore.fetchObject(object, cache, false));
+        assertThat(cache.resolve(object.getKey())).exists();
+        assertThat(object.isDamaged(own.getView()))
+                .as("damage after a download")
+                .isTrue();
+        assertThatThrownBy(() -> otherStore.uploadCopy(object, cache)).hasMessageContaining("--object-store");
+        assertThat(object.isDamaged(own.getView())).as("damage after an upload").isTrue();
+    }
+
+    @Test
+    void aMoveFencesTheCommandsThatWerePreparedBeforeIt() throws Exception {
+        long oldId = openForWriting(own, store).identifyInstance().id();
+        commitSegment(own, store, 1);
+        openForWriting(own, copyStore());
+
+        Command.Builder flush = Command.newBuilder();
+        flush.getEditManifestsBuilder()
+                .addEditsBuilder()
+                .setAttemptId(1)
+                .setExpectedFlushedTs(10)
+                .setFlushedTs(20);
+        assertThat(own.submitCommand(flush.build()).join().getEditAppliedList()).containsExactly(false);
+        Command inventory = Command.newBuilder()
+                .setObjectStoreId(oldId)
+                .setReportInventory(1)
+                .build();
+        assertThatThrownBy(() -> own.submitCommand(inventory).join()).hasMessageContaining("has moved");
+    }
+
+    @Test
+    void aRunningNodeMarksABucketAgainOnlyIfItStillHasASegment() throws Exception {
+        openForWriting(own, store);
+        commitSegment(own, store, 1);
+        ObjectStore content = ObjectStore.open(store.toString());
+        StoreMarker marker = StoreMarker.listMarkers(content).getFirst();
+        ObjectStore bucket = new MarkedObjectStore(
+                content,
+                CompletableFuture.completedFuture(marker),
+                createConfig(Role.INDEXER, directory, 0, "s3://bucket"),
+                own);
+        putObject(bucket);
+        Files.delete(findMarker());
+        putObject(bucket);
+
+        MoreFiles.deleteDirectoryContents(store, RecursiveDeleteOption.ALLOW_INSECURE);
+        assertThatThrownBy(() -> putObject(bucket)).hasMessageContaining("object named " + marker.getKey());
+        assertThat(store).isEmptyDirectory();
+
+        Files.createFile(store.resolve(marker.getKey()));
+        putObject(bucket);
+    }
+
+    private SegmentObject getFirstObject() {
+        return SegmentObject.listObjects(own.getView().getManifest(0)).getFirst();
     }
 }

@@ -272,6 +272,7 @@ public final class ControllerState {
     }
 
     private CommandResult executeCommand(Command command, Entry entry, long ts, ViewUpdate.Builder changes) {
+        ledger.checkObjectStoreId(command.getObjectStoreId());
         CommandResult.Builder result = CommandResult.newBuilder().setTs(ts);
         switch (command.getKindCase()) {
             case CREATE_COLLECTION ->

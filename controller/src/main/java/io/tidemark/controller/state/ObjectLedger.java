@@ -1,5 +1,7 @@
 package io.tidemark.controller.state;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Garbage;
 import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.SegmentFile;
@@ -34,8 +36,22 @@ final class ObjectLedger {
     ObjectStoreBinding bindObjectStore(ObjectStoreBinding binding) {
         if (objectStore.getId() == binding.getReplacedId()) {
             objectStore = binding;
+            if (binding.getReplacedId() != 0) {
+                // Their uploads may be at the old location.
+                attemptIdsByNode.clear();
+            }
         }
         return objectStore;
+    }
+
+    /** @param storeId zero for a command that states nothing about the store */
+    void checkObjectStoreId(long storeId) {
+        if (storeId != 0 && storeId != objectStore.getId()) {
+            throw new TidemarkException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The command is about object store " + storeId + ", which has moved to "
+                            + objectStore.getLocation());
+        }
     }
 
     ObjectStoreBinding getObjectStore() {

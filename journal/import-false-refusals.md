@@ -5,8 +5,10 @@
 **Cause.** The new checks for damaged or misread input were too broad.
 
 **Fix.** `[bug], [ui]` is a plain list. A row whose id and another cell are the same column name needs more evidence to be a header.
+Zero bytes may end a gzip file, but no data may follow them. JSON without the deleted column is refused only if a true field has a similar
+name, or one that means deletion; `"priority": 1` gives a warning.
 
 **Test.** `InputFormatsTest`.
 
-**Open.** A gzip file with zero padding is refused. So is JSON without the deleted column if another field is `true` or `1`,
-which looks like [a misspelt column](import-missing-deleted-column.md). No fix of these two was attempted.
+**Cost.** A delete flag under an unrelated name is [imported as an attribute](import-missing-deleted-column.md) again, with that warning. A last
+gzip member that was overwritten with zeros from its first byte looks like padding, as it does to gzip(1).

@@ -6,7 +6,7 @@
 **Cause.** A missing top-level field was read as null, and nothing checked that any row had it. `--vector-column` did the same.
 
 **Fix.** Both are also found inside `attributes`. Before any write, `ColumnSearch` reads until a row has the column. If none
-does and another field could be meant, by its name or by a value that the option accepts, nothing is imported. An unconditional
+does and another field could be meant, by its name or by a value that the option accepts, nothing is imported ([narrowed later](import-false-refusals.md)). An unconditional
 refusal was rejected, because a part of a change stream often has no delete.
 
 **Test.** `InputFormatsTest.findsFeedColumnsAmongTheAttributes` and `refusesAFeedColumnThatAnotherFieldCouldBe`.

@@ -14,4 +14,5 @@ restore that was killed between an upsert and its patches could then never be co
 guards the other side.
 
 **Cost.** One more read for each split row with a version. If patches removed every attribute of the last part, the document
-looks interrupted: a repeated import restores them and counts the row as imported.
+looks interrupted: a repeated import restores them and counts the row as imported. The two states are equal in the
+cluster, so only a patch with a version, a new feature, could separate them. `repeatedImportReturnsNoRemovedAttribute` is an expected failure.

@@ -156,13 +156,13 @@ public final class ImportCommand implements Callable<Integer> {
                 ignoredColumns,
                 new FeedColumns(versionColumn, vectorColumn, deletedColumn));
         DocumentReader reader = new DocumentReader(mapping, charset, quoting);
-        reader.checkColumns(inputs);
+        PrintWriter errors = spec.commandLine().getErr();
+        reader.checkColumns(inputs).forEach(warning -> errors.println("Warning: " + warning));
         CollectionImport.Options options = new CollectionImport.Options(
                 collection,
                 new CollectionSettings(partitionCount, analyzer, dimensionCount),
                 vectorColumn != null,
                 checkpointFile);
-        PrintWriter errors = spec.commandLine().getErr();
         try (TidemarkClient client = brokers.createInteractiveClient();
                 TidemarkClient versionClient =
                         brokers.createClient(ClientOptions.DEFAULT.withMaxAttemptCount(VERSION_READ_ATTEMPT_COUNT));

@@ -78,6 +78,7 @@ public final class BatchWriter {
 
     /** Advances the position past an operation that needs no further write. */
     InputPosition skipOperation(Operation operation) {
+        versionTies.recordPrecision(operation);
         InputPosition next = position.advancePast(operation);
         position = next;
         return next;

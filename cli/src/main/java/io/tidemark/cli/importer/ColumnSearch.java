@@ -7,11 +7,19 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Looks in rows for the columns that an option names but a JSON row may omit, to find a misspelt name. */
 final class ColumnSearch {
+    private static final String DELETED_OPTION = "--deleted-column";
+    private static final Pattern DELETION_WORD = Pattern.compile(
+            "delet|(?<![a-z])del(?![a-z])|remov|tombstone|eras|purge|trash|archiv|dropped|discard|destroy|gone");
+    private static final int MAX_TYPO_DISTANCE = 2;
+
     /** A column that no row so far has. */
     private static final class MissingColumn {
         final String option;
@@ -19,14 +27,22 @@ final class ColumnSearch {
         /** Whether the row would have another effect if this value were in the column. */
         final BiPredicate<Row, JsonNode> acceptsValue;
 
+        final CharacterRunAutomaton typos;
+
         /** A field that the option could have meant. */
         @Nullable
         String candidateName;
+
+        /** A field with an accepted value, but an unrelated name. */
+        @Nullable
+        String unrelatedName;
 
         MissingColumn(String option, String name, BiPredicate<Row, JsonNode> acceptsValue) {
             this.option = option;
             this.name = name;
             this.acceptsValue = acceptsValue;
+            typos = new CharacterRunAutomaton(
+                    new LevenshteinAutomata(name.toLowerCase(Locale.ROOT), true).toAutomaton(MAX_TYPO_DISTANCE));
         }
     }
 
@@ -40,8 +56,7 @@ final class ColumnSearch {
         usedColumns = mapping.listRequiredColumns();
         ignoredColumns = mapping.ignoredColumns();
         missingIgnoredColumns = new ArrayList<>(mapping.ignoredColumns());
-        addColumn(
-                "--deleted-column", mapping.feedColumns().deletedColumn(), (_, value) -> AttributeColumn.isTrue(value));
+        addColumn(DELETED_OPTION, mapping.feedColumns().deletedColumn(), (_, value) -> AttributeColumn.isTrue(value));
         addColumn("--vector-column", mapping.feedColumns().vectorColumn(), (_, value) -> FeedColumns.isVector(value));
         if (mapping.textColumns().size() > 1) {
             // A row without any text column is a delete, or fails by itself.
@@ -93,6 +108,15 @@ final class ColumnSearch {
         return null;
     }
 
+    /** Returns what the user should know about rows that {@link #findRefusal} accepts. */
+    List<String> listWarnings() {
+        return missingColumns.stream()
+                .filter(column -> column.unrelatedName != null)
+                .map(column -> column.option + ": no row has '" + column.name + "', so no row is a delete; the field '"
+                        + column.unrelatedName + "' is an attribute")
+                .toList();
+    }
+
     private void searchRow(Row row) {
         List<Map.Entry<String, JsonNode>> fields = new ArrayList<>(row.fields().entrySet());
         row.fields().forEach((name, value) -> {
@@ -111,17 +135,28 @@ final class ColumnSearch {
         }
         for (MissingColumn column : missingColumns) {
             for (Map.Entry<String, JsonNode> field : fields) {
-                if (column.candidateName == null && isCandidate(column, row, field.getKey(), field.getValue())) {
-                    column.candidateName = field.getKey();
+                if (column.candidateName == null && !ColumnMapping.containsColumn(usedColumns, field.getKey())) {
+                    classifyField(column, row, field.getKey(), field.getValue());
                 }
             }
         }
     }
 
-    private boolean isCandidate(MissingColumn column, Row row, String name, JsonNode value) {
-        return !ColumnMapping.containsColumn(usedColumns, name)
-                && (name.toLowerCase(Locale.ROOT).contains(column.name.toLowerCase(Locale.ROOT))
-                        || (!ColumnMapping.containsColumn(ignoredColumns, name)
-                                && column.acceptsValue.test(row, value)));
+    private void classifyField(MissingColumn column, Row row, String name, JsonNode value) {
+        String fieldName = name.toLowerCase(Locale.ROOT);
+        String columnName = column.name.toLowerCase(Locale.ROOT);
+        if (fieldName.contains(columnName)) {
+            column.candidateName = name;
+        } else if (!ColumnMapping.containsColumn(ignoredColumns, name) && column.acceptsValue.test(row, value)) {
+            // Most feeds have some field that is true or 1, also on a day without a delete.
+            if (!column.option.equals(DELETED_OPTION)
+                    || columnName.contains(fieldName)
+                    || column.typos.run(fieldName)
+                    || DELETION_WORD.matcher(fieldName).find()) {
+                column.candidateName = name;
+            } else {
+                column.unrelatedName = name;
+            }
+        }
     }
 }

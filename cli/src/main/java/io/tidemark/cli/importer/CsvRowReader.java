@@ -118,7 +118,11 @@ final class CsvRowReader {
         boolean isPsqlDecoration = cells.size() == 1
                 && header.names.size() > 1
                 && PSQL_DECORATION.matcher(cells.getFirst()).matches();
-        if (isPsqlDecoration || cells.stream().allMatch(String::isBlank)) {
+        // sqlcmd and SQL*Plus underline each column name.
+        boolean isHeaderRule = lineNumber == header.lastLineNumber + 1
+                && cells.stream()
+                        .allMatch(cell -> !cell.isEmpty() && CharMatcher.is('-').matchesAllOf(cell));
+        if (isPsqlDecoration || isHeaderRule || cells.stream().allMatch(String::isBlank)) {
             return;
         }
         if (header.isRepeatedBy(cells)) {

@@ -38,9 +38,9 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
 
     /**
      * Throws {@link ImportException} if a named column seems to be misspelt, because the column that was meant would become an
-     * attribute. A JSON field can first appear in any row, so this reads until it has seen them all.
+     * attribute. A JSON field can first appear in any row, so this reads until it has seen them all. Returns warnings.
      */
-    public void checkColumns(List<ImportInput> inputs) throws IOException {
+    public List<String> checkColumns(List<ImportInput> inputs) throws IOException {
         ColumnSearch search = new ColumnSearch(mapping);
         try {
             for (ImportInput input : inputs) {
@@ -59,6 +59,7 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
         if (refusal != null) {
             throw refusal;
         }
+        return search.listWarnings();
     }
 
     private void readRows(String fileName, InputStream input, Consumer<Row> rowSink, OperationSink exportSink) {
@@ -86,7 +87,7 @@ public record DocumentReader(ColumnMapping mapping, Charset charset, Quoting quo
     }
 
     private BufferedReader openReader(String fileName, InputStream input) throws IOException {
-        InputStream buffered = new BufferedInputStream(input, BUFFER_SIZE);
+        BufferedInputStream buffered = new BufferedInputStream(input, BUFFER_SIZE);
         if (startsWithBytes(buffered, ZIP_MAGIC)) {
             throw new ImportException(fileName, "this is a spreadsheet or a ZIP archive; save it as CSV, or unpack it");
         }

@@ -34,7 +34,9 @@ public record FeedColumns(
 
     /** A date becomes milliseconds since the Unix epoch. An empty value is an error, because it would always win. */
     long parseVersion(JsonNode value) {
-        String text = value.isContainer() ? "" : value.asString().strip();
+        String text = value.isNumber()
+                ? value.numberValue().toString()
+                : value.asString("").strip();
         long version;
         try {
             version = INTEGER.matcher(text).matches()
@@ -69,10 +71,10 @@ public record FeedColumns(
     /** Accepts a JSON array, or a cell of numbers that commas or spaces separate. */
     @Nullable
     DenseVector parseVector(JsonNode value) {
-        if (value.isNull()) {
+        List<JsonNode> elements = listElements(value);
+        if (elements.isEmpty() && (value.isNull() || value.isArray() || value.isString())) {
             return null;
         }
-        List<JsonNode> elements = listElements(value);
         float[] components = new float[elements.size()];
         boolean isValid = !elements.isEmpty() && !value.isObject();
         for (int index = 0; index < components.length && isValid; index++) {

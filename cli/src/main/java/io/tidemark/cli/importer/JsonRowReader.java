@@ -3,6 +3,7 @@ package io.tidemark.cli.importer;
 import io.tidemark.client.Json;
 import java.io.IOException;
 import java.io.Reader;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -12,7 +13,11 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ValueNode;
 
 /** Streams JSON objects: one on each line, pretty-printed, or the elements of an array. */
 final class JsonRowReader {
@@ -25,10 +30,32 @@ final class JsonRowReader {
 
     private JsonRowReader() {}
 
+    /** Creates numbers whose text is that of the input, where {@link BigDecimal} would turn 0.00000012 into 1.2E-7. */
+    @SuppressWarnings("serial") // Never serialized.
+    private static final class VerbatimNumberFactory extends JsonNodeFactory {
+        private final JsonParser parser;
+
+        VerbatimNumberFactory(JsonParser parser) {
+            this.parser = parser;
+        }
+
+        @Override
+        public ValueNode numberNode(BigDecimal value) {
+            String text = parser.getString();
+            return new DecimalNode(value) {
+                @Override
+                public String asString() {
+                    return text;
+                }
+            };
+        }
+    }
+
     static void readRows(String fileName, Reader reader, Consumer<Row> sink) throws IOException {
         // The first line of the object that is being read, or 0 between objects.
         long lineNumber = 0;
         try (JsonParser parser = MAPPER.createParser(reader)) {
+            ObjectReader treeReader = MAPPER.reader(new VerbatimNumberFactory(parser));
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 if (token == JsonToken.START_ARRAY || token == JsonToken.END_ARRAY) {
                     continue;
@@ -39,7 +66,7 @@ final class JsonRowReader {
                             fileName + ":" + lineNumber, "expected a JSON object with an id and text");
                 }
                 Map<String, JsonNode> fields = new LinkedHashMap<>();
-                MAPPER.readTree(parser).forEachEntry(fields::put);
+                treeReader.<JsonNode>readTree(parser).forEachEntry(fields::put);
                 sink.accept(new Row(fileName, lineNumber, fields));
                 lineNumber = 0;
             }

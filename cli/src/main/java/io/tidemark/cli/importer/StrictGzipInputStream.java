@@ -1,5 +1,7 @@
 package io.tidemark.cli.importer;
 
+import com.google.common.io.ByteStreams;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -7,30 +9,65 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Returns all content of a gzip file up to any damage, and then fails. The JDK's reader would take a damaged header of any
- * member but the first for the end of the file.
+ * member but the first for the end of the file. As in gzip(1), only zero bytes may follow the last member.
  */
-final class StrictGzipInputStream extends GzipCompressorInputStream {
+final class StrictGzipInputStream extends InputStream {
+    /** Supports marks, so that a member's reader leaves it at the member's end. */
+    private final BufferedInputStream input;
+
+    private GzipCompressorInputStream member;
     private @Nullable IOException failure;
 
-    @SuppressWarnings("deprecation") // The builder cannot create a subclass.
-    StrictGzipInputStream(InputStream input) throws IOException {
-        super(input, true);
+    StrictGzipInputStream(BufferedInputStream input) throws IOException {
+        this.input = input;
+        member = new GzipCompressorInputStream(input);
+    }
+
+    @Override
+    public int read() throws IOException {
+        byte[] buffer = new byte[1];
+        return ByteStreams.read(this, buffer, 0, 1) == 0 ? -1 : Byte.toUnsignedInt(buffer[0]);
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-        if (failure != null) {
-            throw failure;
-        }
-        long startCount = getBytesRead();
-        try {
-            return super.read(buffer, offset, length);
-        } catch (IOException exception) {
-            failure = exception;
-            if (getBytesRead() == startCount) {
-                throw exception;
+        while (failure == null) {
+            GzipCompressorInputStream current = member;
+            long startCount = current.getBytesRead();
+            try {
+                int count = current.read(buffer, offset, length);
+                if (count >= 0 || !openNextMember()) {
+                    return count;
+                }
+            } catch (IOException exception) {
+                failure = exception;
+                if (current.getBytesRead() > startCount) {
+                    return (int) (current.getBytesRead() - startCount);
+                }
             }
-            return (int) (getBytesRead() - startCount);
         }
+        throw failure;
+    }
+
+    private boolean openNextMember() throws IOException {
+        input.mark(1);
+        int next = input.read();
+        if (next > 0) {
+            input.reset();
+            member = new GzipCompressorInputStream(input);
+            return true;
+        }
+        while (next == 0) {
+            next = input.read();
+        }
+        if (next > 0) {
+            throw new IOException("zero bytes interrupt the gzip data, so the file is damaged");
+        }
+        return false;
+    }
+
+    @Override
+    public void close() throws IOException {
+        member.close();
     }
 }

@@ -35,15 +35,29 @@ final class VersionTies {
 
     private final Map<String, Tie> ties = new HashMap<>();
 
+    /** Once set, a date without a fraction is exact: its source omits a fraction of zero. */
+    private volatile boolean hasFinerDates;
+
     VersionTies(StoredCollection collection) {
         this.collection = collection;
+    }
+
+    /** Must precede the batch of {@code operation}. */
+    void recordPrecision(Operation operation) {
+        if (Objects.requireNonNullElse(operation.versionNanos(), 0) > 0) {
+            hasFinerDates = true;
+        }
+    }
+
+    private boolean hasExactDate(Operation operation) {
+        return operation.versionNanos() != null || hasFinerDates;
     }
 
     /** Returns the batch's operations without the deletes that could remove a later change of their millisecond. */
     List<Operation> selectSafeOperations(Batch batch) {
         Map<String, StoredDocument> storedById = collection.getDocumentsById(
                 batch.listOperations().stream()
-                        .filter(operation -> operation.isDelete() && operation.versionNanos() != null)
+                        .filter(operation -> operation.isDelete() && hasExactDate(operation))
                         .toList(),
                 request -> request.withMinTs(collection.getLatestTs()).withFields(List.of()));
         return batch.listOperations().stream()
@@ -79,7 +93,7 @@ final class VersionTies {
                 operations.stream()
                         .filter(operation -> {
                             StoredDocument stored = versionsById.get(operation.getId());
-                            return operation.versionNanos() != null
+                            return hasExactDate(operation)
                                     && stored != null
                                     && stored.commitTs() != commitTs
                                     && operation.hasVersionOf(stored);
@@ -94,7 +108,7 @@ final class VersionTies {
                     : operation.hasVersionOf(stored)
                             && (content == null || content.toDocument().equals(operation.document()));
             if (isStored) {
-                addStoredRow(operation, content != null);
+                addStoredRow(operation, stored != null && stored.commitTs() != commitTs);
             } else if (stored == null || content != null) {
                 addSkippedRow(operation, batch, stored != null);
             }
@@ -107,7 +121,7 @@ final class VersionTies {
         if (tie != null && rank != null && !tie.rank().isAbove(rank)) {
             ties.remove(operation.getId());
         }
-        if (rank != null && operation.versionNanos() != null) {
+        if (rank != null && hasExactDate(operation)) {
             Operation.Rank previousRank = storedRanks.get(operation.getId());
             if (!isContentMatch) {
                 contentMatchedIds.remove(operation.getId());

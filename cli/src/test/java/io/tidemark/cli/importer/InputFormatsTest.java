@@ -3,13 +3,11 @@ package io.tidemark.cli.importer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.tidemark.client.DenseVector;
 import io.tidemark.client.Document;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -31,13 +29,14 @@ class InputFormatsTest {
 
     private final List<Operation> operations = new ArrayList<>();
     private ColumnMapping mapping = ColumnMapping.DEFAULT;
+    private List<String> warnings;
     private Quoting quoting = Quoting.CHECKED;
 
     private List<Document> readDocuments(byte[] content) throws IOException {
         operations.clear();
         DocumentReader reader = new DocumentReader(mapping, UTF_8, quoting);
         try (ImportInput input = new ImportInput("-", new ByteArrayInputStream(content))) {
-            reader.checkColumns(List.of(input));
+            warnings = reader.checkColumns(List.of(input));
             reader.readOperations("file", input.openStream(), operations::add);
         }
         return operations.stream().map(Operation::document).toList();
@@ -233,18 +232,57 @@ class InputFormatsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "clients/import_false_refusals", message = "'priority' could be meant")
-    void readsAFeedWithoutDeletesThatHasTheInteger1() {
+    void readsAFeedWithoutDeletesThatHasUnrelatedFlags() throws IOException {
         mapping = FEED;
+        String row = "{\"id\":1,\"text\":\"a\",\"priority\":1,\"public\":true}";
 
-        assertThatCode(() -> readJson("{'id':1,'text':'a','priority':1}")).doesNotThrowAnyException();
+        assertThat(readDocuments(row)).hasSize(1);
+        assertThat(warnings).singleElement().asString().contains("no row has 'deleted'", "'public'");
+        for (String name : List.of("dleeted", "removed", "del_flag")) {
+            assertThatThrownBy(() -> readDocuments(row.replace("public", name)))
+                    .hasMessageContaining(name + "' could be meant");
+        }
     }
 
     @Test
-    @ExpectedFailure(bug = "clients/import_false_refusals", message = "after a valid .gz stream")
-    void readsAGzipFileWithZeroPadding() {
-        assertThatCode(() -> readDocuments(Bytes.concat(compressText("id,text\n1,a\n"), new byte[512])))
-                .doesNotThrowAnyException();
+    void readsAGzipFileWithZeroPaddingOnlyAtItsEnd() throws IOException {
+        byte[] member = compressText("id,text\n1,a\n");
+
+        assertThat(readDocuments(Bytes.concat(member, member, new byte[100_000])))
+                .hasSize(2);
+        assertThatThrownBy(() -> readDocuments(Bytes.concat(member, new byte[512], member)))
+                .hasMessageContaining("damaged");
+    }
+
+    @Test
+    void keepsTheSpellingOfANumberThatBecomesText() throws IOException {
+        mapping = new ColumnMapping(
+                "id",
+                List.of("text"),
+                List.of(AttributeColumn.parseOption("rate:string")),
+                List.of(),
+                new FeedColumns("at", null, null));
+
+        assertThat(readJson("{'id':1,'text':1e3,'rate':0.000000120,'at':1.25E2}"))
+                .containsExactly(new Document("1", "1e3", Map.of("rate", "0.000000120")).withVersion(125L));
+    }
+
+    @Test
+    void readsAnEmptyVectorAsNone() throws IOException {
+        mapping = FEED;
+
+        assertThat(
+                        readJson(
+                                "{'id':1,'text':'a','vector':[]}{'id':1,'text':'a','vector':''}{'id':1,'text':'a','vector':'[]'}"))
+                .hasSize(3)
+                .containsOnly(new Document("1", "a"));
+    }
+
+    @Test
+    void skipsTheRuleBelowTheHeaderOfSqlcmd() throws IOException {
+        assertThat(readDocuments("id,text\n--,----\n1,a\n--,--\n"))
+                .extracting(Document::id)
+                .containsExactly("1", "--");
     }
 
     @Test

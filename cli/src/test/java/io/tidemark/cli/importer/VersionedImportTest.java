@@ -78,6 +78,24 @@ class VersionedImportTest {
     }
 
     @Test
+    void deleteWithoutAFractionIsExactAmongFinerDates() {
+        String delete = "2026-03-04 10:00:00+00,a,,true\n";
+        importRows(1, "2026-03-04 10:00:00.000456+00,a,stored,false\n");
+
+        assertThatThrownBy(() -> importRows(10, delete, "2026-03-04 10:00:07.123456+00,b,other,false\n"))
+                .hasMessageContainingAll("file:2", "same millisecond");
+        assertThat(listTexts()).containsExactlyInAnyOrder("stored", "other");
+    }
+
+    @Test
+    void deleteInAFeedOfWholeSecondsAppliesAtTheStoredDate() {
+        importRows(1, "2026-03-04 10:00:00+00,a,stored,false\n");
+        importRows(1, "2026-03-04 10:00:00+00,a,,true\n");
+
+        assertThat(listTexts()).isEmpty();
+    }
+
+    @Test
     @ExpectedFailure(bug = "clients/import_older_delete_wins", message = "Expecting code to raise a throwable")
     void olderDeleteWithoutAFractionFails() {
         importRows(1, "2026-03-04 10:00:00.000456+00,a,stored,false\n");
@@ -163,6 +181,26 @@ class VersionedImportTest {
                 assertThat(collection.listDocuments().getFirst().commitTs()).isEqualTo(patchTs);
             }
         }
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "clients/repeated_restore_returns_attributes",
+            message = "the attributes after the repeated import")
+    void repeatedImportReturnsNoRemovedAttribute() {
+        Document document = createDocument(600, "x");
+        importDocument(document);
+        Patch removal = new Patch("a", Map.of());
+        for (String name : DocumentSize.splitAttributes(document).getLast().keySet()) {
+            removal = removal.withRemoval(name);
+        }
+        collection.commitWrite(WriteRequest.ofPatches(List.of(removal)));
+
+        importDocument(document);
+
+        assertThat(collection.listDocuments().getFirst().attributes())
+                .as("the attributes after the repeated import")
+                .doesNotContainKey("status");
     }
 
     @Test

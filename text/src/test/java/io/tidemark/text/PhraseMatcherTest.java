@@ -22,13 +22,13 @@ class PhraseMatcherTest {
         for (int round = 0; round < 5000; round++) {
             AnalyzerKind analyzer = round % 2 == 0 ? AnalyzerKind.STANDARD : AnalyzerKind.ENGLISH;
             ByteString text = generateText(random, 1 + random.nextInt(120));
-            List<ByteString> tokens = PhraseUnits.listUnits(analyzer, text);
+            List<ByteString> tokens = listExpectedUnits(analyzer, text);
             TextConditions.Builder conditions = TextConditions.newBuilder().setAnalyzer(analyzer);
             boolean expected = true;
             for (int count = random.nextInt(4); count > 0; count--) {
                 List<ByteString> phrase = random.nextBoolean()
                         ? tokens.subList(random.nextInt(tokens.size()), tokens.size())
-                        : PhraseUnits.listUnits(analyzer, generateText(random, 1 + random.nextInt(4)));
+                        : listExpectedUnits(analyzer, generateText(random, 1 + random.nextInt(4)));
                 boolean isRequired = random.nextInt(3) > 0;
                 expected &= isRequired == (Collections.indexOfSubList(tokens, phrase) >= 0);
                 Phrase.Builder builder =
@@ -69,7 +69,17 @@ class PhraseMatcherTest {
                     .allMatch(requirement -> tokens.contains(requirement.term())
                             || (!requirement.prefix().isEmpty()
                                     && tokens.stream().anyMatch(token -> token.startsWith(requirement.prefix()))));
+            assertThat(PhraseTerms.fromUnits(analyzer, units).pairedCharacters())
+                    .as("%s in %s under %s", excerpt, text, analyzer)
+                    .allMatch(character -> tokens.stream()
+                            .anyMatch(token -> token.startsWith(character) || token.endsWith(character)));
         }
+    }
+
+    /** Independent of {@link PhraseUnits}: a Han character between spaces is a token by itself. */
+    private static List<ByteString> listExpectedUnits(AnalyzerKind analyzer, ByteString text) {
+        return Analyzer.listTokens(
+                analyzer, ByteString.copyFromUtf8(text.toStringUtf8().replace("東京都", "東 京 都")));
     }
 
     private static ByteString generateText(Random random, int wordCount) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
-import io.tidemark.testsupport.ExpectedFailure;
+import io.tidemark.api.proto.TextConditions;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,16 +21,33 @@ class PhraseTermsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "search/quoted_han_word_reads_all_text", message = "a text without the first character")
-    void readsNoTextThatLacksACharacterOfThePhrase() {
-        AnalyzerKind analyzer = AnalyzerKind.STANDARD;
-        PhraseTerms terms =
-                PhraseTerms.fromUnits(analyzer, PhraseUnits.listUnits(analyzer, ByteString.copyFromUtf8("目的")));
-        ByteString token = ByteString.copyFromUtf8("的人");
+    void postingsDecideAPhraseOfOnePairedCharacter() {
+        int[] alphabet = "支付𠮷のロー々환ก้๑éa1-'，\u0301\u3099 ".codePoints().toArray();
+        Random random = new Random(3);
+        int decidedCount = 0;
+        for (int round = 0; round < 100_000; round++) {
+            AnalyzerKind analyzer = AnalyzerKind.forNumber(round % 4);
+            int[] codePoints = random.ints(9, 0, alphabet.length)
+                    .map(index -> alphabet[index])
+                    .toArray();
+            String text = new String(codePoints, 1, 8);
+            List<ByteString> units =
+                    PhraseUnits.listUnits(analyzer, ByteString.copyFromUtf8(Character.toString(codePoints[0])));
+            PhraseTerms terms = PhraseTerms.fromUnits(analyzer, units);
+            if (terms.pairedCharacters().isEmpty()) {
+                continue;
+            }
+            String character = terms.pairedCharacters().getFirst().toStringUtf8();
+            TextConditions.Builder conditions = TextConditions.newBuilder().setAnalyzer(analyzer);
+            conditions.addRequiredPhrasesBuilder().addAllTokens(units);
 
-        assertThat(terms.requirements())
-                .as("the requirements that exclude a text without the first character")
-                .anyMatch(requirement -> !token.equals(requirement.term())
-                        && (requirement.prefix().isEmpty() || !token.startsWith(requirement.prefix())));
+            assertThat(terms.isSufficient()).isTrue();
+            assertThat(Analyzer.listTokens(analyzer, ByteString.copyFromUtf8(text)).stream()
+                            .anyMatch(token -> token.toStringUtf8().matches(character + ".*|\\P{ASCII}" + character)))
+                    .as("%s in %s under %s", character, text, analyzer)
+                    .isEqualTo(new PhraseMatcher(conditions.build()).matchesText(ByteString.copyFromUtf8(text)));
+            decidedCount++;
+        }
+        assertThat(decidedCount).isGreaterThan(10_000);
     }
 }

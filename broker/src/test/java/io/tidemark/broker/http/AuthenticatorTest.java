@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.WritableHeaders;
 import io.tidemark.security.Access;
+import io.tidemark.security.ApiKeyFile;
 import io.tidemark.security.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,10 @@ class AuthenticatorTest {
         Files.writeString(path, content.replace("agent read", "agent raed"));
         reloadTwice();
         assertThatThrownBy(() -> getKeyName("Bearer " + secret)).hasMessageContaining("revoked");
+        assertThat(ApiKeyFile.readFile(path).errors())
+                .singleElement()
+                .asString()
+                .contains("api-keys:3: ");
         authenticator = new Authenticator(path);
         assertThatThrownBy(() -> getKeyName("Bearer " + secret)).hasMessageContaining("revoked");
 

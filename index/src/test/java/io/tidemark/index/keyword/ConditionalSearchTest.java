@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -150,6 +151,63 @@ class ConditionalSearchTest {
                                 _ -> {}))
                         .isInstanceOf(TidemarkException.class)
                         .hasMessageContaining("timeout_ms while it checked phrases");
+            }
+        }
+    }
+
+    @Test
+    void readsOnlyTextsWithEveryCharacterOfAChinesePhrase() throws IOException {
+        List<String> characters = List.of("目", "的", "人", "𠮷", "の", "ロ");
+        Random random = new Random(1);
+        List<String> texts = new ArrayList<>();
+        try (PartitionIndex index = openPartition(700)) {
+            for (int ts = 1; ts <= 2000; ts++) {
+                // The first characters are the rarest.
+                String text = random.doubles(8)
+                        .mapToObj(fraction -> characters.get((int) (Math.sqrt(fraction) * characters.size()))
+                                + (random.nextInt(4) == 0 ? "，" : "")
+                                + (random.nextInt(4) == 0 ? Character.toString(0x5000 + random.nextInt(200)) : ""))
+                        .collect(Collectors.joining());
+                texts.add(text.replace("，", ""));
+                index.applyMutations(
+                        List.of(recordUpsert(
+                                ts, 1, "t-" + ts, AnalyzerKind.STANDARD, "é " + text, Attributes.getDefaultInstance())),
+                        ts);
+            }
+            for (int query = 0; query < 100; query++) {
+                List<String> phrase = random.ints(1 + query % 3, 0, characters.size())
+                        .mapToObj(characters::get)
+                        .toList();
+                KeywordRequest.Builder request =
+                        KeywordRequest.newBuilder().setHitCount(1).setReturnsMatchCount(true);
+                request.getConditionsBuilder()
+                        .setMatch(TextConditions.Match.FILTER)
+                        .addRequiredPhrasesBuilder()
+                        .addAllTokens(
+                                phrase.stream().map(ByteString::copyFromUtf8).toList());
+                // The search checks its timeout before each text that it reads, and a few times for each block.
+                AtomicInteger checkCount = new AtomicInteger();
+                try (PartitionSnapshot snapshot = index.acquireSnapshot(2000)) {
+                    Hits hits = KeywordSearch.searchHits(
+                            List.of(snapshot.getSources(KeywordComponent.INSTANCE)),
+                            1,
+                            2000,
+                            request.build(),
+                            () -> checkCount.incrementAndGet() < 0,
+                            _ -> {});
+
+                    assertThat((long) hits.getMatchCount())
+                            .as("matches of %s", phrase)
+                            .isEqualTo(texts.stream()
+                                    .filter(text -> text.contains(String.join("", phrase)))
+                                    .count());
+                }
+                long candidateCount = texts.stream()
+                        .filter(text -> phrase.stream().allMatch(text::contains))
+                        .count();
+                assertThat(checkCount.longValue())
+                        .as("texts read for %s", phrase)
+                        .isLessThan(50 + (phrase.size() == 1 ? 0 : candidateCount));
             }
         }
     }

@@ -87,6 +87,9 @@ public abstract class Block {
      */
     public abstract int addPrefixRows(ByteString prefix, FixedBitSet bits);
 
+    /** Returns the distinct first code points of the terms that do not start in ASCII. */
+    public abstract int[] listNonAsciiInitials();
+
     /** No thread may append to the block while the result is in use. */
     public abstract TermCursor iterateTerms();
 }

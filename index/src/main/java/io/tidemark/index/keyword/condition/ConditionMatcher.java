@@ -185,6 +185,12 @@ final class ConditionMatcher {
             }
             rows.and(termRows);
         }
+        for (int i = 0; i < phrase.terms().pairedCharacters().size() && !rows.scanIsEmpty(); i++) {
+            SearchTimeout.checkTimeout(isAbandoned, MATCH_STEP);
+            termRows.clear();
+            PairExpansion.addRows(terms, phrase.terms().pairedCharacters().get(i), termRows);
+            rows.and(termRows);
+        }
     }
 
     /** Returns those of {@code candidateRows} for which postings do not prove {@code phrase}. */

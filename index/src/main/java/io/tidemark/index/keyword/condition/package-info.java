@@ -4,7 +4,7 @@
  * index and of the ids.
  *
  * <p>Invariant: a row whose match depends on its text is verified before it is returned or counted. All state belongs to the
- * calling thread, except for the thread-safe cache of prefixes.
+ * calling thread, except for the thread-safe caches of prefixes and initials.
  */
 @NullMarked
 package io.tidemark.index.keyword.condition;

@@ -12,10 +12,12 @@ import io.tidemark.index.keyword.postings.Postings;
 import io.tidemark.index.keyword.term.Buffers;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.keyword.term.TermTable;
+import io.tidemark.index.keyword.term.TermWords;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.text.Analyzer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
@@ -271,6 +273,15 @@ public final class HeadBlock extends Block {
             termCount++;
         }
         return termCount;
+    }
+
+    @Override
+    public synchronized int[] listNonAsciiInitials() {
+        BitSet initials = new BitSet();
+        for (int ordinal = 0; ordinal < dictionary.getTermCount(); ordinal++) {
+            initials.set(TermWords.decodeInitial(dictionary.getWord(ordinal, 0)));
+        }
+        return initials.stream().filter(initial -> initial > Byte.MAX_VALUE).toArray();
     }
 
     @Override

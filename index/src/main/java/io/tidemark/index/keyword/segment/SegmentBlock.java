@@ -163,6 +163,11 @@ public final class SegmentBlock extends Block {
     }
 
     @Override
+    public int[] listNonAsciiInitials() {
+        return dictionary.listNonAsciiInitials();
+    }
+
+    @Override
     public TermCursor iterateTerms() {
         return dictionary.iterateTerms();
     }

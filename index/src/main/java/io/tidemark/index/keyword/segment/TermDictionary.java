@@ -17,6 +17,7 @@ import io.tidemark.index.memory.Prefetcher;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -198,17 +199,43 @@ final class TermDictionary {
         return new RecordCursor(recordsOffset);
     }
 
-    /** As {@link Block#addPrefixRows}. */
-    int addPrefixRows(ByteString prefixBytes, FixedBitSet bits) {
-        TermWords prefix = TermWords.copyOf(prefixBytes);
+    /** Returns a cursor that reaches the first term from {@code prefix} within {@link #SAMPLE_INTERVAL} terms. */
+    private RecordCursor seekSample(TermWords prefix) {
         TermWords term = new TermWords();
         PackedColumn samples = PackedColumn.openColumn(data.asSlice(samplesOffset));
         int laterSample = Columns.findFirst(0, samples.size(), sample -> {
             readTerm(recordsOffset + samples.getLong(sample), term);
             return term.compareBytes(prefix) > 0;
         });
-        RecordCursor cursor =
-                new RecordCursor(recordsOffset + (laterSample == 0 ? 0 : samples.getLong(laterSample - 1)));
+        return new RecordCursor(recordsOffset + (laterSample == 0 ? 0 : samples.getLong(laterSample - 1)));
+    }
+
+    /** As {@link Block#listNonAsciiInitials}. */
+    int[] listNonAsciiInitials() {
+        return IntStream.iterate(findNextInitial(Byte.MAX_VALUE), initial -> initial >= 0, this::findNextInitial)
+                .toArray();
+    }
+
+    /** Returns the lowest first code point of a term that is above {@code initial}, or -1. */
+    private int findNextInitial(int initial) {
+        // UTF-8 has no byte 0xFF, so this key follows every term that starts with initial.
+        ByteString key = ByteString.copyFromUtf8(Character.toString(initial)).concat(ByteString.fromHex("FF"));
+        RecordCursor cursor = seekSample(TermWords.copyOf(key));
+        TermWords term = new TermWords();
+        while (cursor.advanceTerm(term)) {
+            int nextInitial = TermWords.decodeInitial(term.getWord(0));
+            if (nextInitial > initial) {
+                return nextInitial;
+            }
+        }
+        return -1;
+    }
+
+    /** As {@link Block#addPrefixRows}. */
+    int addPrefixRows(ByteString prefixBytes, FixedBitSet bits) {
+        TermWords prefix = TermWords.copyOf(prefixBytes);
+        TermWords term = new TermWords();
+        RecordCursor cursor = seekSample(prefix);
         PostingBuffer buffer = new PostingBuffer();
         int termCount = 0;
         while (cursor.advanceTerm(term)) {

@@ -21,6 +21,16 @@ public final class TermWords {
         return term;
     }
 
+    /** Returns the first code point of the term that starts with {@code firstWord}. */
+    public static int decodeInitial(long firstWord) {
+        int byteCount = Integer.numberOfLeadingZeros(~((int) firstWord << 24));
+        int codePoint = (int) firstWord & (0x7F >> byteCount);
+        for (int i = 1; i < byteCount; i++) {
+            codePoint = (codePoint << 6) | ((int) (firstWord >>> (Byte.SIZE * i)) & 0x3F);
+        }
+        return codePoint;
+    }
+
     /** The caller then sets every word. */
     public void resize(int newByteCount) {
         byteCount = newByteCount;

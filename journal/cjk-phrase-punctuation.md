@@ -12,5 +12,5 @@ Ignoring separators in Korean and Thai too was rejected: `"환불"` would match 
 **Tests.** `SearchSemanticsTest.phraseSelectsAndExcludesOnlyTheTextThatContainsIt`; `PhraseMatcherTest` checks 20,000 random excerpts under all analyzers.
 `verify` has its own implementation of the rule, `ReferencePhrase`.
 
-**Cost.** Chinese and Japanese candidates are selected by characters instead of pairs, so more texts are read. A phrase of one character that is
-indexed only in pairs can read every text. Neither was timed.
+**Cost.** Chinese and Japanese candidates are selected by characters instead of pairs, so more texts are read. That was not timed, and
+its first version [read far too many](quoted-han-word-reads-all-text.md).

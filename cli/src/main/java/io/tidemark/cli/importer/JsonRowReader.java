@@ -66,7 +66,7 @@ final class JsonRowReader {
                             fileName + ":" + lineNumber, "expected a JSON object with an id and text");
                 }
                 Map<String, JsonNode> fields = new LinkedHashMap<>();
-                treeReader.<JsonNode>readTree(parser).forEachEntry(fields::put);
+                treeReader.readTree(parser).forEachEntry(fields::put);
                 sink.accept(new Row(fileName, lineNumber, fields));
                 lineNumber = 0;
             }

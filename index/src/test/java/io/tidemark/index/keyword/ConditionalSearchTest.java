@@ -196,7 +196,7 @@ class ConditionalSearchTest {
                             () -> checkCount.incrementAndGet() < 0,
                             _ -> {});
 
-                    assertThat((long) hits.getMatchCount())
+                    assertThat(hits.getMatchCount())
                             .as("matches of %s", phrase)
                             .isEqualTo(texts.stream()
                                     .filter(text -> text.contains(String.join("", phrase)))

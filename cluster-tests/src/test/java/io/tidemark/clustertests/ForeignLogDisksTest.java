@@ -36,9 +36,14 @@ class ForeignLogDisksTest {
             removeShards(foreign, "foreign-shards");
         }
         try (ManagedCluster cluster = ManagedCluster.start(launcher, directory.resolve("own"), OPTIONS, List.of())) {
-            CommandResult.runCommand(cluster.getBrokers().getFirst(), "wait-healthy")
-                    .requireSuccess();
             writeAndTruncateLog(cluster, 1);
+            try (JsonApi api = new JsonApi(cluster.getBrokers().getFirst())) {
+                await().atMost(TIMEOUT)
+                        .untilAsserted(() -> assertThat(api.sendRequest("GET", "/v1/status", null)
+                                        .findValues("live_members"))
+                                .hasSize(3)
+                                .allMatch(members -> members.size() == 3));
+            }
             // From here on, log-0 has every committed entry of the controllers.
             cluster.killNode("log-1");
             writeAndTruncateLog(cluster, 1);

@@ -12,4 +12,12 @@ public interface RaftHost {
      * @param membership is ignored if the node has stored a later version
      */
     RaftMember startMember(GroupMembership membership, ReplicatedStateMachine stateMachine) throws IOException;
+
+    /** Returns true if the node's disk has log entries of the group, whether or not a member runs. */
+    default boolean hasLogFiles(String groupName) throws IOException {
+        return false;
+    }
+
+    /** Deletes the files of a group of which no member was started. */
+    default void deleteFiles(String groupName) throws IOException {}
 }

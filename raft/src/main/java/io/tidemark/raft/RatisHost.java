@@ -33,7 +33,7 @@ public final class RatisHost implements RaftHost {
 
     @Override
     public RaftMember startMember(GroupMembership membership, ReplicatedStateMachine stateMachine) throws IOException {
-        Path directory = context.getConfig().dataDirectory().resolve("raft").resolve(membership.getGroupName());
+        Path directory = getDirectory(membership.getGroupName());
         ReplayFilter filter = new ReplayFilter(stateMachine);
         FullDiskRecovery recovery = new FullDiskRecovery(directory, failureHandler);
         GroupSupervisor group = new GroupSupervisor(
@@ -46,6 +46,23 @@ public final class RatisHost implements RaftHost {
         group.startSupervision();
         service.addGroup(group);
         return group;
+    }
+
+    @Override
+    public boolean hasLogFiles(String groupName) throws IOException {
+        Path directory = getDirectory(groupName);
+        return !StoredRaftLog.listSegments(directory).isEmpty()
+                || !StoredRaftLog.listSegments(StorageRepair.getQuarantine(directory))
+                        .isEmpty();
+    }
+
+    @Override
+    public void deleteFiles(String groupName) throws IOException {
+        StorageRepair.deleteDirectory(getDirectory(groupName));
+    }
+
+    private Path getDirectory(String groupName) {
+        return context.getConfig().dataDirectory().resolve("raft").resolve(groupName);
     }
 
     private RatisMember openMember(

@@ -95,7 +95,7 @@ final class StorageRepair {
         return cause instanceof IOException && frames.length > 0 && "java.base".equals(frames[0].getModuleName());
     }
 
-    private static Path getQuarantine(Path directory) {
+    static Path getQuarantine(Path directory) {
         return directory.resolveSibling(directory.getFileName() + ".corrupt");
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.index.filter;
 
 import io.tidemark.index.io.PackedColumn;
+import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.spi.Rows.RowRange;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ public final class AttributeIndex {
         }
         OpenField entry = openFields[ordinal % MAX_OPEN_FIELD_COUNT];
         if (entry == null || entry.ordinal() != ordinal) {
-            entry = new OpenField(ordinal, openField(ordinal, bytes));
+            entry = new OpenField(ordinal, VerifiedRead.runRead(() -> openField(ordinal, bytes)));
             openFields[ordinal % MAX_OPEN_FIELD_COUNT] = entry;
         }
         return entry.field();

@@ -2,6 +2,7 @@ package io.tidemark.index.filter;
 
 import io.tidemark.api.AttributeTypes;
 import io.tidemark.api.proto.FieldProbe;
+import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.spi.Rows;
 import java.util.function.IntPredicate;
 
@@ -15,10 +16,12 @@ import java.util.function.IntPredicate;
 public record FieldTypeFinder(Iterable<Rows> sources, long collectionId, long snapshotTs, Runnable deadlineCheck) {
     /** Returns one of the field's {@link AttributeTypes}, an expected one if possible, or {@code NONE}. */
     public int findType(FieldProbe probe) {
-        int type = findAnyType(probe.getField(), probe.getExpectedTypes());
-        return type != AttributeTypes.NONE
-                ? type
-                : findAnyType(probe.getField(), AttributeTypes.ALL & ~probe.getExpectedTypes());
+        return VerifiedRead.runRead(() -> {
+            int type = findAnyType(probe.getField(), probe.getExpectedTypes());
+            return type != AttributeTypes.NONE
+                    ? type
+                    : findAnyType(probe.getField(), AttributeTypes.ALL & ~probe.getExpectedTypes());
+        });
     }
 
     private int findAnyType(String field, int types) {

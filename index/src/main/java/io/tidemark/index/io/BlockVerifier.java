@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Verifies the reads of one mapped file against its {@link BlockChecksums}, and throws {@link DamagedBlockException} on a mismatch.
  * The {@code read} and {@code copy} methods take their bytes from a verified copy of the block, so they are exact. {@link
- * #verifyRange} precedes a read in place, and verifies a block once in each {@link VerificationEpoch}. Each {@code data} parameter is
- * a slice of the file. Thread-safe. See journal/k13-open-file-damage.md.
+ * #verifyRange} precedes a read in place, and verifies a block once in each {@link VerificationEpoch} and again when the
+ * thread's {@link VerifiedRead} ends. Each {@code data} parameter is a slice of the file. Thread-safe. See journal/k13-open-file-damage.md.
  */
 public final class BlockVerifier {
     /** For memory that is not an open file. It reads without verifying. */
@@ -199,8 +199,10 @@ public final class BlockVerifier {
             long start = data.address() - address + offset;
             long firstBlock = start >>> blockBits;
             long lastBlock = (start + length - 1) >>> blockBits;
+            long endBlock = Math.min(lastBlock + 1, getBlockCount());
+            VerifiedRead.recordBlocks(this, firstBlock, endBlock);
             if (firstBlock != lastBlock || Columns.getInt(epochs, firstBlock) != VerificationEpoch.getNumber()) {
-                verifyBlocks(firstBlock, Math.min(lastBlock + 1, getBlockCount()));
+                verifyBlocks(firstBlock, endBlock);
             }
         }
     }
@@ -210,8 +212,7 @@ public final class BlockVerifier {
         long verifiedBytes = 0;
         for (long block = firstBlock; block < endBlock; block++) {
             if (Columns.getInt(epochs, block) != epoch) {
-                copyBlock(block, getScratchBuffer());
-                checkIntact();
+                verifyBlock(block);
                 epochs.setAtIndex(Columns.INT, block, epoch);
                 verifiedBytes += getBlockBytes();
             }
@@ -219,6 +220,11 @@ public final class BlockVerifier {
         if (verifiedBytes > 0) {
             VerificationEpoch.recordVerifiedBytes(verifiedBytes);
         }
+    }
+
+    void verifyBlock(long block) {
+        copyBlock(block, getScratchBuffer());
+        checkIntact();
     }
 
     /**
@@ -295,7 +301,7 @@ public final class BlockVerifier {
         return 1 << blockBits;
     }
 
-    private long getBlockCount() {
+    long getBlockCount() {
         return checksums.byteSize() / Integer.BYTES;
     }
 }

@@ -4,8 +4,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The period for which the process reads a verified block in place without verifying it again. A query starts a new epoch, unless
- * verification would then take more than a small share of the CPU time. Thread-safe.
+ * The period in which a block is verified only once before it is read in place. That keeps damaged offsets from the kernels that
+ * check no bounds; {@link VerifiedRead} protects the results. A query starts a new epoch, unless verification would then take more
+ * than a small share of the CPU time. Thread-safe.
  */
 public final class VerificationEpoch {
     private static final long MAX_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

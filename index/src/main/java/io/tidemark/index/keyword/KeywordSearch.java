@@ -9,6 +9,7 @@ import io.tidemark.api.proto.Hits;
 import io.tidemark.api.proto.KeywordRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.Statistics;
+import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.block.BlockTerms;
 import io.tidemark.index.keyword.condition.ConditionalSearch;
 import io.tidemark.index.keyword.scan.BlockFilter;
@@ -32,7 +33,7 @@ public final class KeywordSearch {
             long snapshotTs,
             List<ByteString> terms) {
         StatisticsCounter counter = new StatisticsCounter(terms.size());
-        TermLookup.findTerms(partitions, collectionId, snapshotTs, terms, counter);
+        var _ = VerifiedRead.runRead(() -> TermLookup.findTerms(partitions, collectionId, snapshotTs, terms, counter));
         return counter.toStatistics();
     }
 
@@ -51,6 +52,17 @@ public final class KeywordSearch {
      * @param responseSizeCheck receives the bytes of the facets so far, and may throw
      */
     public static Hits searchHits(
+            List<PartitionSources<KeywordIndex>> partitions,
+            long collectionId,
+            long snapshotTs,
+            KeywordRequest request,
+            BooleanSupplier isAbandoned,
+            LongConsumer responseSizeCheck) {
+        return VerifiedRead.runRead(
+                () -> findHits(partitions, collectionId, snapshotTs, request, isAbandoned, responseSizeCheck));
+    }
+
+    private static Hits findHits(
             List<PartitionSources<KeywordIndex>> partitions,
             long collectionId,
             long snapshotTs,
@@ -90,6 +102,14 @@ public final class KeywordSearch {
      * rows with one signature, it returns at most {@code hit_count}.
      */
     public static ReaderResponse.Builder searchCandidates(
+            List<PartitionSources<KeywordIndex>> partitions,
+            long collectionId,
+            long snapshotTs,
+            KeywordRequest request) {
+        return VerifiedRead.runRead(() -> findCandidates(partitions, collectionId, snapshotTs, request));
+    }
+
+    private static ReaderResponse.Builder findCandidates(
             List<PartitionSources<KeywordIndex>> partitions,
             long collectionId,
             long snapshotTs,

@@ -14,6 +14,7 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.io.DamagedBlockException;
 import io.tidemark.index.io.VerificationEpoch;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.KeywordSearch;
@@ -26,7 +27,6 @@ import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
 import io.tidemark.index.vector.VectorSearch;
-import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
@@ -92,6 +92,35 @@ class OpenFileDamageTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"s.rows", "s.keyword", "s.vec"})
+    void noQueryUsesABlockThatChangedAfterItsVerification(String fileName) throws IOException {
+        Random random = new Random(3);
+        int refusalCount = 0;
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            long offset = random.nextLong(Files.size(directory.resolve(fileName)));
+            // No epoch ends while one snapshot is used.
+            try (PartitionIndex index = openIndex();
+                    PartitionSnapshot snapshot = index.acquireSnapshot(LAST_TS)) {
+                List<Object> expected = IntStream.range(0, QUERY_COUNT - 1)
+                        .mapToObj(query -> runQuery(snapshot, LAST_TS, query))
+                        .toList();
+                flipBit(fileName, offset);
+                try {
+                    for (int query = 0; query < expected.size(); query++) {
+                        assertThat(runQuery(snapshot, LAST_TS, query))
+                                .withFailMessage("Query %d is wrong after a bit flip at offset %d", query, offset)
+                                .isEqualTo(expected.get(query));
+                    }
+                } catch (DamagedBlockException _) {
+                    refusalCount++;
+                }
+                flipBit(fileName, offset);
+            }
+        }
+        assertThat(refusalCount).isPositive();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"s.rows", "s.keyword", "s.vec", "s.text"})
     void everyQueryIsRightOrRefused(String fileName) throws IOException {
         List<Object> expected;
@@ -140,7 +169,6 @@ class OpenFileDamageTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "operator/k13_open_file_damage", message = "A vector that changed after its verification")
     void searchDetectsDamageWithinOneEpoch() throws IOException {
         try (PartitionIndex index = openIndex();
                 PartitionSnapshot snapshot = index.acquireSnapshot(LAST_TS)) {
@@ -217,10 +245,16 @@ class OpenFileDamageTest {
         return index;
     }
 
-    /** The last query is a scan. The others alternate between the lanes, and together have every word. */
     private static Object runQuery(PartitionIndex index, int query) {
-        Random random = new Random(query * 0x9E3779B97F4A7C15L);
         long snapshotTs = query % 3 == 0 ? LAST_TS / 2 : LAST_TS;
+        try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
+            return runQuery(snapshot, snapshotTs, query);
+        }
+    }
+
+    /** The last query is a scan. The others alternate between the lanes, and together have every word. */
+    private static Object runQuery(PartitionSnapshot snapshot, long snapshotTs, int query) {
+        Random random = new Random(query * 0x9E3779B97F4A7C15L);
         ByteString text = ByteString.copyFromUtf8(IntStream.range(0, 5)
                 .mapToObj(word -> "w" + (query / 2 * 5 + word))
                 .collect(Collectors.joining(" ")));
@@ -235,17 +269,15 @@ class OpenFileDamageTest {
             keyword.setFilter(RandomData.createFilter(random, 2));
             vector.setFilter(keyword.getFilter());
         }
-        try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
-            if (query == QUERY_COUNT - 1) {
-                return snapshot.scanDocuments(
-                        1, ScanRequest.newBuilder().setMaxDocumentCount(LAST_TS).build());
-            }
-            return query % 2 == 0
-                    ? KeywordSearch.searchHits(
-                            List.of(snapshot.getSources(KeywordComponent.INSTANCE)), 1, snapshotTs, keyword.build())
-                    : VectorSearch.searchBatch(List.of(new VectorQuery(
-                            List.of(snapshot.getSources(VectorComponent.INSTANCE)), 1, snapshotTs, vector.build())));
+        if (query == QUERY_COUNT - 1) {
+            return snapshot.scanDocuments(
+                    1, ScanRequest.newBuilder().setMaxDocumentCount(LAST_TS).build());
         }
+        return query % 2 == 0
+                ? KeywordSearch.searchHits(
+                        List.of(snapshot.getSources(KeywordComponent.INSTANCE)), 1, snapshotTs, keyword.build())
+                : VectorSearch.searchBatch(List.of(new VectorQuery(
+                        List.of(snapshot.getSources(VectorComponent.INSTANCE)), 1, snapshotTs, vector.build())));
     }
 
     private void damageTarget(String fileName) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.block;
 
+import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.postings.LengthRange;
 import io.tidemark.index.keyword.postings.Postings;
 import java.util.Arrays;
@@ -53,7 +54,8 @@ final class LiveCounts {
             count = endedRows.countPostings(postings, ranges);
         }
         if (endedCount > knownCount) {
-            current.setRelease(index, ((long) endedCount << Integer.SIZE) | count);
+            VerifiedRead.runAfterVerification(
+                    () -> current.setRelease(index, ((long) endedCount << Integer.SIZE) | count));
         }
         return count;
     }

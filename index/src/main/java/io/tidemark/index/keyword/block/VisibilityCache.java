@@ -1,5 +1,6 @@
 package io.tidemark.index.keyword.block;
 
+import io.tidemark.index.io.VerifiedRead;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ final class VisibilityCache {
     HiddenRows advanceEndedRows(BlockSnapshot snapshot) {
         if (snapshot.endedCount > latestEndedRows.rowCount) {
             synchronized (this) {
-                latestEndedRows = latestEndedRows.extendEndLogPrefix(snapshot);
+                latestEndedRows = VerifiedRead.runRead(() -> latestEndedRows.extendEndLogPrefix(snapshot));
             }
         }
         return latestEndedRows;
@@ -62,13 +63,17 @@ final class VisibilityCache {
             nearest = past;
             changeCount = past.countChanges(snapshot);
         }
-        HiddenRows hiddenRows = ROWS_PER_CHANGE * changeCount > snapshot.rowCount
-                ? HiddenRows.testAllRows(snapshot)
-                : nearest.hiddenRows()
-                        .testChangedRows(snapshot, nearest.endedCount(), nearest.listCommittedRanks(snapshot));
+        HiddenRows hiddenRows = testRows(snapshot, nearest, changeCount);
         if (isPast) {
             pastRows = new KnownRows(hiddenRows, snapshot.snapshotTs, snapshot.endedCount);
         }
         return hiddenRows.coverRanges(snapshot.ranges);
+    }
+
+    private static HiddenRows testRows(BlockSnapshot snapshot, KnownRows nearest, long changeCount) {
+        return VerifiedRead.runRead(() -> ROWS_PER_CHANGE * changeCount > snapshot.rowCount
+                ? HiddenRows.testAllRows(snapshot)
+                : nearest.hiddenRows()
+                        .testChangedRows(snapshot, nearest.endedCount(), nearest.listCommittedRanks(snapshot)));
     }
 }

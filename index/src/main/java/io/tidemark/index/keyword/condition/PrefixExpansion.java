@@ -3,6 +3,7 @@ package io.tidemark.index.keyword.condition;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.segment.SegmentBlock;
 import org.apache.lucene.util.FixedBitSet;
@@ -34,12 +35,10 @@ final class PrefixExpansion {
         }
         // The request's bytes may alias a much larger buffer.
         RowsKey key = new RowsKey(segmentBlock.blockId, ByteString.copyFrom(prefix.toByteArray()));
-        FixedBitSet rows = ROWS.getIfPresent(key);
-        if (rows == null) {
-            rows = new FixedBitSet(bits.length());
-            if (block.addPrefixRows(prefix, rows) >= MIN_CACHED_TERM_COUNT) {
-                ROWS.put(key, rows);
-            }
+        FixedBitSet cachedRows = ROWS.getIfPresent(key);
+        FixedBitSet rows = cachedRows == null ? new FixedBitSet(bits.length()) : cachedRows;
+        if (cachedRows == null && block.addPrefixRows(prefix, rows) >= MIN_CACHED_TERM_COUNT) {
+            VerifiedRead.runAfterVerification(() -> ROWS.put(key, rows));
         }
         bits.or(rows);
     }

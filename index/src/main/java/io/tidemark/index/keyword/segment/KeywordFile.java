@@ -2,6 +2,7 @@ package io.tidemark.index.keyword.segment;
 
 import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.NativeLongList;
+import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.block.Block;
 import io.tidemark.index.keyword.term.TermBatch;
 import io.tidemark.index.spi.IndexComponent.Input;
@@ -114,7 +115,8 @@ public final class KeywordFile {
             blocks.compareAndSet(
                     index,
                     null,
-                    new SegmentBlock(rows, range, body, BlockFooter.readFooter(body, footerOffset), hashSeed));
+                    VerifiedRead.runRead(() ->
+                            new SegmentBlock(rows, range, body, BlockFooter.readFooter(body, footerOffset), hashSeed)));
         }
         return blocks.get(index);
     }

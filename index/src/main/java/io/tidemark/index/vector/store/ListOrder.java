@@ -4,10 +4,10 @@ import static io.tidemark.index.vector.code.ListScores.LIST_COUNT;
 import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
 import io.tidemark.index.io.BlockVerifier;
-import io.tidemark.index.io.Columns;
 import io.tidemark.index.vector.kernel.NativeMemory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Objects;
 import org.apache.lucene.store.IndexOutput;
 
@@ -33,8 +33,8 @@ public final class ListOrder extends SlotOrder {
         this.slotCount = slotCount;
         valueBytes = computeValueBytes(slotCount);
         verifier = BlockVerifier.forMemory(memory);
-        verifier.verifyRange(memory, 0, DIRECTORY_BYTES);
-        firstSlots = memory.asSlice(0, DIRECTORY_BYTES).toArray(Columns.INT);
+        firstSlots = new int[LIST_COUNT + 1];
+        Arrays.setAll(firstSlots, list -> verifier.readIntAtIndex(memory, list));
         columns = memory.asSlice(DIRECTORY_BYTES, computeSizeBytes(slotCount) - DIRECTORY_BYTES);
         sampledLists = new char[Math.ceilDiv(slotCount, SAMPLE_INTERVAL)];
         for (int sample = 0, list = 0; sample < sampledLists.length; sample++) {

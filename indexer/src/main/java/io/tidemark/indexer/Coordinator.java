@@ -304,7 +304,7 @@ final class Coordinator {
         if (damaged.stream()
                 .anyMatch(segment -> !segment.isHistory()
                         && slice.hasConditionalMutations(
-                                id -> segment.mayHaveCollection(id) && !view.isCollectionDropped(id)))) {
+                                id -> segment.mayHaveCollection(view, id) && !view.isCollectionDropped(id)))) {
             blockedPartitions.set(slice.partition());
             return;
         }

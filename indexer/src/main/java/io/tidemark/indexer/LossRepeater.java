@@ -12,6 +12,7 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ record LossRepeater(
     List<SegmentInfo> writeOutput(ClusterView view, int partition) throws IOException {
         LossFilter filter = record.getLossFilter();
         SegmentInfo lost = filter.getLostSegment();
+        if (filter.getReplayedSourcesCount() > 0 && record.getInputs(0).equals(lost)) {
+            return repeatReplay();
+        }
         List<IndexComponent<?>> components = record.getInputs(0).equals(lost) ? List.of() : SegmentCache.COMPONENTS;
         List<SegmentInfo> input = restoreSegment(record.getInputs(0), components);
         if (input == null || input.isEmpty()) {
@@ -40,8 +44,35 @@ record LossRepeater(
         return lostKeys.filterSegment(input.getFirst(), components, filter.getRemovesRows());
     }
 
+    /** Returns at most one local segment, or null. An intact copy of the lost segment would revive documents. */
+    private @Nullable List<SegmentInfo> repeatReplay() throws IOException {
+        RebuildPlanner.Step step = new RebuildPlanner.Step();
+        for (SegmentInfo source : record.getLossFilter().getReplayedSourcesList()) {
+            List<SegmentInfo> restored = RebuildPlanner.isLogRange(source)
+                    ? findSources(source)
+                    : restoreSegment(source, SegmentCache.TEXT_COMPONENTS);
+            if (restored == null) {
+                return null;
+            }
+            step.sources.addAll(restored);
+        }
+        step.excludedRanges.add(record.getLossFilter().getLostSegment());
+        List<SegmentInfo> olderParts = new LineageRebuild(workspace, planner, List.of(), mutationListener)
+                .writeOlderParts(record.getOlderSegmentsList());
+        // The acceptance has resolved these mutations against the same segments.
+        return new LineageRebuild(workspace, planner, List.of(), _ -> {})
+                .writeOrdinarySegment(List.of(step), olderParts);
+    }
+
     private boolean tryFindLostKeys(LostKeys lostKeys) throws IOException {
         LossFilter filter = record.getLossFilter();
+        if (filter.getReplayedSourcesCount() > 0) {
+            List<SegmentInfo> replay = repeatReplay();
+            if (replay == null) {
+                return false;
+            }
+            lostKeys.retainUnresolvedPatches(filter.getReplayedSourcesList(), replay);
+        }
         if (filter.getHasRowsFile()) {
             List<SegmentInfo> lost = restoreSegment(filter.getLostSegment(), List.of());
             if (lost == null) {
@@ -73,7 +104,9 @@ record LossRepeater(
         if (sources == null) {
             return null;
         }
-        List<SegmentInfo> olderSegments = record.getOlderSegmentsList().stream()
+        List<SegmentInfo> olderSegments = Stream.concat(
+                        record.getOlderSegmentsList().stream(),
+                        record.getLossFilter().getReplayedSourcesList().stream())
                 .filter(older -> older.getThroughTs() <= segment.getAfterTs())
                 .toList();
         LineageRebuild rebuild = new LineageRebuild(workspace, planner, List.of(), mutationListener);

@@ -7,13 +7,11 @@ import io.tidemark.api.proto.LossFilter;
 import io.tidemark.api.proto.MergeRecord;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /** Applies the accepted loss of an ordinary segment to it and to the older segments. Not thread-safe. */
 final class LossRewrite {
@@ -59,13 +57,12 @@ final class LossRewrite {
         return records;
     }
 
-    /** Replaces the segment with {@code replayed}, in which the patches of {@code patchedKeys} may have found no document. */
-    void replaceSegment(List<SegmentInfo> replayed, Set<DocumentKey> patchedKeys) throws IOException {
-        lostKeys.retainKeys(lostKeys.selectLiveKeys(replayed).negate().and(patchedKeys::contains));
+    /** Replaces the segment with the {@code replay} of {@code sources}, in which patches may have found no document. */
+    void replaceSegment(List<SegmentInfo> replay, List<SegmentInfo> sources) throws IOException {
+        filter.addAllReplayedSources(sources);
+        lostKeys.retainUnresolvedPatches(sources, replay);
         rewriteOlderSegments(List.of());
-        addedSegments.addAll(replayed);
-        // A LossFilter does not describe these keys.
-        records.clear();
+        addOutputs(target.info(), replay, false);
     }
 
     /** Leaves the segment's operations as deletes if it has its rows file, and otherwise nothing. */
@@ -111,7 +108,11 @@ final class LossRewrite {
 
     private void addFilteredCopy(SegmentInfo segment, List<IndexComponent<?>> components, boolean removesRows)
             throws IOException {
-        for (SegmentInfo output : lostKeys.filterSegment(segment, components, removesRows)) {
+        addOutputs(segment, lostKeys.filterSegment(segment, components, removesRows), removesRows);
+    }
+
+    private void addOutputs(SegmentInfo segment, List<SegmentInfo> outputs, boolean removesRows) {
+        for (SegmentInfo output : outputs) {
             addedSegments.add(output);
             records.add(MergeRecord.newBuilder()
                     .setOutputName(output.getName())

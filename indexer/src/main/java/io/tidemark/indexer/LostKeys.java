@@ -44,6 +44,23 @@ final class LostKeys {
         return key -> sources.stream().anyMatch(source -> source.findVisibleRow(key, source.getThroughTs()) >= 0);
     }
 
+    /** Retains the keys that a log range among {@code sources} patches, and that have no live row in their {@code replay}. */
+    void retainUnresolvedPatches(List<SegmentInfo> sources, List<SegmentInfo> replay) throws IOException {
+        Set<DocumentKey> patchedKeys = new HashSet<>();
+        for (SegmentInfo source : sources) {
+            if (RebuildPlanner.isLogRange(source)) {
+                workspace.readLog(
+                        source.getAfterTs(),
+                        source.getThroughTs(),
+                        slice -> slice.mutations().stream()
+                                .filter(mutation -> mutation.operation().getIsPatch())
+                                .map(ResolvedMutation::createKey)
+                                .forEach(patchedKeys::add));
+            }
+        }
+        retainKeys(selectLiveKeys(replay).negate().and(patchedKeys::contains));
+    }
+
     void retainKeys(Predicate<DocumentKey> isRetained) {
         isCandidate = isCandidate.and(isRetained);
     }

@@ -43,17 +43,13 @@ record PartitionRepairer(
             return ManifestEdit.getDefaultInstance();
         }
         LOG.info("Replacing damaged segment {} from {}", target.info().getName(), replacement.source());
-        ManifestEdit.Builder edit = ManifestEdit.newBuilder()
+        return replacement.effects().toBuilder()
                 .addAllRemovedSegments(replacement.removed().stream()
                         .filter(segment -> !MergePolicy.isExpired(segment, view.getGcHorizonTs()))
                         .map(SegmentInfo::getName)
                         .toList())
                 .addAllAddedSegments(replacement.added())
-                .setGcHorizonTs(replacement.gcHorizonTs());
-        if (replacement.loss() != null) {
-            edit.mergeFrom(replacement.loss());
-        }
-        return edit.build();
+                .build();
     }
 
     private static boolean isCurrent(DamagedSegment target, PartitionManifest manifest) {

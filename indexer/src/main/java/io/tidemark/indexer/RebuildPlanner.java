@@ -33,6 +33,9 @@ final class RebuildPlanner {
     static final class Step {
         /** Adjacent ordinary segments and log ranges, oldest first, or one history segment. */
         final List<SegmentInfo> sources = new ArrayList<>();
+
+        /** As {@link #sources}, with the output of a loss in place of its local copy. */
+        final List<SegmentInfo> ancestors = new ArrayList<>();
         /** The ancestors without ended rows. A row that began and ended within one is not in the segment. */
         final List<SegmentInfo> excludedRanges = new ArrayList<>();
         /** The ancestors without a record. Other segments of the manifest may have some of their ended rows. */
@@ -114,12 +117,14 @@ final class RebuildPlanner {
             // A stored ancestor is preferred, because a replay of patches and versions depends on older segments.
             if (!isLogRange(segment) && workspace.tryFetchFiles(segment, SegmentCache.TEXT_COMPONENTS)) {
                 step.sources.add(segment);
+                step.ancestors.add(segment);
             } else if (record != null && record.hasLossFilter()) {
                 List<SegmentInfo> local = lossOutputWriter.writeOutput(this, record);
                 if (local == null) {
                     return null;
                 }
                 step.sources.addAll(local);
+                step.ancestors.add(segment);
             } else if (record != null) {
                 for (SegmentInfo input : record.getInputsList().reversed()) {
                     if (input.getExpiresTs() == 0) {
@@ -130,6 +135,7 @@ final class RebuildPlanner {
                 }
             } else if (segment.getAfterTs() >= logTruncatedTs) {
                 addLogRange(step.sources, segment);
+                addLogRange(step.ancestors, segment);
                 if (hasEndedRows && !isLogRange(segment)) {
                     step.unrecordedRanges.add(segment);
                 }

@@ -8,12 +8,12 @@ import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.LostSnapshots;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
-import io.tidemark.index.segment.DocumentKey;
 import io.tidemark.index.segment.MergeFilter;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.ResolvedMutation;
@@ -21,7 +21,6 @@ import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.integrity.ControllerCalls;
 import io.tidemark.integrity.DamagedObjectException;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -49,15 +48,13 @@ final class SegmentRepair {
 
     /**
      * @param source describes where {@code added} comes from
-     * @param gcHorizonTs snapshots below it are incomplete afterwards
-     * @param loss the fields that describe a change of the partition's current documents, or null
+     * @param effects the fields that describe a change of the partition's documents or snapshots
      */
-    record Replacement(
-            String source,
-            List<SegmentInfo> removed,
-            List<SegmentInfo> added,
-            long gcHorizonTs,
-            @Nullable ManifestEdit loss) {}
+    record Replacement(String source, List<SegmentInfo> removed, List<SegmentInfo> added, ManifestEdit effects) {
+        Replacement(String source, List<SegmentInfo> removed, List<SegmentInfo> added) {
+            this(source, removed, added, ManifestEdit.getDefaultInstance());
+        }
+    }
 
     SegmentRepair(
             PartitionRepairer context,
@@ -79,16 +76,16 @@ final class SegmentRepair {
     /** Returns null if the segment is lost, waits for another one, or a node is about to repair it from its cache. */
     @Nullable
     Replacement buildReplacement() throws IOException {
-        if (target.hasOnlyDroppedCollections(view) || MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
-            return new Replacement("nothing, because no snapshot needs it", List.of(info), List.of(), 0, null);
+        if (target.hasOnlyDroppedCollections(view)) {
+            return new Replacement("nothing, because no snapshot needs it", List.of(info), List.of());
         }
         Replacement replacement = trySource(this::rebuildFromLog);
-        if (replacement != null || isCached()) {
+        if (replacement != null) {
             return replacement;
         }
         replacement = canDecodeWithoutLoss() ? rebuildFromIntactFiles() : trySource(this::rebuildFromAncestors);
         // A history segment never waits, so that no two segments wait for each other.
-        if (replacement != null || (isBlocked && !target.isHistory())) {
+        if (replacement != null || isCached() || (isBlocked && !target.isHistory())) {
             return replacement;
         }
         if (target.damage().getState() == SegmentDamage.State.LOSS_ACCEPTED) {
@@ -133,7 +130,7 @@ final class SegmentRepair {
             SegmentInfo range = RebuildPlanner.createLogRange(afterTs, throughTs);
             List<SegmentInfo> overlapping = LineageRebuild.listOverlappingSegments(manifest.getSegmentsList(), range);
             if (overlapping.size() == removed.size()) {
-                return new Replacement("the log", removed, replayRange(range, removed), 0, null);
+                return new Replacement("the log", removed, replayRange(range, removed));
             }
             removed = overlapping;
         }
@@ -170,7 +167,14 @@ final class SegmentRepair {
         }
     }
 
+    /** Ends the snapshots before an accepted loss, because the records of a loss describe only live rows. */
     private @Nullable Replacement rebuildFromAncestors() throws IOException {
+        ManifestEdit effects = ManifestEdit.newBuilder()
+                .setGcHorizonTs(manifest.getGcHorizonTs())
+                .build();
+        if (MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
+            return new Replacement("nothing, because it precedes an accepted loss", List.of(info), List.of(), effects);
+        }
         LineageRebuild rebuild = createLineageRebuild(this::checkReplay);
         List<RebuildPlanner.Step> steps = rebuild.planner().planSegment(info);
         if (steps == null) {
@@ -180,7 +184,7 @@ final class SegmentRepair {
                 ? rebuild.writeHistorySegment(steps, List.of())
                 : rebuild.writeOrdinarySegment(steps, listOlderSegments(List.of(info)));
         return new Replacement(
-                "the inputs of its merges and the log", List.of(info), workspace.uploadSegments(added), 0, null);
+                "the inputs of its merges and the log", List.of(info), workspace.uploadSegments(added), effects);
     }
 
     private LineageRebuild createLineageRebuild(IOConsumer<Mutation> mutationListener) throws IOException {
@@ -225,23 +229,26 @@ final class SegmentRepair {
                         new MergePolicy.Merge(
                                 removed, listOlderSegments(removed).isEmpty()),
                         hasText() ? SegmentCache.TEXT_COMPONENTS : List.of());
-        return new Replacement("its intact files", removed, added, 0, null);
+        return new Replacement("its intact files", removed, added);
     }
 
     private @Nullable Replacement applyLoss() throws IOException {
         String source = "what remains after the accepted loss";
         if (target.isHistory()) {
-            return new Replacement(source, List.of(info), List.of(), info.getExpiresTs(), null);
+            return new Replacement(
+                    source,
+                    List.of(info),
+                    List.of(),
+                    ManifestEdit.newBuilder()
+                            .setGcHorizonTs(info.getExpiresTs())
+                            .setLostSnapshots(describeLostSnapshots(List.of(info), collectionIds))
+                            .build());
         }
-        Set<Long> changedIds = new TreeSet<>(info.getCollectionIdsList());
-        Set<DocumentKey> patchedKeys = new HashSet<>();
+        Set<Long> changedIds = new TreeSet<>(collectionIds);
         LineageRebuild replay = createLineageRebuild(mutation -> {
             // An operation that had no effect may have one in the replay.
-            if (!changedIds.isEmpty() && ResolvedMutation.isConditional(mutation.operation())) {
+            if (ResolvedMutation.isConditional(mutation.operation())) {
                 changedIds.add(mutation.collectionId());
-            }
-            if (mutation.operation().getIsPatch()) {
-                patchedKeys.add(ResolvedMutation.createKey(mutation));
             }
         });
         RebuildPlanner.Step step = trySource(() -> replay.planner().planLiveRows(List.of(info)));
@@ -254,20 +261,30 @@ final class SegmentRepair {
         } else {
             step.excludedRanges.add(info);
             rewrite.replaceSegment(
-                    replay.writeOrdinarySegment(List.of(step), listOlderSegments(List.of(info))), patchedKeys);
+                    replay.writeOrdinarySegment(List.of(step), listOlderSegments(List.of(info))), step.ancestors);
         }
         ManifestEdit.Builder loss = ManifestEdit.newBuilder()
                 .setIsLoss(true)
                 .setLoss(AcceptedLoss.newBuilder()
                         .setThroughTs(info.getThroughTs())
                         .addAllCollectionIds(changedIds))
+                .setLostSnapshots(describeLostSnapshots(rewrite.getRemovedSegments(), changedIds))
                 .addAllLossRecords(rewrite.getRecords());
         return new Replacement(
                 source,
                 rewrite.getRemovedSegments(),
                 workspace.uploadSegments(rewrite.getAddedSegments()),
-                0,
                 loss.build());
+    }
+
+    private static LostSnapshots describeLostSnapshots(List<SegmentInfo> changedSegments, Set<Long> changedIds) {
+        return LostSnapshots.newBuilder()
+                .setAfterTs(changedSegments.stream()
+                        .mapToLong(SegmentInfo::getAfterTs)
+                        .min()
+                        .orElseThrow())
+                .addAllCollectionIds(changedIds)
+                .build();
     }
 
     private void reportLost() throws IOException {

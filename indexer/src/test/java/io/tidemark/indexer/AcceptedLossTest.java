@@ -4,21 +4,25 @@ import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.cluster.AcceptedLosses;
+import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,16 +174,18 @@ class AcceptedLossTest extends RepairFixture {
         }
     }
 
-    @Test
-    @ExpectedFailure(bug = "operator/restore_after_replayed_loss", message = "segments that the restore has lost")
-    void completesACopyFromBeforeAnAcceptanceThatReplayedTheLog() throws Exception {
-        SegmentInfo upserts = flushSegment(1000, createUpsert(1));
+    @ParameterizedTest
+    @CsvSource({"text, false", "rows, false", "text, true", "rows, true"})
+    void completesACopyFromBeforeAnAcceptanceThatReplayedTheLog(String extension, boolean hasIntactFiles)
+            throws Exception {
+        SegmentInfo upserts = flushSegment(1000, createUpsert(1).setVersion(VERSION));
         SegmentInfo patches = flushSegment(0, createPatch(1), createUpsert(2));
-        loseBothSegments(upserts, getObject(patches, "text"));
+        Map<Path, byte[]> copy = hasIntactFiles ? copyStore() : new HashMap<>();
+        loseBothSegments(upserts, getObject(patches, extension));
         acceptLoss(upserts);
         AWAIT.until(() -> listLostSegments().equals(List.of(patches)));
         stopIndexer();
-        Map<Path, byte[]> copy = copyStore();
+        copy.putAll(copyStore());
         startIndexer();
         acceptLoss(patches);
         AWAIT.until(this::isStoreValid);
@@ -189,6 +195,54 @@ class AcceptedLossTest extends RepairFixture {
 
         AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
         assertThat(listLostSegments()).as("segments that the restore has lost").isEmpty();
+        assertThat(readVersions()).containsOnlyKeys(2);
+        commitOperations(Stream.of(createUpsert(1).setVersion(VERSION)));
+        assertThat(readVersions()).containsOnlyKeys(1, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"text, false", "rows, true"})
+    void endsOnlyTheSnapshotsThatTheLossChanges(String extension, boolean changesOlderSegment) throws Exception {
+        long olderTs = flushSegment(1000, createUpsert(1)).getThroughTs();
+        SegmentInfo lost = flushSegment(0, createUpsert(2));
+        loseObject(lost, extension);
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+
+        PartitionManifest manifest = controller.getManifest(0);
+        long id = FakeCluster.COLLECTION_ID;
+        assertThat(AcceptedLosses.isSnapshotLost(manifest, id, olderTs)).isEqualTo(changesOlderSegment);
+        assertThat(AcceptedLosses.isSnapshotLost(manifest, id, lost.getThroughTs()))
+                .isTrue();
+        assertThat(AcceptedLosses.isSnapshotLost(manifest, id, manifest.getLossTs()))
+                .isFalse();
+        assertThat(AcceptedLosses.isSnapshotLost(manifest, id + 1, lost.getThroughTs()))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 100})
+    void aLostSegmentOfManyCollectionsBlocksNoOtherCollection(int idInterval) throws Exception {
+        long otherId = controller.createCollection("other", 2).getId();
+        for (long index = 1; index <= 200; index++) {
+            cluster.log.commitRecord(WriteRecord.newBuilder()
+                    .setCollectionId(otherId + index * idInterval)
+                    .addOperations(createUpsert(1))
+                    .build());
+        }
+        loseObject(flushSegment(0, createUpsert(1)), "rows");
+        waitUntilLost();
+        DamagedSegment lost = DamagedSegment.listSegments(controller).getFirst();
+        assertThat(LongStream.rangeClosed(0, 201L * idInterval)
+                        .filter(offset -> lost.mayHaveCollection(controller, otherId + offset)))
+                .hasSize(200)
+                .allMatch(offset -> offset > 0 && offset % idInterval == 0);
+
+        cluster.log.commitRecord(WriteRecord.newBuilder()
+                .setCollectionId(otherId)
+                .addOperations(createUpsert(1).setVersion(VERSION))
+                .build());
+        cluster.waitUntilFlushed();
     }
 
     /** Decreasing values of {@code fillerCount} keep the segments from being merged. */

@@ -4,7 +4,6 @@ import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.StoredDocuments;
 import io.tidemark.index.partition.PartitionIndex;
@@ -76,19 +75,18 @@ final class SnapshotScope implements AutoCloseable {
         if (index == null) {
             throw refuseSnapshot(key, "is not loaded on this reader");
         }
-        for (DamagedSegment omitted : index.getOmittedSegments()) {
-            if (omitted.affectsSnapshot(key.collectionId(), key.snapshotTs())) {
-                throw refuseSnapshot(
-                        key,
-                        "lacks the damaged segment " + omitted.info().getName()
-                                + "; see damaged_objects in GET /v1/status");
-            }
-        }
         long appliedTs = index.getAppliedTs(key.collectionId());
         if (appliedTs < key.snapshotTs()) {
             throw refuseSnapshot(key, "has applied only " + appliedTs);
         }
-        return index.acquireSnapshot(key.snapshotTs());
+        PartitionSnapshot snapshot = index.acquireSnapshot(key.snapshotTs());
+        try {
+            index.checkSnapshot(key.collectionId(), key.snapshotTs());
+        } catch (RuntimeException refusal) {
+            snapshot.close();
+            throw refusal;
+        }
+        return snapshot;
     }
 
     private static TidemarkException refuseSnapshot(Key key, String reason) {

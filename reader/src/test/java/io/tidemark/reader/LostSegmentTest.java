@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.DamagedObject;
+import io.tidemark.api.proto.LostSnapshots;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
@@ -14,7 +15,6 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.query.batch.BatchScope;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,7 +83,6 @@ class LostSegmentTest extends ReaderFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "operator/k23_unlisted_collections", message = "the read of a later collection")
     void servesACollectionThatWasCreatedAfterALostSegmentWithoutACollectionList() throws Exception {
         cluster.writeRecords(600);
         var _ = loseSegment(_ -> true);
@@ -105,6 +104,29 @@ class LostSegmentTest extends ReaderFixture {
                         .getMessage())
                 .as("the read of a later collection")
                 .isEmpty();
+    }
+
+    @Test
+    void refusesOnlyTheSnapshotsThatAnAcceptedLossHasEnded() throws Exception {
+        long latestTs = cluster.writeRecords(600);
+        cluster.controller.setManifest(cluster.controller.getManifest(0).toBuilder()
+                .setGcHorizonTs(latestTs)
+                .addLostSnapshots(LostSnapshots.newBuilder()
+                        .setBeforeTs(latestTs)
+                        .addCollectionIds(FakeCluster.COLLECTION_ID + 1))
+                .addLostSnapshots(LostSnapshots.newBuilder()
+                        .setAfterTs(latestTs / 2)
+                        .setBeforeTs(latestTs)
+                        .addCollectionIds(FakeCluster.COLLECTION_ID)));
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+
+        verifyKeywordLane(reader, latestTs);
+        verifyKeywordLane(reader, latestTs / 2);
+        assertThat(reader.sendRequest(createCountRequest(latestTs / 2 + 1))
+                        .join()
+                        .getFailure()
+                        .getMessage())
+                .contains("whose loss was accepted");
     }
 
     /** Flushes the log, and moves the rows file of a segment of partition 0 out of the store. */

@@ -2,6 +2,7 @@ package io.tidemark.api.cluster;
 
 import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.LostSnapshots;
 import io.tidemark.api.proto.PartitionManifest;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,24 @@ public final class AcceptedLosses {
                         .setFlushedTs(lossTs)
                         .setThroughTs(lossTs)
                         .build());
+    }
+
+    /** Returns the snapshots that losses have ended. An element without collections stands for all of them. */
+    public static List<LostSnapshots> listLostSnapshots(PartitionManifest manifest) {
+        return manifest.getGcHorizonTs() == 0 || manifest.getLostSnapshotsCount() > 0
+                ? manifest.getLostSnapshotsList()
+                : List.of(LostSnapshots.newBuilder()
+                        .setBeforeTs(manifest.getGcHorizonTs())
+                        .build());
+    }
+
+    public static boolean isSnapshotLost(PartitionManifest manifest, long collectionId, long snapshotTs) {
+        return snapshotTs < manifest.getGcHorizonTs()
+                && listLostSnapshots(manifest).stream()
+                        .anyMatch(lost -> lost.getAfterTs() < snapshotTs
+                                && snapshotTs < lost.getBeforeTs()
+                                && (lost.getCollectionIdsCount() == 0
+                                        || lost.getCollectionIdsList().contains(collectionId)));
     }
 
     /** Returns the latest loss that may have changed documents of {@code collection}, which spans the partition. */

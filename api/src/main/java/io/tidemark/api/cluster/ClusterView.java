@@ -1,5 +1,6 @@
 package io.tidemark.api.cluster;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.Collection;
@@ -28,6 +29,11 @@ public interface ClusterView {
 
     @Nullable
     Collection findCollection(String name);
+
+    default @Nullable Collection findCollectionById(long collectionId) {
+        return Iterables.tryFind(listCollections(""), collection -> collection.getId() == collectionId)
+                .orNull();
+    }
 
     /** Returns the live collections whose names follow {@code afterName}, in order of name, without copying them. */
     Iterable<Collection> listCollections(String afterName);

@@ -70,18 +70,17 @@ public record DamagedSegment(int partition, SegmentInfo info, SegmentDamage dama
 
     /** Returns true if {@link #streamCollections} is empty, without scanning the catalog where possible. */
     public boolean hasOnlyDroppedCollections(ClusterView view) {
-        return info.getCollectionIdsCount() > 0
-                ? info.getCollectionIdsList().stream().allMatch(view::isCollectionDropped)
+        return SegmentCollections.hasIds(info)
+                ? SegmentCollections.streamIds(info).allMatch(view::isCollectionDropped)
                 : streamCollections(view).findAny().isEmpty();
     }
 
     /** Returns the live collections that may have an operation in the segment, by name. */
     public Stream<Collection> streamCollections(ClusterView view) {
         return Streams.stream(view.listCollections(""))
-                .filter(collection -> info.getCollectionIdsCount() > 0
-                        ? info.getCollectionIdsList().contains(collection.getId())
-                        : collection.getCreatedTs() <= info.getThroughTs()
-                                && Partitioning.hasPartition(collection, partition, view.getPartitionCount()));
+                .filter(collection -> mayHaveCollection(collection)
+                        && (SegmentCollections.hasIds(info)
+                                || Partitioning.hasPartition(collection, partition, view.getPartitionCount())));
     }
 
     /**
@@ -98,21 +97,30 @@ public record DamagedSegment(int partition, SegmentInfo info, SegmentDamage dama
                 .toList();
     }
 
-    /** As {@link #streamCollections}, without the catalog: true for every id if the manifest lists none. */
-    public boolean mayHaveCollection(long collectionId) {
-        return info.getCollectionIdsCount() == 0 || info.getCollectionIdsList().contains(collectionId);
+    /** @param collection one that spans the partition */
+    public boolean mayHaveCollection(Collection collection) {
+        return SegmentCollections.hasIds(info)
+                ? SegmentCollections.containsId(info, collection.getId())
+                : collection.getCreatedTs() <= info.getThroughTs();
     }
 
-    /** Returns false if the collection's snapshot is the same without this segment. */
-    public boolean affectsSnapshot(long collectionId, long snapshotTs) {
-        return mayHaveCollection(collectionId)
-                && snapshotTs > info.getAfterTs()
-                && (!isHistory() || snapshotTs < info.getExpiresTs());
+    /** A collection that {@code view} lacks counts as older than the segment. */
+    public boolean mayHaveCollection(ClusterView view, long collectionId) {
+        Collection collection = view.findCollectionById(collectionId);
+        return mayHaveCollection(
+                collection != null
+                        ? collection
+                        : Collection.newBuilder().setId(collectionId).build());
+    }
+
+    /** Returns false if the snapshot of the segment's collections is the same without it. */
+    public boolean affectsSnapshot(long snapshotTs) {
+        return snapshotTs > info.getAfterTs() && (!isHistory() || snapshotTs < info.getExpiresTs());
     }
 
     public boolean mayShareCollection(SegmentInfo other) {
-        return info.getCollectionIdsCount() == 0
-                || other.getCollectionIdsCount() == 0
-                || other.getCollectionIdsList().stream().anyMatch(info.getCollectionIdsList()::contains);
+        return !SegmentCollections.hasIds(info)
+                || !SegmentCollections.hasIds(other)
+                || SegmentCollections.streamIds(other).anyMatch(id -> SegmentCollections.containsId(info, id));
     }
 }

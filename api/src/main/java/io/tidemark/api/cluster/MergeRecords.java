@@ -14,6 +14,7 @@ public final class MergeRecords {
         List<SegmentInfo> sources = new ArrayList<>(record.getInputsList());
         sources.addAll(record.getOlderSegmentsList());
         sources.addAll(record.getLossFilter().getNewerSourcesList());
+        sources.addAll(record.getLossFilter().getReplayedSourcesList());
         if (record.getLossFilter().getHasRowsFile()) {
             sources.add(record.getLossFilter().getLostSegment());
         }

@@ -79,7 +79,8 @@ public final class StoredPartition implements AutoCloseable {
     /** Returns why the snapshot must not be read: without a segment, the versions that it replaced or deleted come back. */
     public Optional<IOException> findDamage(Collection collection, long snapshotTs) {
         return failuresBySegment.entrySet().stream()
-                .filter(entry -> entry.getKey().affectsSnapshot(collection.getId(), snapshotTs))
+                .filter(entry -> entry.getKey().mayHaveCollection(collection)
+                        && entry.getKey().affectsSnapshot(snapshotTs))
                 .map(Map.Entry::getValue)
                 .findFirst();
     }

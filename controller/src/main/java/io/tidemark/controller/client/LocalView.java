@@ -220,6 +220,11 @@ final class LocalView implements ClusterView {
     }
 
     @Override
+    public @Nullable Collection findCollectionById(long collectionId) {
+        return collectionsById.get(collectionId);
+    }
+
+    @Override
     public Iterable<Collection> listCollections(String afterName) {
         return Collections.unmodifiableCollection(
                 sortedCollections.tailMap(afterName, false).values());

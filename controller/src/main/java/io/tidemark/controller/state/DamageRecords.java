@@ -109,8 +109,15 @@ final class DamageRecords {
                     .addAllLosses(AcceptedLosses.listLosses(manifest))
                     .addLosses(edit.getLoss().toBuilder().setTs(ts).setFlushedTs(manifest.getFlushedTs()));
         }
-        return updated.setGcHorizonTs(
-                        edit.getIsLoss() ? ts : Math.max(manifest.getGcHorizonTs(), edit.getGcHorizonTs()))
+        long horizonTs = edit.getIsLoss() ? ts : edit.getGcHorizonTs();
+        if (horizonTs != 0) {
+            updated.clearLostSnapshots();
+            if (edit.hasLostSnapshots()) {
+                updated.addAllLostSnapshots(AcceptedLosses.listLostSnapshots(manifest))
+                        .addLostSnapshots(edit.getLostSnapshots().toBuilder().setBeforeTs(horizonTs));
+            }
+        }
+        return updated.setGcHorizonTs(Math.max(manifest.getGcHorizonTs(), horizonTs))
                 .setLossTs(edit.getIsLoss() ? ts : manifest.getLossTs())
                 .build();
     }

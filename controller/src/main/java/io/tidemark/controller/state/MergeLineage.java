@@ -80,6 +80,7 @@ final class MergeLineage {
                 .map(segment -> segment.toBuilder()
                         .clearSampledCollectionIds()
                         .clearCollectionIds()
+                        .clearCollectionBitmap()
                         .build())
                 .toList();
     }

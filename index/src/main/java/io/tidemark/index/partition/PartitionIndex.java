@@ -4,7 +4,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
@@ -50,7 +49,7 @@ public final class PartitionIndex implements AutoCloseable {
     /** The operations in runs that a deferred manifest covers. */
     private volatile long deferredOperationCount;
 
-    private volatile List<DamagedSegment> omittedSegments = List.of();
+    private volatile SnapshotCheck snapshotCheck = (_, _) -> {};
     private volatile long maxHeadHeapBytes = HeadSource.MAX_HEAP_BYTES;
 
     /**
@@ -191,14 +190,18 @@ public final class PartitionIndex implements AutoCloseable {
         }
     }
 
-    /** Records that no installed manifest has {@code segments}. Call it before the first installation. */
-    public void setOmittedSegments(List<DamagedSegment> segments) {
-        omittedSegments = List.copyOf(segments);
+    /** Throws {@link TidemarkException} if the installed segments may lack a part of the collection's snapshot. */
+    public interface SnapshotCheck {
+        void checkSnapshot(long collectionId, long snapshotTs);
     }
 
-    /** A snapshot is invalid for a collection if one of these {@linkplain DamagedSegment#affectsSnapshot affects} it. */
-    public List<DamagedSegment> getOmittedSegments() {
-        return omittedSegments;
+    public void setSnapshotCheck(SnapshotCheck check) {
+        snapshotCheck = check;
+    }
+
+    /** Runs the {@link SnapshotCheck}. Call it after {@link #acquireSnapshot}, so that it covers the acquired segments. */
+    public void checkSnapshot(long collectionId, long snapshotTs) {
+        snapshotCheck.checkSnapshot(collectionId, snapshotTs);
     }
 
     /** Lets a head exceed the options' limit, up to {@code operationLimit}, where that saves CPU time. */

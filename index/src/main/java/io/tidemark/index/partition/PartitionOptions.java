@@ -35,17 +35,6 @@ public record PartitionOptions(
         }
     }
 
-    public PartitionOptions withRetention(Supplier<Retention> newRetention) {
-        return new PartitionOptions(
-                components,
-                newRetention,
-                sealExecutor,
-                mergeExecutor,
-                unmapExecutor,
-                backlogExecutors,
-                headOperationLimit);
-    }
-
     /** Unmaps a file on the thread that closes its last snapshot, and applies large requests on the calling thread. */
     public PartitionOptions(
             List<IndexComponent<?>> components,

@@ -1,5 +1,6 @@
 package io.tidemark.index.segment;
 
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.NativeLongList;
@@ -18,7 +19,6 @@ import org.apache.lucene.util.IOUtils;
 /** Writes the files of one segment. Closing it before {@link #keepFiles()} deletes them. */
 final class SegmentBuilder implements AutoCloseable {
     private static final int COLLECTION_SAMPLE_COUNT = 16;
-    private static final int MAX_LISTED_COLLECTION_COUNT = 128;
 
     private final Path directory;
     private final String name;
@@ -66,11 +66,11 @@ final class SegmentBuilder implements AutoCloseable {
                 .addFiles(SegmentFiles.finishFile(rowsOutput, SegmentFiles.ROWS_EXTENSION, RowsSection.FORMAT_VERSION));
         rowsOutput.close();
         NativeLongList collectionIds = rowsWriter.getCollectionIds();
-        if (collectionIds.size() <= MAX_LISTED_COLLECTION_COUNT) {
-            IntStream.range(0, collectionIds.size())
-                    .mapToLong(collectionIds::get)
-                    .forEach(info::addCollectionIds);
-        }
+        SegmentCollections.setIds(
+                info,
+                IntStream.range(0, collectionIds.size())
+                        .mapToLong(collectionIds::get)
+                        .toArray());
         if (info.getRowCount() > 0) {
             Rows rows = new SegmentRows(SegmentFiles.mapRowsBody(directory, info.build(), arena), 0, arena);
             for (int sample = 0; sample < COLLECTION_SAMPLE_COUNT; sample++) {

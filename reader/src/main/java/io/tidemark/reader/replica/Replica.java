@@ -1,5 +1,8 @@
 package io.tidemark.reader.replica;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
@@ -12,7 +15,6 @@ import io.tidemark.index.migration.LegacySegments;
 import io.tidemark.index.partition.PartitionIndex;
 import io.tidemark.index.partition.PartitionOptions;
 import io.tidemark.index.segment.CorruptSegmentException;
-import io.tidemark.index.segment.Retention;
 import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.integrity.DamagedObjectException;
 import io.tidemark.integrity.VerifiedStore;
@@ -58,6 +60,10 @@ final class Replica {
 
     private volatile long installedVersion = NOT_LOADED;
     private volatile long logThroughTs;
+
+    /** The damaged segments that no installed manifest has. */
+    private volatile List<DamagedSegment> omittedSegments = List.of();
+
     private volatile boolean isInstalling;
     private volatile boolean isRetired;
     private volatile boolean lacksDiskSpace;
@@ -77,9 +83,7 @@ final class Replica {
             throws IOException {
         this.partition = partition;
         this.view = view;
-        this.options = options.withRetention(() -> new Retention(
-                Math.max(view.getGcHorizonTs(), view.getManifest(partition).getGcHorizonTs()),
-                view::isCollectionDropped));
+        this.options = options;
         this.store = store;
         this.budget = budget;
         this.segmentDirectory = segmentDirectory;
@@ -94,6 +98,25 @@ final class Replica {
                 (flushedTs, runs) -> writeCheckpoint(runDirectory, flushedTs, runs));
         this.catchUpTs = view.getLatestCut().getTs();
         this.logThroughTs = catchUpTs;
+        index.setSnapshotCheck(this::checkSnapshot);
+    }
+
+    private void checkSnapshot(long collectionId, long snapshotTs) {
+        if (AcceptedLosses.isSnapshotLost(view.getManifest(partition), collectionId, snapshotTs)) {
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    "snapshot_ts " + snapshotTs + " of this collection needs data of partition " + partition
+                            + " whose loss was accepted; use a newer snapshot");
+        }
+        for (DamagedSegment omitted : omittedSegments) {
+            if (omitted.affectsSnapshot(snapshotTs) && omitted.mayHaveCollection(view, collectionId)) {
+                throw new TidemarkException(
+                        ErrorCode.UNAVAILABLE,
+                        "Cannot serve snapshot " + snapshotTs + ": partition " + partition
+                                + " lacks the damaged segment " + omitted.info().getName()
+                                + "; see damaged_objects in GET /v1/status");
+            }
+        }
     }
 
     /** Without all segments, the runs' patches and versions may be wrong, so no later replica may restore them. */
@@ -105,7 +128,7 @@ final class Replica {
 
     /** Returns false if the replica was loaded without some damaged segments. */
     boolean isComplete() {
-        return index.getOmittedSegments().isEmpty();
+        return omittedSegments.isEmpty();
     }
 
     int getPartition() {
@@ -183,8 +206,7 @@ final class Replica {
         }
         PartitionManifest manifest = view.getManifest(partition);
         if (!isComplete()
-                && !listInfos(DamagedSegment.listSegments(manifest))
-                        .containsAll(listInfos(index.getOmittedSegments()))) {
+                && !listInfos(DamagedSegment.listSegments(manifest)).containsAll(listInfos(omittedSegments))) {
             LOG.info("Reloading partition {}, because a segment that it lacks is no longer damaged", partition);
             retire();
             return;
@@ -300,10 +322,10 @@ final class Replica {
         // Deleting first frees a full disk of abandoned downloads. Installed segments stay mapped.
         store.getCache(segmentDirectory).retainObjects(keys::contains);
         if (installedVersion == NOT_LOADED) {
-            index.setOmittedSegments(listUnavailableSegments(manifest));
+            omittedSegments = listUnavailableSegments(manifest);
         }
         List<SegmentInfo> segments = new ArrayList<>(manifest.getSegmentsList());
-        segments.removeAll(listInfos(index.getOmittedSegments()));
+        segments.removeAll(listInfos(omittedSegments));
         List<SegmentObject> objects = listRequiredObjects(segments);
         Set<Path> corruptFiles = new HashSet<>();
         while (!isRetired) {

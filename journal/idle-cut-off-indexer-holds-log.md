@@ -5,7 +5,7 @@
 **Cause.** [The log now waits for inventories](recent-backup-after-backlog.md), which only the indexer of partition 0 repeated. Its empty
 flushes need no store, so it was never replaced.
 
-**Fix.** Every indexer with partitions repeats its inventory, at the cost of one listing for each. By the code, garbage collection and
-catalog backups still depend on that one indexer.
+**Fix.** Every indexer with partitions repeats its inventory, at the cost of one listing for each. Garbage collection and
+catalog backups [had the same dependency](idle-indexer-stops-garbage-collection.md).
 
 **Test.** `StoreInventoryTest.anIndexerWithoutPartitionZeroRepeatsItsInventory`.

@@ -10,9 +10,15 @@
 deadline within the 4 s after its commit timestamp. A disk on which most such entries differ is refused. One on which most agree waits for its
 foreign peers to be replaced, instead of exiting with the advice to empty it.
 
-The controllers of 0.3.0 stored no random value of the log, so there is no exact proof. Two foreign disks still pass if no retained cut names an entry of
-theirs, or if their cluster wrote the same indexes in the same terms within the same 4 s.
+That first fix missed an idle cluster, which retains no cut. The controllers still have each shard's sequenced index and record count, so
+`StoredShard` replays the disk and compares those. Members now send their evidence with their writer ids, and `AdoptionPolicy` ranks it: a cluster id, then
+cuts, then equal counts. Disks that share a writer share their evidence, and their number counts for nothing. Equal counts suffice only after all members have
+replied, and none with other writers has as much.
 
-**Test.** `ClusterIdentityTest.twoForeignLogDisksWithoutIdFilesDoNotConfirmEachOther`.
+The controllers of 0.3.0 stored no random value of the log, so there is no exact proof. Foreign disks pass if their cluster wrote the same indexes in the same
+terms within the same 4 s, or if they have the same record count at the same index and no member has evidence of its own.
 
-**Cost.** A log node without an id reads its log twice, once in its life. Its own disk is refused if most retained writes were void; the message names the remedy.
+**Tests.** `ClusterIdentityTest.twoForeignLogDisksWithoutIdFilesDoNotConfirmEachOther`, `ForeignLogDisksTest`, `AdoptionPolicyTest`.
+
+**Cost.** A log node without an id reads its log three times, once in its life. If no member of its shards is a controller, it may wait for all of them. Its own
+disk is refused if most retained writes were void, or if it and the other members have only writes that were never sequenced; the message names the remedy.

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +66,12 @@ final class RaftGroupFixture implements AutoCloseable {
             this.term = term;
             this.index = index;
             values.add(command.toStringUtf8().stripTrailing());
-            return ByteString.EMPTY;
+            return echoCommand(command);
+        }
+
+        /** Has the size in place of the padding, which would stay in the retry cache of Ratis and count as a leak. */
+        static ByteString echoCommand(ByteString command) {
+            return ByteString.copyFromUtf8(command.toStringUtf8().stripTrailing() + " " + command.size());
         }
 
         @Override
@@ -265,15 +271,21 @@ final class RaftGroupFixture implements AutoCloseable {
 
     /** Retries through elections, so a value can be appended more than once. */
     void appendValue(String value) {
-        AWAIT.alias("the commit of " + value.stripTrailing()).until(() -> {
-            int leader = findLeader();
-            return leader >= 0
-                    && nodes[leader]
-                            .member()
-                            .proposeEntry(ByteString.copyFromUtf8(value))
-                            .handle((result, failure) -> failure == null)
-                            .join();
-        });
+        ByteString command = ByteString.copyFromUtf8(value);
+        ByteString result = AWAIT.alias("the commit of " + value.stripTrailing())
+                .until(
+                        () -> {
+                            int leader = findLeader();
+                            return leader < 0
+                                    ? null
+                                    : nodes[leader]
+                                            .member()
+                                            .proposeEntry(command)
+                                            .exceptionally(_ -> null)
+                                            .join();
+                        },
+                        Objects::nonNull);
+        assertThat(result).as("the state machine's result").isEqualTo(ListState.echoCommand(command));
     }
 
     void waitForValues(int index, String... expected) {

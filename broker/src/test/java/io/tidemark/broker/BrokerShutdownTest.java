@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -14,7 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class BrokerShutdownTest extends BrokerFixture {
     private static final String WRITE_HEAD =
@@ -61,11 +63,8 @@ class BrokerShutdownTest extends BrokerFixture {
         }
     }
 
-    @Test
-    @ExpectedFailure(
-            bug = "clients/k58_write_as_port_closes",
-            message = "writes without a response",
-            intermittent = true)
+    @RepeatedTest(4)
+    @EnabledOnOs(OS.LINUX)
     void answersWritesOnConnectionsThatOpenAsThePortCloses() {
         AtomicInteger unansweredCount = new AtomicInteger();
         try (ExecutorService clients = Executors.newCachedThreadPool()) {

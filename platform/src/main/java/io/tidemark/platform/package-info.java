@@ -1,6 +1,6 @@
 /**
- * Calls to the operating system: thread scheduling, the budget of background work, disk space, file output and child processes. Types are
- * thread-safe unless they say otherwise.
+ * Calls to the operating system: thread scheduling, the budget of background work, disk space, file output, listening sockets and
+ * child processes. Types are thread-safe unless they say otherwise.
  */
 @NullMarked
 package io.tidemark.platform;

@@ -116,11 +116,12 @@ final class ConnectionMonitor implements ServerConnectionSelector {
     public ServerConnection connection(ConnectionContext context) {
         RequestFramer framer = new RequestFramer(context);
         ServerConnection delegate = http1.connection(framer.createContext());
+        // Added before Helidon knows the connection, because a stop closes one that is not here without a response.
+        Progress progress = new Progress(new ClientConnection(framer));
+        connections.add(progress);
         return new ServerConnection() {
             @Override
             public void handle(Limit limit) throws InterruptedException {
-                Progress progress = new Progress(new ClientConnection(framer));
-                connections.add(progress);
                 try {
                     ScopedValue.where(ClientConnection.CURRENT, progress.connection)
                             .call(() -> {

@@ -15,6 +15,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.node.ListenAddress;
+import io.tidemark.platform.AcceptQueue;
 import io.tidemark.security.NodeCredentials;
 import io.tidemark.security.TlsIdentity;
 import java.io.ByteArrayOutputStream;
@@ -178,6 +179,11 @@ public final class HttpServer implements AutoCloseable {
         dispatcher.startRefusing();
         monitor.prepareStop();
         scheduler.close();
+        try {
+            AcceptQueue.drainListener(address);
+        } catch (IOException failure) {
+            LOGGER.warn("Closing {} may reset connections that have just opened: {}", address, failure.toString());
+        }
         server.stop();
     }
 

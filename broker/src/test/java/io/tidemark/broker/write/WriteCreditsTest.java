@@ -257,6 +257,7 @@ class WriteCreditsTest {
             advanceTime(1);
         }
 
+        assertThat(waitingRequests).hasSizeLessThanOrEqualTo(WriteCredits.MAX_WAITING_COUNT_PER_FLOW);
         assertThat(appliedTs).isGreaterThan(nowMs * capacityPerMs * 85 / 100);
     }
 

@@ -49,6 +49,7 @@ final class ReadQueue {
 
     private final CongestionWindow sharedWindow;
     private int waitingCount;
+    private int runningCollectionCount;
     private long nextSequenceNumber;
     private long lastSweepNanos;
     private volatile long congestionEndNanos;
@@ -129,7 +130,9 @@ final class ReadQueue {
             shedRead(reads, ticket, nowNanos);
         } else if (!reads.window.isFull() && !sharedWindow.isFull()) {
             startRead(reads, ticket);
-        } else if (isShedding(reads, nowNanos) && reads.recent.size() > reads.window.readCount / 2) {
+        } else if (isShedding(reads, nowNanos)
+                && reads.recent.size() > reads.window.readCount / 2
+                && !isBelowShare(reads)) {
             // It would be refused after its wait.
             shedRead(reads, ticket, nowNanos);
         } else {
@@ -175,7 +178,9 @@ final class ReadQueue {
         CollectionReads reads = detachCollection(ticket.collectionId);
         reads.window.recordDelay(delays.getCollectionNanos(), nowNanos);
         sharedWindow.recordDelay(delays.getSharedNanos(), nowNanos);
-        reads.window.readCount--;
+        if (--reads.window.readCount == 0) {
+            runningCollectionCount--;
+        }
         sharedWindow.readCount--;
         updateCollection(reads);
         startWaitingReads();
@@ -229,8 +234,16 @@ final class ReadQueue {
         return reads.window.isShedding(nowNanos) || sharedWindow.isShedding(nowNanos);
     }
 
+    /** Returns true if the collection has fewer reads than the running collections' mean, so its next read goes before theirs. */
+    private boolean isBelowShare(CollectionReads reads) {
+        int readCount = reads.window.readCount + reads.recent.size();
+        return !reads.window.isFull() && readCount * runningCollectionCount < sharedWindow.readCount;
+    }
+
     private void startRead(CollectionReads reads, ReadTicket ticket) {
-        reads.window.readCount++;
+        if (reads.window.readCount++ == 0) {
+            runningCollectionCount++;
+        }
         sharedWindow.readCount++;
         recordAdmission(reads, /* isPrompt= */ true);
         ticket.state = State.RUNNING;

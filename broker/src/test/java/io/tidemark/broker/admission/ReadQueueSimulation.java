@@ -20,7 +20,7 @@ final class ReadQueueSimulation {
 
     private record Event(long timeNanos, Runnable action) {}
 
-    final SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom(1);
     private final Queue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos));
     private long nowNanos;
 

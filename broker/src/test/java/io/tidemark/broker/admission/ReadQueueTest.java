@@ -10,6 +10,7 @@ import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
 import io.tidemark.query.QueueDelay;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -194,13 +195,25 @@ class ReadQueueTest {
         assertThat(outcomes).allMatch(outcome -> outcome.isAnswered() && outcome.latencyMs() < 10);
     }
 
-    @Test
-    void aSmallCollectionGoesFirstWhenTheSharedWindowIsFull() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+    void aSmallCollectionGoesFirstWhenTheSharedWindowIsFull(int seed) {
+        simulation.random = new SplittableRandom(seed);
         server.reportsSharedDelay = true;
         simulation.addLoad(queue, server, () -> simulation.random.nextInt(2, 10), 3 * CAPACITY, 0, 5_000);
         List<Outcome> outcomes = addLoad(20, 1_000, 5_000);
         simulation.runEvents();
         assertThat(outcomes).allMatch(Outcome::isAnswered);
+    }
+
+    @Test
+    void simultaneousReadsOfASmallCollectionWaitWhenTheSharedWindowIsFull() {
+        server.reportsSharedDelay = true;
+        simulation.addLoad(queue, server, () -> simulation.random.nextInt(2, 10), 3 * CAPACITY, 0, 5_000);
+        List<Outcome> outcomes = simulation.addBurst(queue, server, 4, 3_000);
+        simulation.runEvents();
+
+        assertThat(outcomes).hasSize(4).allMatch(Outcome::isAnswered);
     }
 
     @Test

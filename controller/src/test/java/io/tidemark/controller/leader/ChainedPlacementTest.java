@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.controller.proto.Placement;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -77,6 +78,16 @@ class ChainedPlacementTest {
         assertChain(40, 2);
         assertThat(lane.peakLoadingCount).isLessThanOrEqualTo(PARTITION_COUNT / 5);
         assertThat(lane.peakHostReplicaCount).isLessThanOrEqualTo(10 + Rebalancer.MAX_LOADING_COUNT);
+    }
+
+    /** A run of the zone with 17 readers lies inside a run of the zone with 16. */
+    @Test
+    @ExpectedFailure(bug = "availability/k53_nested_runs", message = "the load after the worst loss")
+    void theLossOfAReaderIsSpreadBetweenZonesOfUnequalSize() {
+        lane.startReaders(33, 2);
+        assertThat(lane.computeLoadAfterLoss())
+                .as("the load after the worst loss")
+                .isLessThan(1.2);
     }
 
     @Test

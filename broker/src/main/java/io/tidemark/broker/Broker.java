@@ -25,6 +25,7 @@ import io.tidemark.broker.search.SearchService;
 import io.tidemark.broker.snapshot.FreshnessProof;
 import io.tidemark.broker.snapshot.SnapshotSelector;
 import io.tidemark.broker.warmup.EmptyRecordLog;
+import io.tidemark.broker.warmup.ReadPathWarmUp;
 import io.tidemark.broker.warmup.Readiness;
 import io.tidemark.broker.warmup.RequestClassPreloader;
 import io.tidemark.broker.warmup.WarmUp;
@@ -38,12 +39,14 @@ import io.tidemark.query.route.ReaderPool;
 import io.tidemark.query.tree.QueryTree;
 import io.tidemark.security.NodeCredentials;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +71,8 @@ public final class Broker implements AutoCloseable {
             Thread.ofPlatform().name("broker-refresh").daemon().factory());
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures, and close() ends it.
-    private Broker(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
+    private Broker(NodeContext context, ControllerClient controller, LogClient log, int emptySearchCount)
+            throws IOException {
         NodeConfig config = context.getConfig();
         view = controller.getView();
         tree = new QueryTree(
@@ -103,12 +107,15 @@ public final class Broker implements AutoCloseable {
                         credentials,
                         new CollectionRoutes(view, collections, emptyWrites, searches, documents).listRoutes(),
                         new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials)));
+        ReadPathWarmUp readPathWarmUp = new ReadPathWarmUp(
+                emptySearchCount, readers, () -> startEmptyListener(controller, credentials, selector, emptyWrites));
         readiness = new Readiness(
                 selector::checkReady,
                 () -> view.getLatestCut().getManifestVersion(),
                 Ticker.systemTicker(),
                 warmUp::isNeeded,
-                warmUp::startRequests);
+                warmUp::startRequests,
+                readPathWarmUp::startRequests);
         List<Endpoint> routes = new ArrayList<>(new CollectionRoutes(
                         view,
                         collections,
@@ -130,9 +137,36 @@ public final class Broker implements AutoCloseable {
         server = HttpServer.start(config.host(), config.httpPort(), credentials, routes, authenticator, metrics);
     }
 
+    /** Serves one empty collection, with its own read queue and metrics. */
+    private PrivateListener startEmptyListener(
+            ControllerClient controller,
+            @Nullable NodeCredentials credentials,
+            SnapshotSelector selector,
+            WriteService writes)
+            throws IOException, GeneralSecurityException {
+        CollectionService collections =
+                new CollectionService(controller, _ -> ReadPathWarmUp.createCollection(view.getPartitionCount()));
+        RoundCounters rounds = new RoundCounters();
+        AdmissionController admission = new AdmissionController();
+        BrokerMetrics privateMetrics = new BrokerMetrics(controller, tree, rounds, admission, freshness, credentials);
+        ReadOpener opener =
+                new ReadOpener(view, collections, selector, admission, tree, rounds, privateMetrics.getStageListener());
+        SearchService searches = new SearchService(view, opener, freshness, Duration.ZERO);
+        return new PrivateListener(
+                credentials,
+                new CollectionRoutes(view, collections, writes, searches, new DocumentService(view, opener))
+                        .listRoutes(),
+                privateMetrics);
+    }
+
     /** Returns once the HTTP port is open; {@code /readyz} tells when searches can succeed. */
     public static Broker start(NodeContext context, ControllerClient controller, LogClient log) throws IOException {
-        Broker broker = new Broker(context, controller, log);
+        return start(context, controller, log, ReadPathWarmUp.SEARCH_COUNT);
+    }
+
+    static Broker start(NodeContext context, ControllerClient controller, LogClient log, int emptySearchCount)
+            throws IOException {
+        Broker broker = new Broker(context, controller, log, emptySearchCount);
         if (context.getCredentials() == null) {
             RequestClassPreloader.exerciseListener(context.getConfig().host(), broker.getHttpPort());
         }

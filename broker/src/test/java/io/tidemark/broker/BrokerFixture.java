@@ -57,6 +57,9 @@ abstract class BrokerFixture {
     List<FakeReader> vectorReaders;
     Broker broker;
 
+    /** 0 keeps the next broker's own searches out of the readers' {@code requests}. */
+    int emptySearchCount;
+
     private final List<FakeReader> allReaders = new CopyOnWriteArrayList<>();
     private final ScheduledExecutorService heartbeats = Executors.newSingleThreadScheduledExecutor();
     private NodeContext context;
@@ -112,7 +115,7 @@ abstract class BrokerFixture {
         if (broker != null) {
             broker.close();
         }
-        broker = Broker.start(context, controller, log);
+        broker = Broker.start(context, controller, log, emptySearchCount);
     }
 
     private List<FakeReader> startReaders(Lane lane, List<List<Integer>> placement) {

@@ -61,6 +61,7 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
     /** A frozen reader keeps its connection and sends nothing, like a stopped process. */
     volatile boolean isFrozen;
 
+    volatile boolean isLaneWarmingUp;
     volatile long maxAppliedTs = Long.MAX_VALUE;
     volatile List<Integer> overloadedPartitions = List.of();
     volatile List<CollectionLag> collectionLags = List.of();
@@ -109,6 +110,7 @@ final class FakeReader extends ReaderServiceGrpc.ReaderServiceImplBase {
                         .setVersion(++progressVersion)
                         .addAllOverloadedPartitions(overloadedPartitions)
                         .addAllCollectionLags(collectionLags)
+                        .setIsLaneWarmingUp(isLaneWarmingUp)
                         .addPartitions(PartitionProgress.newBuilder()
                                 .setLane(lane)
                                 .addAllPartitions(partitions)

@@ -8,6 +8,7 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.broker.warmup.ReadPathWarmUp;
 import io.tidemark.broker.warmup.WarmUp;
 import java.io.IOException;
 import java.util.List;
@@ -51,6 +52,29 @@ final class WarmUpTest extends BrokerFixture {
                 .contains("tidemark_request_duration_seconds_count{operation=\"write\"} 0\n");
         assertThat(sendRequest("GET", "/readyz", null).requireError(503, "unavailable"))
                 .contains("warming up");
+    }
+
+    @Test
+    void anEmptyClusterIsReadyOnlyAfterItsWarmReadersHaveAnsweredSearches() throws IOException {
+        List<Assignment> assignments = controller.assignments;
+        controller.assignments = List.of();
+        emptySearchCount = ReadPathWarmUp.SEARCH_COUNT;
+        vectorReaders.getFirst().isLaneWarmingUp = true;
+        restartBroker();
+        controller.assignments = assignments;
+        AWAIT.until(() -> sendRequest("GET", "/readyz", null).raw().body().contains("warming up"));
+
+        vectorReaders.getFirst().isLaneWarmingUp = false;
+        AWAIT.until(() -> sendRequest("GET", "/readyz", null).status() == 200);
+
+        for (List<FakeReader> readers : List.of(keywordReaders, vectorReaders)) {
+            assertThat(readers.stream().flatMap(reader -> reader.requests.stream()))
+                    .isNotEmpty()
+                    .allMatch(query -> query.scope().collectionId() == 0);
+        }
+        assertThat(log.changes).isEmpty();
+        sendRequest("POST", "/v1/collections/warm-up/search", Map.of("query", "a"))
+                .requireError(404, "collection_not_found");
     }
 
     private void addSegment(int rowCount) {

@@ -3,6 +3,7 @@ package io.tidemark.reader;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Limits;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.FetchRequest;
@@ -24,12 +25,9 @@ import io.tidemark.reader.rpc.ResponseSink;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,7 +38,11 @@ import java.util.Random;
  * real data makes the JIT compile the right code; see {@code journal/warm-start.md}.
  */
 final class LaneWarmUp implements ResponseSink {
-    private static final Duration MAX_DURATION = Duration.ofSeconds(20);
+    static final int ROUND_COUNT = 128;
+
+    /** Small, so that the rounds seal heads, merge runs and search both. */
+    private static final int HEAD_OPERATION_LIMIT = 128;
+
     private static final long COLLECTION_ID = 1;
     private static final long CLIENT_VECTOR_COLLECTION_ID = 2;
     private static final int CLIENT_VECTOR_DIMENSION_COUNT = 128;
@@ -49,13 +51,14 @@ final class LaneWarmUp implements ResponseSink {
 
     private static final int DOCUMENT_COUNT = 8192;
     private static final int VOCABULARY_SIZE = 20_000;
-    private static final int MUTATIONS_PER_ROUND = 32;
+    private static final int MUTATIONS_PER_ROUND = 8;
     private static final int CALLS_PER_ROUND = 8;
     private static final int ATTRIBUTE_VALUE_COUNT = 8;
     /** A partition of a collection this large is searched approximately, which runs the code scan. */
     private static final int LARGE_PARTITION_COUNT = 1000;
 
     private static final String ATTRIBUTE_NAME = "group";
+    private static final String INTEGER_ATTRIBUTE_NAME = "rank";
 
     private final ReaderLane lane;
     private final Random random = new Random(1);
@@ -65,20 +68,13 @@ final class LaneWarmUp implements ResponseSink {
         this.lane = lane;
     }
 
-    /** Measures {@code cpuTime} on this thread, so that a busy machine gets as much warm-up as an idle one. */
-    void run(Path directory, Duration cpuTime) throws IOException {
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        long endCpuNanos = threads.getCurrentThreadCpuTime() + cpuTime.toNanos();
-        long endNanos = System.nanoTime() + MAX_DURATION.toNanos();
+    /** The work is fixed. Class loading would use up a time limit before the first head is sealed. */
+    void run(Path directory, int roundCount) throws IOException {
         PartitionOptions options = new PartitionOptions(
-                lane.components(),
-                () -> Retention.KEEP_ALL,
-                Runnable::run,
-                Runnable::run,
-                PartitionOptions.DEFAULT_HEAD_OPERATION_LIMIT);
+                lane.components(), () -> Retention.KEEP_ALL, Runnable::run, Runnable::run, HEAD_OPERATION_LIMIT);
         try (PartitionIndex index = new PartitionIndex(directory, directory, options)) {
             CallExecutor executor = new CallExecutor(lane, _ -> index, _ -> false, (_, _) -> {});
-            while (threads.getCurrentThreadCpuTime() < endCpuNanos && System.nanoTime() - endNanos < 0) {
+            for (int round = 0; round < roundCount; round++) {
                 List<Mutation> mutations = new ArrayList<>();
                 for (int i = 0; i < MUTATIONS_PER_ROUND; i++) {
                     mutations.add(createMutation());
@@ -103,8 +99,12 @@ final class LaneWarmUp implements ResponseSink {
                     Attribute.newBuilder().setName(ATTRIBUTE_NAME).setValue(createValue());
             operation
                     .setText(createText(60))
+                    .setAnalyzer(AnalyzerKind.MULTILINGUAL)
                     .setAttributes(Attributes.newBuilder()
                             .addEntries(attribute)
+                            .addEntries(Attribute.newBuilder()
+                                    .setName(INTEGER_ATTRIBUTE_NAME)
+                                    .setValue(Value.newBuilder().setIntegerValue(random.nextInt(DOCUMENT_COUNT))))
                             .build()
                             .toByteString());
         }
@@ -126,9 +126,10 @@ final class LaneWarmUp implements ResponseSink {
     private ReaderRequest createRequest(BatchScope scope) {
         ReaderRequest.Builder request = ReaderRequest.newBuilder();
         boolean isFiltered = random.nextInt(4) == 0;
-        Filter filter = Filter.newBuilder()
-                .setIn(Filter.In.newBuilder().setField(ATTRIBUTE_NAME).addValues(createValue()))
-                .build();
+        Filter filter = createFilter();
+        if (isFiltered) {
+            request.addFieldProbesBuilder().setField(ATTRIBUTE_NAME);
+        }
         ByteString text = createText(8);
         int hitCount = random.nextBoolean() ? 10 : 100;
         if (lane.lane() == Lane.VECTOR) {
@@ -140,15 +141,29 @@ final class LaneWarmUp implements ResponseSink {
                 vector.clearVector().setFloatVector(createClientVector());
             }
             request.setVector(isFiltered ? vector.setFilter(filter) : vector);
-        } else if (random.nextBoolean()) {
+        } else if (random.nextInt(4) > 0) {
             KeywordRequest.Builder keyword = KeywordRequest.newBuilder()
                     .addAllTerms(Analyzer.listDistinctTokens(text))
+                    .setReturnsStatistics(true)
                     .setHitCount(hitCount);
             request.setKeyword(isFiltered ? keyword.setFilter(filter) : keyword);
         } else {
             request.setFetch(FetchRequest.newBuilder().addIds(createId()).addPartitions(0));
         }
         return request.build();
+    }
+
+    private Filter createFilter() {
+        Filter.Builder filter = Filter.newBuilder();
+        switch (random.nextInt(8)) {
+            case 0 -> filter.getAndBuilder().addFilters(createFilter()).addFilters(createFilter());
+            case 1 -> filter.getOrBuilder().addFilters(createFilter()).addFilters(createFilter());
+            case 2 -> filter.setNot(createFilter());
+            case 3, 4 ->
+                filter.getRangeBuilder().setField(INTEGER_ATTRIBUTE_NAME).setMaximum(random.nextInt(DOCUMENT_COUNT));
+            default -> filter.getInBuilder().setField(ATTRIBUTE_NAME).addValues(createValue());
+        }
+        return filter.build();
     }
 
     private boolean usesClientVector() {

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 /** The keyword-reader and vector-reader roles. A call passes from the stream through the gate to a worker. */
 public final class ReaderServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReaderServer.class);
-    private static final Duration WARM_UP_DURATION = Duration.ofMillis(400);
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(50);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -39,7 +38,7 @@ public final class ReaderServer implements AutoCloseable {
     private volatile boolean isClosed;
 
     private ReaderServer(
-            NodeConfig config, ControllerClient controller, LogClient log, ObjectStore store, Duration warmUpDuration)
+            NodeConfig config, ControllerClient controller, LogClient log, ObjectStore store, int warmUpRoundCount)
             throws IOException {
         lane = ReaderLane.fromRoles(config.roles());
         replicas = new ReplicaSet(lane.lane(), config.settings().maxDeltaRowCount());
@@ -66,20 +65,20 @@ public final class ReaderServer implements AutoCloseable {
         service = new ReaderRpcService(this::acceptCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
         progressThread = Thread.ofPlatform().daemon().name("reader-progress").unstarted(this::runProgressLoop);
-        warmUpThread = BackgroundThreads.createFactory("reader-warm-up-")
-                .newThread(() -> runWarmUp(warmUpDirectory, warmUpDuration));
+        warmUpThread = BackgroundThreads.createSearchFactory("reader-warm-up-")
+                .newThread(() -> runWarmUp(warmUpDirectory, warmUpRoundCount));
     }
 
-    /** Returns at once. Partitions load during the warm-up, and each is advertised when both are finished. */
+    /** Returns at once. Partitions load during the warm-up, and each is served once it has loaded. */
     public static ReaderServer start(NodeContext context, ControllerClient controller, LogClient log, ObjectStore store)
             throws IOException {
-        return start(context, controller, log, store, WARM_UP_DURATION);
+        return start(context, controller, log, store, LaneWarmUp.ROUND_COUNT);
     }
 
     static ReaderServer start(
-            NodeContext context, ControllerClient controller, LogClient log, ObjectStore store, Duration warmUpDuration)
+            NodeContext context, ControllerClient controller, LogClient log, ObjectStore store, int warmUpRoundCount)
             throws IOException {
-        ReaderServer server = new ReaderServer(context.getConfig(), controller, log, store, warmUpDuration);
+        ReaderServer server = new ReaderServer(context.getConfig(), controller, log, store, warmUpRoundCount);
         controller.addReportContributor(server.replicas::fillReport);
         controller.addReportContributor(server.service::fillReport);
         controller.addReportContributor(server.supervisor::fillReport);
@@ -101,13 +100,13 @@ public final class ReaderServer implements AutoCloseable {
         gate.submitCalls(calls);
     }
 
-    private void runWarmUp(Path directory, Duration duration) {
+    private void runWarmUp(Path directory, int roundCount) {
         try {
-            new LaneWarmUp(lane).run(directory, duration);
+            new LaneWarmUp(lane).run(directory, roundCount);
         } catch (IOException | RuntimeException e) {
             LOG.warn("The warm-up failed; the first queries will be slow", e);
         } finally {
-            replicas.startAdvertising();
+            replicas.recordWarmUpEnd();
         }
     }
 

@@ -20,7 +20,6 @@ import io.tidemark.query.batch.BatchScope;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -76,7 +75,7 @@ abstract class ReaderFixture {
     ReaderConnection startReader(Role role, List<Integer> partitions) throws Exception {
         assignPartitions(role, partitions);
         NodeContext context = startNode(role);
-        resources.push(ReaderServer.start(context, cluster.controller, cluster.log, cluster.store, Duration.ZERO));
+        resources.push(ReaderServer.start(context, cluster.controller, cluster.log, cluster.store, 0));
         ReaderConnection connection =
                 new ReaderConnection(context.getChannel(context.getConfig().getAddress()), true);
         connection.waitUntilApplied(partitions, cluster.log.getLatestTs());

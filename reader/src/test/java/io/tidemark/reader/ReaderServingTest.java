@@ -10,7 +10,7 @@ import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.indexer.fake.FakeCluster;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -167,8 +167,11 @@ class ReaderServingTest extends ReaderFixture {
     @Test
     void warmUpCallsSucceedAndLeaveNoFiles() throws Exception {
         for (Role role : List.of(Role.KEYWORD_READER, Role.VECTOR_READER)) {
-            new LaneWarmUp(ReaderLane.fromRoles(Set.of(role)))
-                    .run(directory.resolve("warm-up"), Duration.ofMillis(500));
+            Path runDirectory = directory.resolve("warm-up-" + role);
+            new LaneWarmUp(ReaderLane.fromRoles(Set.of(role))).run(runDirectory, LaneWarmUp.ROUND_COUNT);
+            assertThat(runDirectory)
+                    .as("the directory that the first seal creates")
+                    .exists();
         }
         assertThat(FakeCluster.listFiles(directory)).isEmpty();
     }

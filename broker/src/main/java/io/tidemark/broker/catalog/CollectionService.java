@@ -14,21 +14,29 @@ import io.tidemark.broker.admission.RollbackGate;
 import io.tidemark.query.Deadline;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, finds, lists and drops collections. */
 public final class CollectionService {
     private final ControllerClient controller;
+    private final Function<String, @Nullable Collection> collectionFinder;
 
     public CollectionService(ControllerClient controller) {
+        this(controller, name -> controller.getView().findCollection(name));
+    }
+
+    /** @param collectionFinder replaces the catalog in lookups by name */
+    public CollectionService(ControllerClient controller, Function<String, @Nullable Collection> collectionFinder) {
         this.controller = controller;
+        this.collectionFinder = collectionFinder;
     }
 
     /** The view may lag a creation that another broker acknowledged, so a miss is confirmed at a fresh cut. */
     public Collection getCollection(String name, Deadline deadline) {
         RollbackGate.checkView(controller.getView());
-        Collection collection = controller.getView().findCollection(name);
+        Collection collection = collectionFinder.apply(name);
         return collection != null ? collection : getCurrentCollection(name, deadline);
     }
 
@@ -36,7 +44,7 @@ public final class CollectionService {
     public Collection getCurrentCollection(String name, Deadline deadline) {
         RollbackGate.checkView(controller.getView());
         Futures.awaitController(controller.requestFreshCut(), deadline);
-        Collection collection = controller.getView().findCollection(name);
+        Collection collection = collectionFinder.apply(name);
         if (collection == null) {
             throw new TidemarkException(
                     ErrorCode.COLLECTION_NOT_FOUND,

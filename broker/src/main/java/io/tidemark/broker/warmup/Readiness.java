@@ -12,8 +12,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the {@link WarmUp} runs. A starting broker runs it before it is ready. A broker whose cluster gets its data
- * later stays ready, and waits until the index is idle, so that the warm-up takes no CPU from the load. Thread-safe.
+ * Decides when the {@link WarmUp} runs. A starting broker runs it, or else the {@link ReadPathWarmUp}, before it is ready.
+ * A broker whose cluster gets its data later stays ready, and waits until the index is idle, so that the warm-up
+ * takes no CPU from the load. Thread-safe.
  */
 public final class Readiness {
     /** Three default flush intervals without a flush or a merge. */
@@ -23,11 +24,13 @@ public final class Readiness {
     private final LongSupplier manifestVersionSupplier;
     private final BooleanSupplier needsWarmUp;
     private final Supplier<Future<?>> warmUpStarter;
+    private final Supplier<Future<?>> readPathWarmUpStarter;
 
     // Guarded by this.
     private final Stopwatch idleTime;
     private long manifestVersion;
     private @Nullable Future<?> warmUp;
+    private @Nullable Future<?> readPathWarmUp;
     private boolean hasBeenReady;
 
     /** @param clusterCheck throws a {@link TidemarkException} unless searches can succeed; it must not block */
@@ -36,11 +39,13 @@ public final class Readiness {
             LongSupplier manifestVersionSupplier,
             Ticker ticker,
             BooleanSupplier needsWarmUp,
-            Supplier<Future<?>> warmUpStarter) {
+            Supplier<Future<?>> warmUpStarter,
+            Supplier<Future<?>> readPathWarmUpStarter) {
         this.clusterCheck = clusterCheck;
         this.manifestVersionSupplier = manifestVersionSupplier;
         this.needsWarmUp = needsWarmUp;
         this.warmUpStarter = warmUpStarter;
+        this.readPathWarmUpStarter = readPathWarmUpStarter;
         idleTime = Stopwatch.createStarted(ticker);
     }
 
@@ -49,6 +54,9 @@ public final class Readiness {
         clusterCheck.run();
         if (warmUp == null && (!hasBeenReady || pollIndexIdleness()) && needsWarmUp.getAsBoolean()) {
             warmUp = warmUpStarter.get();
+        }
+        if (warmUp == null && readPathWarmUp == null) {
+            readPathWarmUp = readPathWarmUpStarter.get();
         }
         if (isAwaitingWarmUp()) {
             throw new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is warming up; use another, or wait");
@@ -82,6 +90,10 @@ public final class Readiness {
     }
 
     public synchronized boolean isAwaitingWarmUp() {
-        return !hasBeenReady && warmUp != null && !warmUp.isDone();
+        return !hasBeenReady && (isRunning(warmUp) || isRunning(readPathWarmUp));
+    }
+
+    private static boolean isRunning(@Nullable Future<?> task) {
+        return task != null && !task.isDone();
     }
 }

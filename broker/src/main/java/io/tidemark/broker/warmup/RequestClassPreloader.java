@@ -35,16 +35,20 @@ public final class RequestClassPreloader {
 
     public static void exerciseCodecs() {
         SearchRequest request = ReadParser.parseSearch(SEARCH.getBytes(UTF_8)).bindCollection(COLLECTION);
+        Responses.describePage(SamplePage.createPage(request, createDocument()))
+                .writeObject(OutputStream.nullOutputStream());
+    }
+
+    static StoredDocument createDocument() {
         Operation upsert = WriteParser.parseWrite(WRITE.getBytes(UTF_8))
                 .operations()
                 .getFirst()
                 .build();
-        StoredDocument document = StoredDocument.newBuilder()
+        return StoredDocument.newBuilder()
                 .setId(upsert.getId())
                 .setText(upsert.getText())
                 .setAttributes(upsert.getAttributes())
                 .build();
-        Responses.describePage(SamplePage.createPage(request, document)).writeObject(OutputStream.nullOutputStream());
     }
 
     /** Sends one liveness probe to the broker's own port. */

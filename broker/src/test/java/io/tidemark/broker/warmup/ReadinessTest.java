@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 final class ReadinessTest {
     private final CompletableFuture<Boolean> warmUp = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> readPathWarmUp = new CompletableFuture<>();
     private boolean isClusterServing = true;
     private boolean needsWarmUp = true;
     private long manifestVersion;
@@ -23,11 +24,16 @@ final class ReadinessTest {
         }
     };
     private int startCount;
-    private final Readiness readiness =
-            new Readiness(this::checkCluster, () -> manifestVersion, ticker, () -> needsWarmUp, () -> {
+    private final Readiness readiness = new Readiness(
+            this::checkCluster,
+            () -> manifestVersion,
+            ticker,
+            () -> needsWarmUp,
+            () -> {
                 startCount++;
                 return warmUp;
-            });
+            },
+            () -> readPathWarmUp);
 
     @Test
     void waitsForTheClusterAndThenForOneWarmUp() {
@@ -51,6 +57,8 @@ final class ReadinessTest {
     @Test
     void warmsUpOnlyAfterALoadHasEndedAndStaysReady() {
         needsWarmUp = false;
+        assertThatThrownBy(readiness::checkReady).hasMessageContaining("warming up");
+        readPathWarmUp.complete(true);
         assertThat(readiness.isReady()).isTrue();
         assertThat(startCount).isZero();
 

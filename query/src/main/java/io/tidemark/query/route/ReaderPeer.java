@@ -68,6 +68,11 @@ public final class ReaderPeer extends Peer {
         return slowStart.isWarmingUp(nowNanos, scheduler.getRandom());
     }
 
+    boolean isLaneWarmingUp() {
+        ReaderProgress current = progress;
+        return current != null && current.getIsLaneWarmingUp();
+    }
+
     /** Ignores relays. A reader owes no heartbeat for the time before the subscription. */
     boolean hasDirectContact(long nowNanos) {
         return !isDeliveryStalled()
@@ -145,8 +150,8 @@ public final class ReaderPeer extends Peer {
         if (current != null && reported.getVersion() <= current.getVersion()) {
             return false;
         }
-        // A reader that serves at the first contact has been running for longer than this broker.
-        if (servedPartitions.isEmpty() && hasReportedProgress) {
+        // A warm reader that serves at the first contact has been running for longer than this broker.
+        if (reported.getIsLaneWarmingUp() || (servedPartitions.isEmpty() && hasReportedProgress)) {
             slowStart.startColdPhase(scheduler.readNanos());
         }
         hasReportedProgress = true;

@@ -72,6 +72,12 @@ public final class ReaderPool {
                 .count();
     }
 
+    /** Returns true if a responsive reader has not finished the warm-up of its lane. */
+    public boolean hasLaneWarmUp() {
+        long nowNanos = scheduler.readNanos();
+        return readers.stream().anyMatch(reader -> reader.isResponsive(nowNanos) && reader.isLaneWarmingUp());
+    }
+
     /** Tells the controller which readers answer, so that it replaces one that no broker can reach. */
     public void fillReport(NodeReport.Builder report) {
         long nowNanos = scheduler.readNanos();

@@ -30,6 +30,9 @@ final class ReplicaChooser {
     /** A warm reader that pauses or trails briefly still answers before a cold one. */
     private static final int COLD_COST = 1 << 20;
 
+    /** Such a reader is also cold. It still answers before one that is far behind. */
+    private static final int LANE_WARM_UP_COST = COLD_COST - SUSPECTED_COST / 2;
+
     private static final int FAR_BEHIND_COST = 1 << 21;
     private static final int SILENT_COST = 1 << 22;
     private static final long FAR_BEHIND_MICROS = 500_000;
@@ -113,6 +116,7 @@ final class ReplicaChooser {
                 + (coversScope ? 0 : PARTIAL_COVER_COST)
                 + (reader.isWarmingUp(nowNanos) ? WARM_UP_COST : 0)
                 + (reader.getSlowStart().isCold(nowNanos) ? COLD_COST : 0)
+                + (reader.isLaneWarmingUp() ? LANE_WARM_UP_COST : 0)
                 + (reader.isSuspected() ? SUSPECTED_COST : 0)
                 + (reader.isResponsive(nowNanos) ? 0 : SILENT_COST);
         return new Candidate(reader, cost, coversScope, new BitSet(0));

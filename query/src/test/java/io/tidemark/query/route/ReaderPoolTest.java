@@ -11,7 +11,9 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.api.proto.PartitionProgress;
 import io.tidemark.api.proto.ReaderProgress;
 import io.tidemark.query.Scheduler;
+import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.stream.Link;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -66,18 +68,50 @@ class ReaderPoolTest {
                         .build());
     }
 
+    @Test
+    void readerInItsLaneWarmUpIsOnlyALastResort() {
+        for (int readerIndex = 0; readerIndex < 2; readerIndex++) {
+            sendProgress(readerIndex, createProgress(LATEST_TS).setIsLaneWarmingUp(true));
+        }
+        sendProgress(1, createProgress(LATEST_TS - 1));
+        assertThat(pool.hasLaneWarmUp()).isTrue();
+        assertThat(chooseReader()).isEqualTo("reader b");
+
+        nowNanos += 1_000_000_000;
+        assertThat(pool.hasLaneWarmUp()).isFalse();
+        sendProgress(0, createProgress(LATEST_TS).setIsLaneWarmingUp(true));
+        assertThat(chooseReader()).isEqualTo("reader a");
+    }
+
+    private String chooseReader() {
+        BatchScope scope = new BatchScope(Lane.KEYWORD, 1, LATEST_TS, BitSet.valueOf(new long[] {1}));
+        return new ReplicaChooser(pool, scope, nowNanos)
+                .chooseRoutes(_ -> true)
+                .getFirst()
+                .target()
+                .toString();
+    }
+
     private boolean isOverloaded() {
         return pool.getReplicas(Lane.KEYWORD, 0).isOverloaded(nowNanos);
     }
 
     private void sendProgress(int readerIndex, long appliedTs, boolean isDeltaFull) {
-        ReaderProgress.Builder progress = ReaderProgress.newBuilder()
+        sendProgress(
+                readerIndex,
+                createProgress(appliedTs).addAllOverloadedPartitions(isDeltaFull ? List.of(0) : List.of()));
+    }
+
+    private ReaderProgress.Builder createProgress(long appliedTs) {
+        return ReaderProgress.newBuilder()
                 .setVersion(++nowNanos)
                 .addPartitions(PartitionProgress.newBuilder()
                         .setLane(Lane.KEYWORD)
                         .addPartitions(0)
-                        .setAppliedTs(appliedTs))
-                .addAllOverloadedPartitions(isDeltaFull ? List.of(0) : List.of());
+                        .setAppliedTs(appliedTs));
+    }
+
+    private void sendProgress(int readerIndex, ReaderProgress.Builder progress) {
         pool.getReaders()
                 .get(readerIndex)
                 .receiveMessage(

@@ -26,7 +26,7 @@ public final class ReplicaSet {
     private final Lane lane;
     private final long maxDeltaRowCount;
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
-    private volatile boolean isAdvertising;
+    private volatile boolean isLaneWarmingUp = true;
     private volatile List<Integer> overloadedPartitions = List.of();
     private volatile LongSupplier firstUncreditedTs = () -> 0;
 
@@ -57,9 +57,9 @@ public final class ReplicaSet {
         return isAwaiting;
     }
 
-    /** Progress is empty until this is called. */
-    public void startAdvertising() {
-        isAdvertising = true;
+    /** Until this is called, brokers use the reader only as a last resort, and the controller counts it as loading. */
+    public void recordWarmUpEnd() {
+        isLaneWarmingUp = false;
     }
 
     public ReaderProgress getProgress() {
@@ -68,6 +68,7 @@ public final class ReplicaSet {
                 .addAllPartitions(
                         groupPartitions(_ -> true, replica -> replica.getIndex().getAppliedTs()))
                 .addAllCollectionLags(listCollectionLags())
+                .setIsLaneWarmingUp(isLaneWarmingUp)
                 .setFirstUncreditedTs(firstUncreditedTs.getAsLong())
                 .build();
     }
@@ -96,7 +97,7 @@ public final class ReplicaSet {
     private List<PartitionProgress> groupPartitions(Predicate<Replica> isIncluded, ToLongFunction<Replica> appliedTs) {
         Map<Long, PartitionProgress.Builder> groupByAppliedTs = new TreeMap<>();
         for (Replica replica : replicas.values()) {
-            if (isAdvertising && replica.isServing() && isIncluded.test(replica)) {
+            if (replica.isServing() && isIncluded.test(replica)) {
                 groupByAppliedTs
                         .computeIfAbsent(
                                 appliedTs.applyAsLong(replica),
@@ -113,7 +114,8 @@ public final class ReplicaSet {
 
     public void fillReport(NodeReport.Builder report) {
         // The controller must not release a replica, which may have the last copy, for an incomplete one.
-        report.addAllProgress(groupPartitions(Replica::isComplete, Replica::getLogAppliedTs));
+        report.addAllProgress(
+                groupPartitions(replica -> !isLaneWarmingUp && replica.isComplete(), Replica::getLogAppliedTs));
         for (Replica replica : replicas.values()) {
             if (replica.isServing()) {
                 report.addBacklog(PartitionBacklog.newBuilder()

@@ -51,6 +51,8 @@ final class Coordinator {
     /** A larger segment is rarely merged, and is downloaded then, so that an indexer needs no copy of its partitions. */
     private static final long MAX_CACHED_SEGMENT_SIZE = 1 << 19;
 
+    private static final Duration MIN_SUSPENSION = Duration.ofSeconds(2);
+
     private final String nodeName;
     private final ClusterView view;
     private final LogClient log;
@@ -63,6 +65,7 @@ final class Coordinator {
 
     private final long maxBufferBytes;
     private final long backlogMicros;
+    private final Duration suspension;
     private final StepLoop loop = new StepLoop("indexer-coordinator", STEP_INTERVAL, this::runStep);
     private final ExecutorService taskExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("indexer-task-", 0).factory());
@@ -81,6 +84,11 @@ final class Coordinator {
 
     /** Partitions whose next flush must read a damaged or legacy segment. They leave the buffer, which they would fill for all. */
     private final BitSet blockedPartitions = new BitSet();
+
+    /** As {@link #blockedPartitions}, for failed downloads. No event ends those, so they return at {@link #resumeNanos}. */
+    private final BitSet suspendedPartitions = new BitSet();
+
+    private long resumeNanos;
 
     private BitSet assignedPartitions = new BitSet();
     private volatile long flushableBytes;
@@ -113,6 +121,7 @@ final class Coordinator {
         this.diskBudget = new TaskDiskBudget(config.dataDirectory().resolve("indexer"), config.objectStore());
         this.checkedVersions = new long[view.getPartitionCount()];
         this.maxBufferBytes = maxBufferBytes;
+        this.suspension = MIN_SUSPENSION.plus(config.settings().flushInterval().multipliedBy(2));
         this.backlogMicros =
                 TimeUnit.MICROSECONDS.convert(config.settings().flushInterval().plus(BACKLOG_LAG));
         this.committer = new EditCommitter(
@@ -222,6 +231,10 @@ final class Coordinator {
         monitor.setBlockedPartitions(blockedPartitions);
         BitSet flushable = (BitSet) assignedPartitions.clone();
         flushable.andNot(blockedPartitions);
+        if (System.nanoTime() - resumeNanos >= 0) {
+            suspendedPartitions.clear();
+        }
+        flushable.andNot(suspendedPartitions);
         return flushable;
     }
 
@@ -452,6 +465,9 @@ final class Coordinator {
             if (failure instanceof DiskFullException) {
                 // The next buffer holds only as much as the disk can take.
                 closeBuffer();
+            } else if (failure instanceof UnreadableSegmentException && buffer != null && buffer.isFull()) {
+                suspendedPartitions.set(task.getPartition());
+                resumeNanos = System.nanoTime() + suspension.toNanos();
             }
         }
         if (failure instanceof IOException) {

@@ -127,7 +127,7 @@ final class LogBuffer implements LogClient.LogConsumer {
         }
         this.throughTs = Math.max(this.throughTs, throughTs);
         try {
-            while (totalBytes > maxBytes.getAsLong() && !isEnded) {
+            while (isFull() && !isEnded) {
                 fullListener.run();
                 wait(RECHECK_MILLIS);
             }
@@ -155,6 +155,10 @@ final class LogBuffer implements LogClient.LogConsumer {
                 .map(entry -> new Backlog(entry.getKey(), entry.getValue().sizeBytes))
                 .sorted(Comparator.comparingLong(Backlog::sizeBytes).reversed())
                 .toList();
+    }
+
+    synchronized boolean isFull() {
+        return totalBytes > maxBytes.getAsLong();
     }
 
     synchronized long getThroughTs() {

@@ -18,6 +18,7 @@ import io.tidemark.index.segment.SegmentFiles;
 import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.integrity.VerifiedStore;
+import io.tidemark.platform.DiskFullException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
@@ -59,7 +60,7 @@ final class SegmentPublisher {
         List<Segment> olderSources = new ArrayList<>();
         try {
             for (SegmentInfo info : olderSegments) {
-                olderSources.add(cache.acquireSegment(partition, info));
+                olderSources.add(acquireOlderSegment(partition, info));
             }
             List<SegmentInfo> outputs = cache.readSegments(
                     partition,
@@ -81,6 +82,14 @@ final class SegmentPublisher {
             throw e;
         } finally {
             olderSources.forEach(Segment::close);
+        }
+    }
+
+    private Segment acquireOlderSegment(int partition, SegmentInfo info) throws IOException {
+        try {
+            return cache.acquireSegment(partition, info);
+        } catch (IOException e) {
+            throw e instanceof DiskFullException ? e : new UnreadableSegmentException(info.getName(), e);
         }
     }
 

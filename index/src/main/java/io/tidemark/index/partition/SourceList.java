@@ -104,10 +104,8 @@ final class SourceList implements AutoCloseable {
     @Override
     public void close() {
         if (referenceCount.decrementAndGet() == 0) {
-            unmapExecutor.execute(() -> {
-                segments.forEach(Segment::close);
-                runs.forEach(Segment::close);
-            });
+            segments.forEach(segment -> segment.release(unmapExecutor));
+            runs.forEach(run -> run.release(unmapExecutor));
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
@@ -156,11 +157,16 @@ public final class Segment extends RowSource implements AutoCloseable {
         referenceCount.incrementAndGet();
     }
 
+    /** Closes a reference. The last one unmaps the files on {@code unmapExecutor}, in a task that retains no index. */
+    public void release(Executor unmapExecutor) {
+        if (referenceCount.decrementAndGet() == 0) {
+            unmapExecutor.execute(arena::close);
+        }
+    }
+
     @Override
     public void close() {
-        if (referenceCount.decrementAndGet() == 0) {
-            arena.close();
-        }
+        release(Runnable::run);
     }
 
     @Override

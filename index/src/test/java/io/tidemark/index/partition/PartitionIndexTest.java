@@ -18,6 +18,7 @@ import io.tidemark.index.spi.Rows;
 import io.tidemark.index.stored.StoredText;
 import io.tidemark.index.stored.StoredTextComponent;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -158,6 +159,29 @@ class PartitionIndexTest {
         assertThat(rows.getId(0).toStringUtf8()).isEqualTo("t1");
         unmapTasks.forEach(Runnable::run);
         assertThatThrownBy(() -> rows.getId(0)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void stalledUnmapExecutorRetainsNoSealedHead() throws IOException {
+        appendLog(200, timestamp -> createUpsert(timestamp, "t" + timestamp));
+        List<Runnable> unmapTasks = new ArrayList<>();
+        fixture.unmapExecutor = unmapTasks::add;
+        try (PartitionIndex index = openIndex(16)) {
+            index.applyMutations(fixture.listMutations(0, 5), 5);
+            WeakReference<Rows> head = createWeakReferenceToRows(index, 5);
+            index.applyMutations(fixture.log, 200);
+
+            System.gc();
+            assertThat(head.get()).as("the sealed head").isNull();
+            assertThat(unmapTasks).isNotEmpty();
+        }
+        unmapTasks.forEach(Runnable::run);
+    }
+
+    private static WeakReference<Rows> createWeakReferenceToRows(PartitionIndex index, long snapshotTs) {
+        try (PartitionSnapshot snapshot = index.acquireSnapshot(snapshotTs)) {
+            return new WeakReference<>(listSources(snapshot).getFirst().rows());
+        }
     }
 
     @Test

@@ -60,6 +60,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
     /** Heads of large documents may take a third of the heap. */
     private static final int HEAD_HEAP_DIVISOR = 3;
 
+    /** A replaced segment keeps its disk blocks, mappings and native memory until it is unmapped. */
+    private static final int MAX_PENDING_UNMAP_COUNT = 1024;
+
     private final String nodeName;
     private final Role role;
     private final ReplicaSet replicas;
@@ -83,13 +86,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
             Thread.ofPlatform().daemon().name("reader-seal-", 0).factory());
     private final ForkJoinPool replayPool = BackgroundThreads.createForkJoinPool(divideProcessors(4));
     private final ExecutorService mergeExecutor = createBackgroundPool("reader-merge-", divideProcessors(4));
-    /** A snapshot can outlive the supervisor, and then unmaps its files itself. */
+    /** The caller unmaps the files itself if the queue is full, or if its snapshot outlives the supervisor. */
     private final ExecutorService unmapExecutor = new ThreadPoolExecutor(
             1,
             1,
             0,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            new LinkedBlockingQueue<>(MAX_PENDING_UNMAP_COUNT),
             BackgroundThreads.createSearchFactory("reader-unmap-"),
             (task, _) -> task.run());
 

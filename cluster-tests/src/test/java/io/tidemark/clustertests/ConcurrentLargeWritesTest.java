@@ -7,7 +7,6 @@ import io.tidemark.client.Document;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,10 +25,6 @@ class ConcurrentLargeWritesTest {
     private static final int COLLECTION_COUNT = 40;
 
     @Test
-    @ExpectedFailure(
-            bug = "limits/k49_concurrent_large_writes",
-            message = "refused reads of another collection",
-            intermittent = true)
     void anotherCollectionReadsItsOwnWrites(@TempDir Path directory) throws Exception {
         try (ManagedCluster cluster = TestLauncher.startCluster(directory, List.of("--partitions=8", "--replicas=1"));
                 TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers());

@@ -19,14 +19,17 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Seals frozen heads into runs and merges runs. Sealing and small merges share one task, so that they continue during a
- * large merge. Its monitor serializes them; the inputs of a large merge are reserved under it. See
- * journal/delta-store.md.
+ * large merge. Its monitor serializes the seals, and is held for no longer merge, because the thread that applies the log
+ * can need it. See journal/delta-store.md.
  */
 final class DeltaCompactor {
     private static final Logger LOGGER = LoggerFactory.getLogger(DeltaCompactor.class);
@@ -34,6 +37,10 @@ final class DeltaCompactor {
     private static final int LARGE_MERGE_HEAD_COUNT = 32;
 
     private static final long LARGE_MERGE_BYTES = 32 << 20;
+    /** The most bytes of runs that one seal, or one merge on the thread that applies the log, rewrites. */
+    private static final long MAX_SHORT_MERGE_BYTES = 2 << 20;
+    /** With more small runs than this, the thread that applies the log waits for their merges. */
+    private static final int MAX_SMALL_RUN_COUNT = 128;
 
     private final PartitionOptions options;
     private final PartitionState state;
@@ -41,6 +48,8 @@ final class DeltaCompactor {
     private final SegmentWriter writer;
     private final DiskSpace disk;
     private final AtomicBoolean isScheduled = new AtomicBoolean();
+    /** Its holder may select runs to merge, or reserve them for a large merge. It is acquired before the monitor. */
+    private final Lock mergeLock = new ReentrantLock();
     /** The inputs of the running large merge. */
     private volatile List<SegmentInfo> reservedRuns = List.of();
 
@@ -67,14 +76,37 @@ final class DeltaCompactor {
 
     /** Seals the heads that are frozen now, then runs the small merges and starts a large one, if any are due. */
     void compactDelta() throws IOException {
+        mergeLock.lock();
+        compactAndUnlock(_ -> true);
+    }
+
+    /** Requires {@link #mergeLock}. It stops at the first small merge whose inputs {@code mayMerge} refuses. */
+    private void compactAndUnlock(Predicate<List<SegmentInfo>> mayMerge) throws IOException {
         List<SegmentInfo> largeMerge;
-        synchronized (this) {
+        try {
             sealIntoNewestRuns();
-            largeMerge = mergeSmallRuns();
+            largeMerge = mergeSmallRuns(mayMerge);
+        } finally {
+            mergeLock.unlock();
         }
         if (!largeMerge.isEmpty() && !submitTask(options.mergeExecutor(), () -> runLargeMerge(largeMerge))) {
             reservedRuns = List.of();
         }
+    }
+
+    /** Seals the heads that are frozen now, and leaves all but short merges, which delay no collection, to the background. */
+    void sealHeads() throws IOException {
+        List<SegmentInfo> runs = SourceInstaller.listInfos(state.peekSources().runs);
+        if (listSmallNewerRuns(runs, reservedRuns).size() > MAX_SMALL_RUN_COUNT) {
+            compactDelta();
+        } else if (mergeLock.tryLock()) {
+            compactAndUnlock(this::isShort);
+        } else {
+            synchronized (this) {
+                writeRun(List.of(), state.listFrozenHeads());
+            }
+        }
+        scheduleCompaction();
     }
 
     /**
@@ -113,7 +145,7 @@ final class DeltaCompactor {
     }
 
     /** Seals the frozen heads together with the runs of the small merge that would follow, which saves one write. */
-    private void sealIntoNewestRuns() throws IOException {
+    private synchronized void sealIntoNewestRuns() throws IOException {
         List<HeadSource> heads = state.listFrozenHeads();
         if (heads.isEmpty()) {
             return;
@@ -126,11 +158,15 @@ final class DeltaCompactor {
         List<SegmentInfo> runs = new ArrayList<>(listMergeableRuns(reservedRuns));
         runs.add(sealed);
         List<SegmentInfo> inputs = selectMerge(runs);
-        writeRun(inputs.contains(sealed) && !isLarge(inputs) ? inputs.subList(0, inputs.size() - 1) : List.of(), heads);
+        writeRun(inputs.contains(sealed) && isShort(inputs) ? inputs.subList(0, inputs.size() - 1) : List.of(), heads);
+    }
+
+    private boolean isShort(List<SegmentInfo> runs) {
+        return !isLarge(runs) && sumFileBytes(runs) <= MAX_SHORT_MERGE_BYTES;
     }
 
     /** Returns the inputs of a large merge that it has reserved, or an empty list. */
-    private List<SegmentInfo> mergeSmallRuns() throws IOException {
+    private List<SegmentInfo> mergeSmallRuns(Predicate<List<SegmentInfo>> mayMerge) throws IOException {
         while (true) {
             List<SegmentInfo> reserved = reservedRuns;
             List<SegmentInfo> inputs = selectMerge(listMergeableRuns(reserved));
@@ -140,6 +176,9 @@ final class DeltaCompactor {
             if (reserved.isEmpty() && isLarge(inputs)) {
                 reservedRuns = inputs;
                 return inputs;
+            }
+            if (!mayMerge.test(inputs)) {
+                return List.of();
             }
             writeRun(inputs, List.of());
         }
@@ -168,22 +207,22 @@ final class DeltaCompactor {
     private List<SegmentInfo> selectMerge(List<SegmentInfo> runs) {
         List<SegmentInfo> inputs =
                 MergePolicy.selectRunMerge(runs, options.retention().get().gcHorizonTs(), state.isBulkLoading());
-        long sizeBytes = inputs.stream()
-                .flatMap(run -> run.getFilesList().stream())
-                .mapToLong(SegmentFile::getSizeBytes)
-                .sum();
+        long sizeBytes = sumFileBytes(inputs);
         // The last free space is for seals, without which the partition goes stale.
         return sizeBytes > 0 && disk.isLowAfter(sizeBytes) ? selectMerge(inputs.subList(1, inputs.size())) : inputs;
     }
 
     private boolean isLarge(List<SegmentInfo> runs) {
         long entryCount = runs.stream().mapToLong(MergePolicy::getSize).sum();
-        long sizeBytes = runs.stream()
+        return entryCount > (long) LARGE_MERGE_HEAD_COUNT * options.headOperationLimit()
+                || sumFileBytes(runs) > LARGE_MERGE_BYTES;
+    }
+
+    private static long sumFileBytes(List<SegmentInfo> runs) {
+        return runs.stream()
                 .flatMap(run -> run.getFilesList().stream())
                 .mapToLong(SegmentFile::getSizeBytes)
                 .sum();
-        return entryCount > (long) LARGE_MERGE_HEAD_COUNT * options.headOperationLimit()
-                || sizeBytes > LARGE_MERGE_BYTES;
     }
 
     private void runLargeMerge(List<SegmentInfo> inputs) throws IOException {

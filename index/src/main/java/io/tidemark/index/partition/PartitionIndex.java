@@ -102,12 +102,12 @@ public final class PartitionIndex implements AutoCloseable {
         synchronized (applyLock) {
             // After a failed seal, a repeated call must not add another head.
             if (!mutations.isEmpty() && isSealOverdue()) {
-                compactor.compactDelta();
+                compactor.sealHeads();
             }
             int index = state.applyMutations(mutations, 0, throughTs, deferredCollectionIds);
             while (index < mutations.size()) {
                 if (isSealOverdue()) {
-                    compactor.compactDelta();
+                    compactor.sealHeads();
                 } else {
                     compactor.scheduleCompaction();
                 }
@@ -115,7 +115,7 @@ public final class PartitionIndex implements AutoCloseable {
             }
             if (!mutations.isEmpty() && exceedsHeapLimit()) {
                 state.freezeHead();
-                compactor.compactDelta();
+                compactor.sealHeads();
             }
         }
         backlogApplier.scheduleTasks();

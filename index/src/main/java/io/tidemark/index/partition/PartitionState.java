@@ -31,6 +31,8 @@ final class PartitionState {
     /** 1 MiB with the default head: text of distinct tokens takes up to 32 times its size there. */
     private static final int REQUEST_BYTES_PER_HEAD_OPERATION = 1024;
 
+    /** 256 KiB with the default head. One document of distinct tokens above this can take 100 ms, and fill a head. */
+    private static final int DOCUMENT_BYTES_PER_HEAD_OPERATION = 256;
     /** 256 KiB with the default head, which is copied in a few milliseconds. */
     private static final int COPIED_BYTES_PER_HEAD_OPERATION = 256;
 
@@ -194,7 +196,11 @@ final class PartitionState {
     private boolean isLargeRequest(List<Mutation> request) {
         long remainingBytes = (long) REQUEST_BYTES_PER_HEAD_OPERATION * options.headOperationLimit();
         for (int index = 0; index < request.size() && remainingBytes >= 0; index++) {
-            remainingBytes -= ResolvedMutation.estimateWorkBytes(request.get(index), index, sources.newestFirst);
+            long workBytes = ResolvedMutation.estimateWorkBytes(request.get(index), index, sources.newestFirst);
+            if (workBytes > (long) DOCUMENT_BYTES_PER_HEAD_OPERATION * options.headOperationLimit()) {
+                return true;
+            }
+            remainingBytes -= workBytes;
         }
         return remainingBytes < 0;
     }

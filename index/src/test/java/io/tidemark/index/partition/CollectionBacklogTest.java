@@ -93,6 +93,17 @@ class CollectionBacklogTest {
     }
 
     @Test
+    void largeDocumentStartsABacklogInASmallRequest() throws IOException {
+        Operation.Builder upsert = Operation.newBuilder()
+                .setId(ByteString.copyFromUtf8("new"))
+                .setText(ByteString.copyFrom(new byte[5 << 10]));
+        index.applyMutations(List.of(new Mutation(2, LARGE, upsert.build())), 2);
+
+        assertThat(index.getAppliedTs(LARGE)).isEqualTo(1);
+        assertThat(index.getAppliedTs(NEIGHBOUR)).isEqualTo(2);
+    }
+
+    @Test
     void damagedQueueFailsThePartitionInsteadOfBeingApplied() throws IOException {
         applyRequest(2, Operation.newBuilder().setIsPatch(true));
         try (DirectoryStream<Path> files = Files.newDirectoryStream(fixture.runDirectory, "*.backlog")) {

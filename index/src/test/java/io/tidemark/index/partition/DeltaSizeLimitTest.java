@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Heads and merges are bounded by bytes as well as by operations. */
 class DeltaSizeLimitTest {
     private static final int HEAD_OPERATION_LIMIT = 1024;
-    private static final int LARGE_DOCUMENT_BYTES = 512 << 10;
+    /** Below the size that starts a backlog. */
+    private static final int LARGE_DOCUMENT_BYTES = 128 << 10;
 
     private final Random random = new Random(1);
     private PartitionFixture fixture;
@@ -34,20 +35,20 @@ class DeltaSizeLimitTest {
 
     @Test
     void headOfFewLargeDocumentsIsSealed() throws IOException {
-        applyUpserts(9, LARGE_DOCUMENT_BYTES);
+        applyUpserts(33, LARGE_DOCUMENT_BYTES);
 
-        assertThat(fixture.recordedRuns).extracting(SegmentInfo::getRowCount).containsExactly(8);
+        assertThat(fixture.recordedRuns).extracting(SegmentInfo::getRowCount).containsExactly(32);
     }
 
     @Test
     void headAboveItsShareOfTheHeapIsSealedWithoutAnotherWrite() throws IOException {
-        index.limitHeadHeap(2 * LARGE_DOCUMENT_BYTES);
-        applyUpserts(1, LARGE_DOCUMENT_BYTES / 4);
+        index.limitHeadHeap(8 * LARGE_DOCUMENT_BYTES);
+        applyUpserts(1, LARGE_DOCUMENT_BYTES);
         assertThat(fixture.recordedRuns).isEmpty();
 
-        applyUpserts(2, LARGE_DOCUMENT_BYTES);
+        applyUpserts(7, LARGE_DOCUMENT_BYTES);
 
-        assertThat(fixture.recordedRuns).extracting(SegmentInfo::getRowCount).containsExactly(3);
+        assertThat(fixture.recordedRuns).extracting(SegmentInfo::getRowCount).containsExactly(8);
     }
 
     @Test

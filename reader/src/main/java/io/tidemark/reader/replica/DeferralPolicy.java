@@ -1,5 +1,8 @@
 package io.tidemark.reader.replica;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Sets;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +24,18 @@ final class DeferralPolicy {
     /** Less work than this costs less than the run that a backlog writes. */
     private static final long MIN_DEFERRED_BYTES = 32 << 10;
 
+    /** Text of distinct tokens takes ten times as long as its size suggests, so the time is bounded too. */
+    private static final Duration MAX_BATCH_TIME = Duration.ofMillis(150);
+
     private DeferralPolicy() {}
+
+    /** Returns a live view of {@link #selectCollections}, which treats the feed as lagging once the batch is slow. */
+    static Set<Long> createSelectionView(Map<Long, Long> workBytesByCollection, long lagMicros, Stopwatch batchTime) {
+        Set<Long> initialIds = selectCollections(workBytesByCollection, lagMicros);
+        return Sets.filter(
+                selectCollections(workBytesByCollection, Long.MAX_VALUE),
+                id -> initialIds.contains(id) || batchTime.elapsed().compareTo(MAX_BATCH_TIME) > 0);
+    }
 
     /** Returns the ids of the collections whose requests go to a backlog, which are those with the most work. */
     static Set<Long> selectCollections(Map<Long, Long> workBytesByCollection, long lagMicros) {

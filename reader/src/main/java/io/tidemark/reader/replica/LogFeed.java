@@ -1,5 +1,6 @@
 package io.tidemark.reader.replica;
 
+import com.google.common.base.Stopwatch;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.LogClient;
@@ -107,8 +108,10 @@ final class LogFeed implements LogClient.LogConsumer {
             }
         }
         // The lag of a feed that is still catching up after its start does not come from the work.
-        long lagMicros = wasCurrent ? view.getLatestCut().getTs() - throughTs : 0;
-        return DeferralPolicy.selectCollections(workBytes, lagMicros);
+        return wasCurrent
+                ? DeferralPolicy.createSelectionView(
+                        workBytes, view.getLatestCut().getTs() - throughTs, Stopwatch.createStarted())
+                : DeferralPolicy.selectCollections(workBytes, 0);
     }
 
     @Override

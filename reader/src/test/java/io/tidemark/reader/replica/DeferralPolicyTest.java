@@ -2,7 +2,11 @@ package io.tidemark.reader.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +26,22 @@ class DeferralPolicyTest {
 
         assertThat(DeferralPolicy.selectCollections(work, 0)).isEmpty();
         assertThat(DeferralPolicy.selectCollections(work, LONG_LAG_MICROS)).containsExactly(1L);
+    }
+
+    @Test
+    void restOfASlowBatchIsDeferred() {
+        AtomicLong nowNanos = new AtomicLong();
+        Stopwatch batchTime = Stopwatch.createStarted(new Ticker() {
+            @Override
+            public long read() {
+                return nowNanos.get();
+            }
+        });
+        Set<Long> deferredIds = DeferralPolicy.createSelectionView(Map.of(1L, 2_500_000L, 2L, 100L), 0, batchTime);
+        assertThat(deferredIds).isEmpty();
+
+        nowNanos.set(200_000_000);
+        assertThat(deferredIds).containsExactly(1L);
     }
 
     @Test

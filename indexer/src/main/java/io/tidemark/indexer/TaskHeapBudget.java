@@ -19,7 +19,7 @@ final class TaskHeapBudget {
     private static final int FLUSH_HEAP_DIVISOR = 4;
     private static final int MERGE_HEAP_DIVISOR = 6;
 
-    /** The row maps and the vector writer's arrays take 26 to 30 bytes. */
+    /** The postings encoder takes about 4 bytes. The rest limits the concurrent merges' native memory, about 130 bytes a row. */
     private static final int MERGE_BYTES_PER_ROW = 32;
 
     /** The thread counts cover a merge with fewer rows, so it never waits for a long one. */

@@ -2,6 +2,7 @@ package io.tidemark.index.filter;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -23,26 +24,25 @@ public final class AttributeIndexWriter {
     private AttributeIndexWriter() {}
 
     /** @param rowMap for each row of {@code index}, its row in the output or -1; the retained rows keep their order */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Input(AttributeIndex index, int[] rowMap) {}
+    record Input(AttributeIndex index, NativeIntArray rowMap) {}
 
     /** @param rowMaps for each row of each of the {@code sources}, its row in the output or -1 */
-    public static void writeIndex(int rowCount, List<Rows> sources, int[][] rowMaps, IndexOutput output)
+    public static void writeIndex(int rowCount, List<Rows> sources, NativeIntArray[] rowMaps, IndexOutput output)
             throws IOException {
         List<Input> segments = new ArrayList<>();
         byte[][] headTerms = {};
         for (int source = 0; source < rowMaps.length; source++) {
             Rows rows = sources.get(source);
-            int[] rowMap = rowMaps[source];
+            NativeIntArray rowMap = rowMaps[source];
             AttributeIndex index = rows.getAttributeIndex();
             if (index != null) {
                 segments.add(new Input(index, rowMap));
                 continue;
             }
             headTerms = headTerms.length == 0 ? new byte[rowCount][] : headTerms;
-            for (int row = 0; row < rowMap.length; row++) {
-                if (rowMap[row] >= 0) {
-                    headTerms[rowMap[row]] = rows.getAttributeTerms(row);
+            for (int row = 0; row < rowMap.size(); row++) {
+                if (rowMap.get(row) >= 0) {
+                    headTerms[rowMap.get(row)] = rows.getAttributeTerms(row);
                 }
             }
         }
@@ -52,7 +52,7 @@ public final class AttributeIndexWriter {
     /** @param terms by output row, the terms of each row that is in none of {@code segments} */
     static void writeIndex(int rowCount, List<Input> segments, byte[][] terms, IndexOutput output) throws IOException {
         List<Input> inputs = new ArrayList<>(segments);
-        inputs.removeIf(input -> Arrays.stream(input.rowMap()).allMatch(row -> row < 0));
+        inputs.removeIf(input -> input.rowMap().stream().allMatch(row -> row < 0));
         int[] rows = listUnindexedRows(rowCount, inputs);
         try (Arena arena = Arena.ofConfined()) {
             for (int start = 0, end = 0; start < rows.length; start = end) {
@@ -66,7 +66,7 @@ public final class AttributeIndexWriter {
                 }
                 inputs.add(new Input(
                         new AttributeIndex(writeToMemory(chunk, arena), end - start),
-                        Arrays.copyOfRange(rows, start, end)));
+                        NativeIntArray.copyOf(Arrays.copyOfRange(rows, start, end), arena)));
             }
             mergeIndexes(inputs, output);
         }
@@ -79,7 +79,8 @@ public final class AttributeIndexWriter {
         }
         for (Input input : inputs) {
             int previousRow = -1;
-            for (int row : input.rowMap()) {
+            for (int inputRow = 0; inputRow < input.rowMap().size(); inputRow++) {
+                int row = input.rowMap().get(inputRow);
                 if (row >= 0) {
                     checkArgument(
                             row > previousRow, "A segment's rowMap must ascend, but has %s after %s", row, previousRow);

@@ -1,5 +1,6 @@
 package io.tidemark.index.filter;
 
+import io.tidemark.index.io.NativeIntArray;
 import java.lang.foreign.Arena;
 import org.apache.lucene.util.ArrayUtil;
 
@@ -22,7 +23,7 @@ final class FieldMergeInput {
     long valueCount;
 
     private final FieldColumn column;
-    private final int[] rowMap;
+    private final NativeIntArray rowMap;
     private final OrdinalReader reader;
 
     /** The merged row of each slot in the reader's batch. */
@@ -38,7 +39,7 @@ final class FieldMergeInput {
     private int bufferEnd;
 
     /** @param rowMap ascends, except for the -1 of dropped rows */
-    FieldMergeInput(FieldIndex field, int[] rowMap, Arena arena) {
+    FieldMergeInput(FieldIndex field, NativeIntArray rowMap, Arena arena) {
         dictionary = field.dictionary();
         column = field.column();
         this.rowMap = rowMap;
@@ -63,7 +64,7 @@ final class FieldMergeInput {
         }
         int count = 0;
         for (int slot = startSlot; slot < nextSlot; slot++) {
-            int row = rowMap[column.getRow(slot)];
+            int row = rowMap.get(column.getRow(slot));
             batchRows[count] = row;
             reader.slots[count] = slot;
             count += ~row >>> 31;

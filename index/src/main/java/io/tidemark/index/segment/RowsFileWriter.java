@@ -2,6 +2,7 @@ package io.tidemark.index.segment;
 
 import io.tidemark.index.filter.AttributeIndexWriter;
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.io.PackedColumn;
 import io.tidemark.index.stored.Compression;
@@ -10,7 +11,6 @@ import io.tidemark.index.stored.ValueColumn;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
@@ -19,7 +19,7 @@ import org.apache.lucene.util.IORunnable;
 
 /**
  * Writes the body of a rows file from keys in ascending order. Ids stream to the output and the other columns wait in
- * native memory, so the heap holds only the row maps: four bytes for each input row.
+ * native memory, as do the row maps.
  */
 final class RowsFileWriter {
     private final List<? extends RowSource> inputs;
@@ -27,7 +27,7 @@ final class RowsFileWriter {
     private final Arena arena;
     private final long bodyStart;
     private final long[] sectionBounds = new long[2 * RowsSection.COUNT];
-    private final int[][] rowMaps;
+    private final NativeIntArray[] rowMaps;
 
     private final NativeLongList collectionIds;
     private final NativeLongList collectionFirstKeys;
@@ -56,10 +56,10 @@ final class RowsFileWriter {
         this.output = output;
         this.arena = arena;
         bodyStart = output.getFilePointer();
-        rowMaps = new int[inputs.size()][];
+        rowMaps = new NativeIntArray[inputs.size()];
         for (int input = 0; input < rowMaps.length; input++) {
-            rowMaps[input] = new int[inputs.get(input).getRows().getRowCount()];
-            Arrays.fill(rowMaps[input], -1);
+            rowMaps[input] = new NativeIntArray(inputs.get(input).getRows().getRowCount(), arena);
+            rowMaps[input].fill(-1);
         }
         collectionIds = new NativeLongList(arena);
         collectionFirstKeys = new NativeLongList(arena);
@@ -81,7 +81,7 @@ final class RowsFileWriter {
 
     void appendRow(int input, int inputRow, long commitTs, long endTs) {
         int row = getRowCount();
-        rowMaps[input][inputRow] = row;
+        rowMaps[input].set(inputRow, row);
         rowOrigins.add(MergedValues.encodeOrigin(input, inputRow));
         commitTimestamps.add(commitTs);
         if (endTs != RowTable.NOT_ENDED) {
@@ -156,7 +156,7 @@ final class RowsFileWriter {
         return maxEndTs;
     }
 
-    int[] getRowMap(int input) {
+    NativeIntArray getRowMap(int input) {
         return rowMaps[input];
     }
 

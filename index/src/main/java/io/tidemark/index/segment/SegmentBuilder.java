@@ -3,6 +3,7 @@ package io.tidemark.index.segment;
 import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.io.NativeLongList;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
@@ -87,8 +88,8 @@ final class SegmentBuilder implements AutoCloseable {
     private <I> SegmentFile writeComponent(IndexComponent<I> component, Rows rows) throws IOException {
         List<IndexComponent.Input<I>> componentInputs = new ArrayList<>();
         for (int input = 0; input < inputs.size(); input++) {
-            int[] rowMap = rowsWriter.getRowMap(input);
-            if (rowMap.length > 0) {
+            NativeIntArray rowMap = rowsWriter.getRowMap(input);
+            if (rowMap.size() > 0) {
                 componentInputs.add(new IndexComponent.Input<>(inputs.get(input).getIndex(component), rowMap));
             }
         }

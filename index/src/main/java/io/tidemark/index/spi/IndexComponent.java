@@ -1,6 +1,7 @@
 package io.tidemark.index.spi;
 
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.io.NativeIntArray;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -65,6 +66,5 @@ public interface IndexComponent<I> {
     }
 
     /** @param rowMap for each input row, its row in the new segment, or -1; ascending if the input is a segment */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Input<I>(I index, int[] rowMap) {}
+    record Input<I>(I index, NativeIntArray rowMap) {}
 }

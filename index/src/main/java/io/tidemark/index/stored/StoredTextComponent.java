@@ -1,6 +1,7 @@
 package io.tidemark.index.stored;
 
 import io.tidemark.index.io.Columns;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.Rows;
 import java.io.IOException;
@@ -61,10 +62,10 @@ public final class StoredTextComponent implements IndexComponent<StoredText> {
         }
     }
 
-    private static void invertRowMap(int input, int[] rowMap, MemorySegment origins) {
-        for (int row = 0; row < rowMap.length; row++) {
-            if (rowMap[row] >= 0) {
-                origins.setAtIndex(Columns.LONG, rowMap[row], MergedValues.encodeOrigin(input, row));
+    private static void invertRowMap(int input, NativeIntArray rowMap, MemorySegment origins) {
+        for (int row = 0; row < rowMap.size(); row++) {
+            if (rowMap.get(row) >= 0) {
+                origins.setAtIndex(Columns.LONG, rowMap.get(row), MergedValues.encodeOrigin(input, row));
             }
         }
     }

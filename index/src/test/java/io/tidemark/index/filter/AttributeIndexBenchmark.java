@@ -3,8 +3,10 @@ package io.tidemark.index.filter;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.spi.Rows.RowRange;
+import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -79,10 +81,13 @@ public final class AttributeIndexBenchmark {
                         GeneratedAttributes.writeIndex(flushRows.length, List.of(), attributes.toArray(byte[][]::new));
                 flushNanos += readCpuNanos();
                 flushes.add(new AttributeIndexWriter.Input(
-                        GeneratedAttributes.openIndex(bytes, flushRows.length), flushRows));
+                        GeneratedAttributes.openIndex(bytes, flushRows.length),
+                        NativeIntArray.copyOf(flushRows, Arena.ofAuto())));
             }
             byte[] bytes = GeneratedAttributes.writeIndex(rowMap.length, flushes);
-            segments.add(new AttributeIndexWriter.Input(GeneratedAttributes.openIndex(bytes, rowMap.length), rowMap));
+            segments.add(new AttributeIndexWriter.Input(
+                    GeneratedAttributes.openIndex(bytes, rowMap.length),
+                    NativeIntArray.copyOf(rowMap, Arena.ofAuto())));
         }
         long startNanos = readCpuNanos();
         byte[] bytes = GeneratedAttributes.writeIndex(count, segments);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Filter;
 import io.tidemark.index.filter.AttributeIndexWriter.Input;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.spi.Rows.RowRange;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,9 +40,11 @@ class AttributeIndexWriterTest {
                     .toArray();
             segments.add(new Input(
                     GeneratedAttributes.openIndex(DATA.writeIndex(rows, List.of()), rows.length),
-                    IntStream.of(rows)
-                            .map(row -> Math.max(-1, Arrays.binarySearch(retainedRows, row)))
-                            .toArray()));
+                    NativeIntArray.copyOf(
+                            IntStream.of(rows)
+                                    .map(row -> Math.max(-1, Arrays.binarySearch(retainedRows, row)))
+                                    .toArray(),
+                            Arena.ofAuto())));
         });
 
         assertThat(DATA.writeIndex(retainedRows, segments)).isEqualTo(DATA.writeIndex(retainedRows, List.of()));

@@ -2,6 +2,7 @@ package io.tidemark.index.keyword;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent;
 import io.tidemark.index.spi.PartitionSources.Source;
@@ -54,7 +55,7 @@ final class KeywordSources {
             int[] rowMap = streamVersions(source.rows())
                     .mapToInt(version -> newRows.getOrDefault(version.id(), -1))
                     .toArray();
-            inputs.add(new IndexComponent.Input<>(source.index(), rowMap));
+            inputs.add(new IndexComponent.Input<>(source.index(), NativeIntArray.copyOf(rowMap, Arena.ofAuto())));
         }
         FakeRows rows = new FakeRows(versions, false);
         ByteBuffersDataOutput bytes = new ByteBuffersDataOutput();

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.Operation;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent.Head;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -27,21 +29,26 @@ class VectorComponentTest {
                 createRows(2 * size),
                 List.of(new Input<>(
                         createHead(IntStream.range(0, 2 * size)),
-                        IntStream.range(0, 2 * size)
-                                .map(row -> 2 * size - 1 - row)
-                                .toArray())));
+                        NativeIntArray.copyOf(
+                                IntStream.range(0, 2 * size)
+                                        .map(row -> 2 * size - 1 - row)
+                                        .toArray(),
+                                Arena.ofAuto()))));
         // Drops the segment's odd rows and appends the head's.
         byte[] merged = VectorSources.writeBody(
                 createRows(3 * size),
                 List.of(
                         new Input<>(
                                 segment,
-                                IntStream.range(0, 2 * size)
-                                        .map(row -> row % 2 == 0 ? row / 2 : -1)
-                                        .toArray()),
+                                NativeIntArray.copyOf(
+                                        IntStream.range(0, 2 * size)
+                                                .map(row -> row % 2 == 0 ? row / 2 : -1)
+                                                .toArray(),
+                                        Arena.ofAuto())),
                         new Input<>(
                                 createHead(IntStream.range(2 * size, 4 * size)),
-                                IntStream.range(size, 3 * size).toArray())));
+                                NativeIntArray.copyOf(
+                                        IntStream.range(size, 3 * size).toArray(), Arena.ofAuto()))));
 
         assertThat(merged)
                 .isEqualTo(writeBody(IntStream.range(0, 3 * size)
@@ -90,6 +97,6 @@ class VectorComponentTest {
                 createRows(numbers.length),
                 List.of(new Input<>(
                         createHead(Arrays.stream(numbers)),
-                        IntStream.range(0, numbers.length).toArray())));
+                        NativeIntArray.copyOf(IntStream.range(0, numbers.length).toArray(), Arena.ofAuto()))));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.index.vector;
 
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.spi.FakeRows;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.PartitionSources.Source;
@@ -35,7 +36,12 @@ final class VectorSources {
                 document -> index.appendRecord(document.collectionId(), VectorSpace.EMBEDDING, document.vector()));
         Rows rows = new FakeRows(ordered, head);
         int[] rowMap = IntStream.range(0, ordered.size()).toArray();
-        return new Source<>(rows, head ? index : writeSegment(rows, List.of(new Input<>(index, rowMap))));
+        return new Source<>(
+                rows,
+                head
+                        ? index
+                        : writeSegment(
+                                rows, List.of(new Input<>(index, NativeIntArray.copyOf(rowMap, Arena.ofAuto())))));
     }
 
     static VectorIndex writeSegment(Rows rows, List<Input<VectorIndex>> inputs) {

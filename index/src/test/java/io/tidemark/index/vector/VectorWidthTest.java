@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.VectorRequest;
 import io.tidemark.index.filter.RangeKernelsTest;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.keyword.ExtremeWeightTest;
 import io.tidemark.index.keyword.postings.DecodeKernelsTest;
 import io.tidemark.index.keyword.postings.PostingKernelsTest;
@@ -18,6 +19,7 @@ import io.tidemark.index.spi.Rows;
 import io.tidemark.index.vector.code.VectorSpace;
 import io.tidemark.index.vector.kernel.VectorKernelsTest;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,7 +97,9 @@ final class VectorWidthTest {
             Rows rows = new FakeRows(documents, false);
             byte[] body = VectorSources.writeBody(
                     rows,
-                    List.of(new Input<>(head, IntStream.range(0, ROW_COUNT).toArray())));
+                    List.of(new Input<>(
+                            head,
+                            NativeIntArray.copyOf(IntStream.range(0, ROW_COUNT).toArray(), Arena.ofAuto()))));
             checksum.update(body);
             List<PartitionSources<VectorIndex>> layout =
                     List.of(new PartitionSources<>(List.of(new Source<>(rows, VectorSources.openBody(rows, body)))));

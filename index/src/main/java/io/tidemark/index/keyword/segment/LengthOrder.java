@@ -53,7 +53,7 @@ final class LengthOrder {
         Block block = input.index();
         int maxLength = 0;
         for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-            int sourceRow = input.rowMap()[block.toSourceRow(row)];
+            int sourceRow = input.rowMap().get(block.toSourceRow(row));
             int rank = sourceRow < 0 ? -1 : sourceRow - sourceRange.startRow();
             newRows.setAtIndex(Columns.INT, inputStart + row, rank);
             if (rank >= 0) {

@@ -4,8 +4,10 @@ import static io.tidemark.index.vector.code.ListScores.LIST_COUNT;
 import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
 import io.tidemark.index.io.BlockVerifier;
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.vector.kernel.NativeMemory;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;
@@ -52,26 +54,27 @@ public final class ListOrder extends SlotOrder {
     }
 
     /** Returns each slot's record index. */
-    static int[] sortRecords(char[] recordLists) {
+    static NativeIntArray sortRecords(NativeIntArray recordLists, Arena arena) {
         int[] nextSlots = computeFirstSlots(recordLists);
-        int[] slotRecords = new int[recordLists.length];
-        for (int record = 0; record < recordLists.length; record++) {
-            slotRecords[nextSlots[recordLists[record]]++] = record;
+        NativeIntArray slotRecords = new NativeIntArray(recordLists.size(), arena);
+        for (int record = 0; record < recordLists.size(); record++) {
+            slotRecords.set(nextSlots[recordLists.get(record)]++, record);
         }
         return slotRecords;
     }
 
-    static void writeOrder(char[] recordLists, int[] slotRecords, IndexOutput output) throws IOException {
+    static void writeOrder(NativeIntArray recordLists, NativeIntArray slotRecords, IndexOutput output)
+            throws IOException {
         int[] nextSlots = computeFirstSlots(recordLists);
         for (int slot : nextSlots) {
             output.writeInt(slot);
         }
-        int valueBytes = computeValueBytes(slotRecords.length);
-        for (int record : slotRecords) {
-            writeValue(record, valueBytes, output);
+        int valueBytes = computeValueBytes(slotRecords.size());
+        for (int slot = 0; slot < slotRecords.size(); slot++) {
+            writeValue(slotRecords.get(slot), valueBytes, output);
         }
-        for (char list : recordLists) {
-            writeValue(nextSlots[list]++, valueBytes, output);
+        for (int record = 0; record < recordLists.size(); record++) {
+            writeValue(nextSlots[recordLists.get(record)]++, valueBytes, output);
         }
         output.writeByte((byte) 0);
     }
@@ -82,10 +85,10 @@ public final class ListOrder extends SlotOrder {
         }
     }
 
-    private static int[] computeFirstSlots(char[] recordLists) {
+    private static int[] computeFirstSlots(NativeIntArray recordLists) {
         int[] firstSlots = new int[LIST_COUNT + 1];
-        for (char list : recordLists) {
-            firstSlots[list + 1]++;
+        for (int record = 0; record < recordLists.size(); record++) {
+            firstSlots[recordLists.get(record) + 1]++;
         }
         for (int list = 0; list < LIST_COUNT; list++) {
             firstSlots[list + 1] += firstSlots[list];

@@ -2,11 +2,13 @@ package io.tidemark.index.vector.store;
 
 import static io.tidemark.index.vector.kernel.CodeScanKernels.BLOCK_SLOT_COUNT;
 
+import io.tidemark.index.io.NativeIntArray;
 import io.tidemark.index.memory.Prefetcher;
 import io.tidemark.index.spi.IndexComponent.Input;
 import io.tidemark.index.spi.Rows;
 import io.tidemark.index.vector.code.VectorSpace;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,10 +39,13 @@ public final class VectorFileWriter {
             Rows rows, List<? extends Input<? extends TableFinder>> inputs, int minListRowCount, IndexOutput output)
             throws IOException {
 
-        VectorFileWriter writer = new VectorFileWriter(new MergeInputs(rows, inputs), output);
-        List<TablePlan> plans = writer.planTables(rows, minListRowCount);
-        for (TablePlan plan : plans) {
-            writer.writeTable(plan);
+        List<TablePlan> plans;
+        try (Arena arena = Arena.ofConfined()) {
+            VectorFileWriter writer = new VectorFileWriter(new MergeInputs(rows, inputs, arena), output);
+            plans = writer.planTables(rows, minListRowCount);
+            for (TablePlan plan : plans) {
+                writer.writeTable(plan, arena);
+            }
         }
         for (TablePlan plan : plans) {
             output.writeInt(plan.rowCount());
@@ -66,19 +71,21 @@ public final class VectorFileWriter {
         return plans;
     }
 
-    private void writeTable(TablePlan plan) throws IOException {
+    private void writeTable(TablePlan plan, Arena arena) throws IOException {
         writeRecords(plan);
         output.alignFilePointer(Prefetcher.LINE_BYTES);
 
-        int[] inputSlots = new int[plan.rowCount()];
-        Arrays.setAll(inputSlots, record -> inputs.findSlot(plan.startRow() + record));
+        NativeIntArray inputSlots = new NativeIntArray(plan.rowCount(), arena);
+        for (int record = 0; record < plan.rowCount(); record++) {
+            inputSlots.set(record, inputs.findSlot(plan.startRow() + record));
+        }
         if (plan.isListOrdered()) {
-            char[] recordLists = new char[plan.rowCount()];
-            for (int record = 0; record < recordLists.length; record++) {
-                recordLists[record] = (char) inputs.findList(plan.startRow() + record);
+            NativeIntArray recordLists = new NativeIntArray(plan.rowCount(), arena);
+            for (int record = 0; record < plan.rowCount(); record++) {
+                recordLists.set(record, inputs.findList(plan.startRow() + record));
             }
-            int[] slotRecords = ListOrder.sortRecords(recordLists);
-            writeCodes(plan, inputSlots, slot -> slotRecords[slot]);
+            NativeIntArray slotRecords = ListOrder.sortRecords(recordLists, arena);
+            writeCodes(plan, inputSlots, slotRecords::get);
             ListOrder.writeOrder(recordLists, slotRecords, output);
         } else {
             writeCodes(plan, inputSlots, slot -> slot);
@@ -98,13 +105,14 @@ public final class VectorFileWriter {
         }
     }
 
-    private void writeCodes(TablePlan plan, int[] inputSlots, IntUnaryOperator slotRecords) throws IOException {
+    private void writeCodes(TablePlan plan, NativeIntArray inputSlots, IntUnaryOperator slotRecords)
+            throws IOException {
         byte[] block = new byte[plan.space().getCodeCount() * BLOCK_SLOT_COUNT];
         for (int firstSlot = 0; firstSlot < plan.rowCount(); firstSlot += BLOCK_SLOT_COUNT) {
             Arrays.fill(block, (byte) 0);
             for (int i = 0; i < Math.min(BLOCK_SLOT_COUNT, plan.rowCount() - firstSlot); i++) {
                 int record = slotRecords.applyAsInt(firstSlot + i);
-                inputs.getTable(plan.startRow() + record).getCodes().copyCodes(inputSlots[record], block, i);
+                inputs.getTable(plan.startRow() + record).getCodes().copyCodes(inputSlots.get(record), block, i);
             }
             output.writeBytes(block, block.length);
         }

@@ -7,4 +7,7 @@
 **Fix.** It walks from the previous token's position, which takes linear time in total. The time of a page still grows with the size of its texts, so a larger
 page can need a higher `timeout_ms`. Such a page [no longer delays other collections](highlight-blocks-broker.md).
 
-**Test.** The tester's case passed on 4 cores. The project has no test of this time; the existing tests check the offsets.
+**Test.** `TokenLocationCostTest` compares the CPU time of locating a token in texts of one character and of 1 MiB. The ratio was 31 before the fix and is 1.3 to 1.4.
+
+**Open.** The largest page, 63 documents of 1 MiB of Han text, does not finish within the default timeout: `HitAnnotatorTest.highlightsTheLargestPageWithinTheDefaultTimeout`
+is an expected failure. Analyzing only the start of each text would end it, but would silently omit later matches. Positions in the index would need a new format.

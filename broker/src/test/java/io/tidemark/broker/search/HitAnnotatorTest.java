@@ -1,6 +1,7 @@
 package io.tidemark.broker.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
@@ -13,10 +14,13 @@ import io.tidemark.broker.query.ParsedQuery;
 import io.tidemark.broker.query.QuerySyntax;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.query.Deadline;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class HitAnnotatorTest {
@@ -35,7 +39,20 @@ class HitAnnotatorTest {
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(text.size());
     }
 
+    @Test
+    @ExpectedFailure(bug = "search/large_tickets_fail_highlight", message = "did not finish within timeout_ms 1000")
+    void highlightsTheLargestPageWithinTheDefaultTimeout() {
+        int[] characters = new Random(1).ints(349_000, 0x4E00, 0x9FA6).toArray();
+        ByteString text = ByteString.copyFromUtf8("refund " + new String(characters, 0, characters.length));
+
+        assertThatCode(() -> annotatePage(text, 63, 1000)).doesNotThrowAnyException();
+    }
+
     private static HitAnnotation annotateText(ByteString text) {
+        return annotatePage(text, 1, TIMEOUT_MS).getFirst();
+    }
+
+    private static List<HitAnnotation> annotatePage(ByteString text, int hitCount, int timeoutMs) {
         SearchRequest request = new SearchRequest(
                 ParsedQuery.deferParsing(ByteString.copyFromUtf8("refund"), QuerySyntax.PLAIN)
                         .applyAnalyzer(AnalyzerKind.MULTILINGUAL),
@@ -50,19 +67,19 @@ class HitAnnotatorTest {
                 false,
                 new ResponseOptions(FieldSelection.ALL, Aggregation.NONE, new HighlightOptions(3, 160), false),
                 SnapshotRequest.createFresh(0),
-                TIMEOUT_MS,
+                timeoutMs,
                 OptionalLong.empty(),
                 null);
         try (MemoryBudget.Reservation memory = new MemoryBudget(1 << 30, Duration.ZERO).openReservation()) {
             return HitAnnotator.annotateHits(
-                            "tickets",
-                            request,
-                            Statistics.getDefaultInstance(),
-                            List.of(new RankedHit(ByteString.EMPTY, 1, 1, null, null)),
-                            List.of(StoredDocument.newBuilder().setText(text).build()),
-                            Deadline.startNow(TIMEOUT_MS),
-                            memory)
-                    .getFirst();
+                    "tickets",
+                    request,
+                    Statistics.getDefaultInstance(),
+                    Collections.nCopies(hitCount, new RankedHit(ByteString.EMPTY, 1, 1, null, null)),
+                    Collections.nCopies(
+                            hitCount, StoredDocument.newBuilder().setText(text).build()),
+                    Deadline.startNow(timeoutMs),
+                    memory);
         }
     }
 }

@@ -24,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -38,8 +39,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * P11 for requests at the documented limits, with 448 MiB of heap in every process, while another collection on the same
- * partitions is searched. {@code -Dtidemark.fullLimits=true} adds the volumes that take minutes, and gives those searches the
- * default timeout.
+ * partitions is searched with the default timeout, with and without the {@code min_ts} of a new write. {@code
+ * -Dtidemark.fullLimits=true}, which {@code bin/test} passes, adds the volumes that take minutes.
  */
 class LimitsTest {
     private static final boolean IS_FULL = Boolean.getBoolean("tidemark.fullLimits");
@@ -73,7 +74,11 @@ class LimitsTest {
             client.write(
                     "neighbour", WriteRequest.ofUpserts(createList(100, id -> new Document("t" + id, "refund " + id))));
         }
-        await().atMost(TIMEOUT).until(() -> sendNeighbourSearch().path("hits").size() == 10);
+        await().atMost(TIMEOUT)
+                .until(() -> sendNeighbourSearch(Map.of("query", "refund"))
+                                .path("hits")
+                                .size()
+                        == 10);
     }
 
     @AfterAll
@@ -89,15 +94,26 @@ class LimitsTest {
                 neighbourExecutor.scheduleWithFixedDelay(this::searchNeighbour, 0, 50, TimeUnit.MILLISECONDS);
     }
 
-    private static JsonNode sendNeighbourSearch() {
-        return api.sendRequest(
-                "POST",
-                "/v1/collections/neighbour/search",
-                Map.of("query", "refund", "timeout_ms", IS_FULL ? 1000 : 5000));
+    private static JsonNode sendNeighbourSearch(Map<String, ?> search) {
+        return api.sendRequest("POST", "/v1/collections/neighbour/search", search);
     }
 
     private void searchNeighbour() {
-        JsonNode response = sendNeighbourSearch();
+        checkNeighbourSearch(Map.of("query", "refund"));
+        JsonNode write = api.sendRequest(
+                "POST",
+                "/v1/collections/neighbour/write",
+                Map.of("upserts", List.of(Map.of("id", "t0", "text", "refund again"))));
+        if (write.has("commit_ts")) {
+            checkNeighbourSearch(
+                    Map.of("query", "refund", "min_ts", write.path("commit_ts").asLong()));
+        } else {
+            neighbourFailures.add(write.toString());
+        }
+    }
+
+    private void checkNeighbourSearch(Map<String, ?> search) {
+        JsonNode response = sendNeighbourSearch(search);
         if (response.path("hits").size() != 10) {
             neighbourFailures.add(response.toString());
         }
@@ -192,6 +208,17 @@ class LimitsTest {
     }
 
     @Test
+    void writeFarAboveTheSizeLimit() {
+        createCollection(Map.of());
+        Map<String, ?> write = Map.of("upserts", createList(100, id -> Map.of("id", "d" + id, "text", LONGEST_TEXT)));
+
+        assertThat(api.sendRequest("POST", path + "/write", write)
+                        .at("/error/code")
+                        .asString())
+                .isEqualTo("payload_too_large");
+    }
+
+    @Test
     void largestAttributes() {
         createCollection(Map.of());
         Map<String, String> widest = new HashMap<>();
@@ -262,7 +289,8 @@ class LimitsTest {
                 .extracting(JsonNode::size)
                 .hasSize(16)
                 .containsOnly(1000);
-        sendBatch("search", search);
+        // One of these searches takes several seconds by itself.
+        sendBatch("search", addSnapshot(search));
     }
 
     @Test
@@ -341,8 +369,9 @@ class LimitsTest {
     void mostPins() {
         createCollection(Map.of());
         assertThat(IntStream.range(0, 10_000)
-                        .parallel()
-                        .mapToObj(_ -> api.sendRequest("POST", "/v1/pins", Map.of("ttl_ms", 86_400_000))))
+                        .boxed()
+                        .gather(Gatherers.mapConcurrent(
+                                128, _ -> api.sendRequest("POST", "/v1/pins", Map.of("ttl_ms", 86_400_000)))))
                 .allMatch(pin -> pin.has("pin_id"));
 
         assertThat(api.sendRequest("GET", "/v1/pins", null).path("pins").size()).isEqualTo(10_000);
@@ -437,12 +466,13 @@ class LimitsTest {
                 .asInt();
     }
 
-    /** The requests may exceed their own timeout or the broker's memory, but none may fail otherwise. */
+    /** Some requests must succeed. The others may exceed their own timeout or the broker's memory. */
     private void sendBatch(String operation, Map<String, Object> body) {
         Map<String, Object> extended = new HashMap<>(body);
-        extended.put("timeout_ms", IS_FULL ? 10_000 : 1000);
+        extended.putIfAbsent("timeout_ms", 10_000);
         assertThat(api.sendBatch(path + "/" + operation, extended, BATCH_SIZE))
                 .hasSize(BATCH_SIZE)
+                .contains(200)
                 .isSubsetOf(200, 429, 503, 504);
     }
 

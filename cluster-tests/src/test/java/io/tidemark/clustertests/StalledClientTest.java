@@ -13,7 +13,6 @@ import io.tidemark.client.SearchMode;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -110,7 +109,6 @@ class StalledClientTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "limits/k50_shared_response_memory", message = "request memory", intermittent = true)
     void waitingScansLeaveMemoryForAnotherCollectionsResponse() throws IOException {
         List<Socket> scans = startWaitingScans();
         try (JsonApi api = new JsonApi(cluster.getBrokers().getFirst())) {

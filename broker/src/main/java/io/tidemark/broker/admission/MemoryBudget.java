@@ -5,15 +5,20 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.query.Deadline;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that large requests and responses hold together. A reservation leaves its own size free, up to a
- * quarter of the capacity, so a smaller request never waits behind larger ones.
+ * quarter of the capacity, so a smaller request never waits behind larger ones. It also leaves free what its collection's other
+ * requests hold, up to another quarter, so no number of requests of one collection takes all memory from the others.
  *
  * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One request at a
- * time therefore gets the <i>overflow</i>, which is a second capacity. See journal/stalled-clients.md.
+ * time therefore gets the <i>overflow</i>, which is a second capacity. So does a collection's only request that others keep
+ * from growing. See journal/stalled-clients.md and journal/k50-shared-response-memory.md.
  */
 public final class MemoryBudget {
     /** The bytes that a request may hold without a reservation; the connection limit bounds their sum. */
@@ -30,6 +35,7 @@ public final class MemoryBudget {
     private final Duration maxWait;
 
     // Guarded by this.
+    private final Map<String, Long> heldBytesByCollection = new HashMap<>();
     private long freeBytes;
     private int waiterCount;
     private long waiterHeldBytes;
@@ -64,7 +70,10 @@ public final class MemoryBudget {
         long deadlineNanos = System.nanoTime() + timeoutNanos;
         while (!tryAcquireBytes(reservation)) {
             boolean mayDeadlock = reservation.heldBytes > 0 && waiterHeldBytes > 0;
-            if (!isOverflowTaken && (mayDeadlock || reservation.countBytes() > maxHeldBytes)) {
+            boolean isBlockedByOthers = reservation.heldBytes > 0
+                    && reservation.collectionName != null
+                    && countSiblingBytes(reservation) == 0;
+            if (!isOverflowTaken && (mayDeadlock || isBlockedByOthers || reservation.countBytes() > maxHeldBytes)) {
                 isOverflowTaken = true;
                 reservation.hasOverflow = true;
             } else {
@@ -77,13 +86,32 @@ public final class MemoryBudget {
         long countedBytes = reservation.countBytes();
         long missingBytes = countedBytes - reservation.heldBytes;
         if (missingBytes > 0) {
-            if (countedBytes > maxHeldBytes || freeBytes < missingBytes + Math.min(countedBytes, capacityBytes / 4)) {
+            long spareBytes = Math.min(countedBytes, capacityBytes / 4)
+                    + Math.min(countSiblingBytes(reservation), capacityBytes / 4);
+            if (countedBytes > maxHeldBytes || freeBytes < missingBytes + spareBytes) {
                 return false;
             }
-            freeBytes -= missingBytes;
-            reservation.heldBytes = countedBytes;
+            addHeldBytes(reservation, missingBytes);
         }
         return true;
+    }
+
+    /** Returns the bytes that the other requests of the reservation's collection hold. */
+    private long countSiblingBytes(Reservation reservation) {
+        return reservation.collectionName == null
+                ? 0
+                : heldBytesByCollection.getOrDefault(reservation.collectionName, 0L) - reservation.heldBytes;
+    }
+
+    private void addHeldBytes(Reservation reservation, long sizeBytes) {
+        long siblingBytes = countSiblingBytes(reservation);
+        freeBytes -= sizeBytes;
+        reservation.heldBytes += sizeBytes;
+        long collectionBytes = siblingBytes + reservation.heldBytes;
+        if (reservation.collectionName != null) {
+            heldBytesByCollection.compute(
+                    reservation.collectionName, (_, _) -> collectionBytes == 0 ? null : collectionBytes);
+        }
     }
 
     @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
@@ -107,9 +135,8 @@ public final class MemoryBudget {
     }
 
     private synchronized void releaseBytes(Reservation reservation) {
-        freeBytes += reservation.heldBytes;
+        addHeldBytes(reservation, -reservation.heldBytes);
         isOverflowTaken &= !reservation.hasOverflow;
-        reservation.heldBytes = 0;
         reservation.hasOverflow = false;
         notifyAll();
     }
@@ -121,8 +148,14 @@ public final class MemoryBudget {
         private long uncountedBytes = UNCOUNTED_BYTES;
         private int permitCount;
         private boolean hasOverflow;
+        private @Nullable String collectionName;
 
         private Reservation() {}
+
+        /** Counts this request towards a collection's share. Call it before the first reservation. */
+        public void setCollectionName(String collectionName) {
+            this.collectionName = collectionName;
+        }
 
         /** Waits for memory, or throws {@code overloaded}. A request that can never fit gets {@code invalid_request}. */
         public void reserveBytes(long sizeBytes) {

@@ -137,6 +137,7 @@ final class BatchRunner {
             }
             operation = route.operation();
             timedRoute.policy().checkKey(key, match.parameter());
+            memory.setCollectionName(match.parameter());
             JsonBody body = route.handler()
                     .apply(new Exchange(UriQuery.empty(), item::body, match.parameter(), key, arrivalNanos, memory));
             timedRoute.timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);

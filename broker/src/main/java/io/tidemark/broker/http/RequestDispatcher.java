@@ -124,6 +124,8 @@ final class RequestDispatcher implements Handler {
             }
             operation = timedRoute.endpoint().operation();
             ApiKey key = authorizeRequest(request, timedRoute.policy(), match.parameter());
+            // Requests that name no collection, such as the bodies of batches, share the empty name.
+            memory.setCollectionName(match.parameter());
             BodyReader body = new BodyReader(framer.getBody(), memory);
             switch (timedRoute.endpoint()) {
                 case BatchRoute _ ->

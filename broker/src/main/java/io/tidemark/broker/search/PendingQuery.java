@@ -70,7 +70,9 @@ final class PendingQuery {
 
     private ReaderResponse awaitLargeResult() {
         read.allowLargeResponses();
-        ReaderRequest unlimited = request.toBuilder().clearMaxResponseBytes().build();
+        // This value also tells the reader not to queue the call behind the collection's newer ones.
+        ReaderRequest unlimited =
+                request.toBuilder().setMaxResponseBytes(Integer.MAX_VALUE).build();
         while (true) {
             ReaderResponse result =
                     ResultMerger.mergeResults(submitQuery(unlimited).join());

@@ -43,7 +43,11 @@ public final class ReadOpener {
         this.admission = admission;
         outages = new OutageDiagnosis(tree.getReaders());
         context = new SnapshotRead.Context(
-                tree, view.getPartitionCount(), counters, stages, ResponseSizeLimit.createPermits());
+                tree,
+                view.getPartitionCount(),
+                counters,
+                stages,
+                new LargeResponsePermits(Runtime.getRuntime().maxMemory()));
     }
 
     /**

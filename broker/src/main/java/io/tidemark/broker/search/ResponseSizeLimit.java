@@ -1,12 +1,9 @@
 package io.tidemark.broker.search;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.query.Deadline;
-import java.time.Duration;
-import java.util.concurrent.Semaphore;
 
 /**
  * Bounds the responses that readers send to one read. Their size is unknown beforehand, and a document's attributes or a
@@ -20,18 +17,13 @@ final class ResponseSizeLimit {
     /** Lower, because a fetch holds its response while it waits for the memory to retain it. */
     private static final int FETCH_BYTES = 128 << 10;
 
-    private static final long HEAP_BYTES_PER_PERMIT = 512 << 20;
-
-    private final Semaphore permits;
+    private final LargeResponsePermits permits;
+    private final long collectionId;
     private boolean hasPermit;
 
-    ResponseSizeLimit(Semaphore permits) {
+    ResponseSizeLimit(LargeResponsePermits permits, long collectionId) {
         this.permits = permits;
-    }
-
-    /** Returns the permits that the reads of one broker share. */
-    static Semaphore createPermits() {
-        return new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PERMIT), true);
+        this.collectionId = collectionId;
     }
 
     static ReaderRequest applyLimit(ReaderRequest.Builder request) {
@@ -43,8 +35,7 @@ final class ResponseSizeLimit {
 
     /** Waits for a permit, or throws {@code overloaded} at the deadline. */
     void removeLimit(Deadline deadline) {
-        hasPermit = hasPermit
-                || Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofNanos(deadline.getRemainingNanos()));
+        hasPermit = hasPermit || permits.tryAcquire(collectionId, deadline);
         if (!hasPermit) {
             throw new TidemarkException(
                     ErrorCode.OVERLOADED,
@@ -56,7 +47,7 @@ final class ResponseSizeLimit {
     void restoreLimit() {
         if (hasPermit) {
             hasPermit = false;
-            permits.release();
+            permits.release(collectionId);
         }
     }
 }

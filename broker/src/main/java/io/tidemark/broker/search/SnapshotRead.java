@@ -21,7 +21,6 @@ import io.tidemark.query.tree.RootQuery;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** An admitted read of one collection at one snapshot. Closing it releases its permits. Confined to one thread. */
@@ -35,7 +34,7 @@ final class SnapshotRead implements AutoCloseable {
             int clusterPartitionCount,
             RoundCounters counters,
             Stage.Listener stages,
-            Semaphore largeResponsePermits) {}
+            LargeResponsePermits largeResponsePermits) {}
 
     private final Context context;
     private final Collection collection;
@@ -58,7 +57,7 @@ final class SnapshotRead implements AutoCloseable {
         this.snapshotTs = snapshotTs;
         this.deadline = deadline;
         this.permit = permit;
-        sizeLimit = new ResponseSizeLimit(context.largeResponsePermits);
+        sizeLimit = new ResponseSizeLimit(context.largeResponsePermits, collection.getId());
     }
 
     Collection getCollection() {

@@ -1,5 +1,7 @@
 package io.tidemark.broker.admission;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
@@ -59,6 +61,40 @@ class MemoryBudgetTest {
         try (Reservation reservation = reserveMebibytes(130)) {
             assertThatThrownBy(() -> reservation.reserveBytes(1)).hasMessageContaining("needs over 136314880 bytes");
         }
+    }
+
+    @Test
+    void manyRequestsOfOneCollectionLeaveMemoryForAnother() {
+        fillBudget("tickets");
+
+        try (Reservation response = openReservation("manuals")) {
+            assertThatCode(() -> response.reserveBytes(10 << 20, Deadline.startNow(1)))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void onlyResponseOfACollectionGrowsWhileOthersHoldTheCapacity() {
+        try (Reservation response = openReservation("manuals")) {
+            response.reserveBytes(1 << 20);
+            fillBudget("tickets");
+
+            assertThatCode(() -> response.reserveBytes(40 << 20, Deadline.startNow(1)))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    private void fillBudget(String collectionName) {
+        long admittedCount = Stream.generate(() -> openReservation(collectionName))
+                .takeWhile(reservation -> reservation.tryReserveParsedBytes(1 << 20))
+                .count();
+        assertThat(admittedCount).isGreaterThan(50);
+    }
+
+    private Reservation openReservation(String collectionName) {
+        Reservation reservation = budget.openReservation();
+        reservation.setCollectionName(collectionName);
+        return reservation;
     }
 
     private Reservation reserveMebibytes(int sizeMib) {

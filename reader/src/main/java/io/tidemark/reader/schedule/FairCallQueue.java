@@ -82,7 +82,13 @@ final class FairCallQueue {
         flow.heapBytes += heapBytes;
         freeHeapBytes -= heapBytes;
         boolean wasIdle = flow.isIdle();
-        flow.entries.add(new CallFlow.Entry(call, nowNanos, heapBytes));
+        CallFlow.Entry entry = new CallFlow.Entry(call, nowNanos, heapBytes);
+        if (call.getRequest().getMaxResponseBytes() == Integer.MAX_VALUE) {
+            // It has already waited once, with a size limit, and holds a broker's permit that other collections need.
+            flow.entries.addFirst(entry);
+        } else {
+            flow.entries.addLast(entry);
+        }
         if (flow.entries.size() == 1) {
             long leadNanos = flow.virtualNanos - virtualNanos;
             flow.isNewlyActive = wasIdle && leadNanos < QUANTUM_NANOS;
@@ -164,8 +170,7 @@ final class FairCallQueue {
     /** A running flow gets a further thread for a quantum of queued work, or for a call that has waited that long. */
     private long getFlowDelayNanos(CallFlow flow, long nowNanos) {
         boolean isRunning = flow.runningTurnCount > 0;
-        if (flow.runningTurnCount >= coreCount
-                || (flow.hasLongCalls() && countLongTurns() >= coreCount + (isRunning ? 0 : 1))) {
+        if (flow.runningTurnCount >= coreCount || (flow.hasLongCalls() && !hasThreadForLongTurn(flow))) {
             return NO_WORK;
         }
         return !isRunning || flow.entries.size() * flow.getMeanCallNanos() >= QUANTUM_NANOS
@@ -173,12 +178,15 @@ final class FairCallQueue {
                 : Math.max(0, flow.entries.element().enqueueNanos() + QUANTUM_NANOS - nowNanos);
     }
 
-    private int countLongTurns() {
+    /** The last thread is for a collection without a running long call. */
+    private boolean hasThreadForLongTurn(CallFlow flow) {
         int count = 0;
+        boolean isCollectionRunning = flow.runningTurnCount > 0;
         for (Turn turn : runningTurns) {
             count += turn.isLong ? 1 : 0;
+            isCollectionRunning |= turn.isLong && turn.flow.key.collectionId() == flow.key.collectionId();
         }
-        return count;
+        return count < coreCount + (isCollectionRunning ? 0 : 1);
     }
 
     private Turn startFlowTurn(CallFlow flow, long nowNanos) {

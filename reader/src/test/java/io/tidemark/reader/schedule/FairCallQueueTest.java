@@ -119,6 +119,29 @@ class FairCallQueueTest {
     }
 
     @Test
+    void longCallsOfSeveralKindsLeaveAThreadForAnotherCollection() {
+        offerCalls(1, KEYWORD, 3);
+        runTurn(100 * MS);
+        runTurn(100 * MS);
+        offerCalls(1, FACETS, 1);
+        startTurn();
+        assertThat(queue.startTurn(nowNanos)).isNull();
+
+        offerCalls(2, FACETS, 1);
+        assertThat(startTurn().flow.key.collectionId()).isEqualTo(2);
+    }
+
+    @Test
+    void callThatIsRepeatedWithoutASizeLimitDoesNotWaitAgain() {
+        offerCalls(1, FACETS, 255);
+        ReaderRequest repeated =
+                FACETS.toBuilder().setMaxResponseBytes(Integer.MAX_VALUE).build();
+        offerCalls(1, repeated, 1);
+
+        assertThat(startTurn().calls.getFirst().getRequest()).isEqualTo(repeated);
+    }
+
+    @Test
     void callsThatRanWhileLongOnesWaitedDoNotCountAgainstTheirCollectionLater() {
         for (int collectionId = 10; collectionId < 13; collectionId++) {
             offerCalls(collectionId, FACETS, 1);

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
+import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.catalog.PinService;
@@ -24,6 +25,7 @@ import io.tidemark.broker.search.RoundCounters;
 import io.tidemark.broker.search.SearchService;
 import io.tidemark.broker.snapshot.FreshnessProof;
 import io.tidemark.broker.snapshot.SnapshotSelector;
+import io.tidemark.broker.warmup.ClientSearchRate;
 import io.tidemark.broker.warmup.EmptyRecordLog;
 import io.tidemark.broker.warmup.ReadPathWarmUp;
 import io.tidemark.broker.warmup.Readiness;
@@ -98,9 +100,14 @@ public final class Broker implements AutoCloseable {
                 new SearchService(view, opener, freshness, config.settings().snapshotRetention());
         DocumentService documents = new DocumentService(view, opener);
         WriteService emptyWrites = new WriteService(view, new EmptyRecordLog(log), collections, readers, admission);
+        ClientSearchRate clientSearchRate = new ClientSearchRate(
+                () -> Math.max(rounds.getSearchCount(Lane.KEYWORD), rounds.getSearchCount(Lane.VECTOR)),
+                Ticker.systemTicker());
+        controller.addReportContributor(clientSearchRate::fillReport);
         WarmUp warmUp = new WarmUp(
                 controller,
                 rounds,
+                clientSearchRate,
                 documents,
                 scheduler::isShutdown,
                 () -> new PrivateListener(

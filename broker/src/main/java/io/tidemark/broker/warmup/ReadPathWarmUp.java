@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads an empty collection through HTTP and the readers, so that no client's timeout pays for the first use of that path.
- * It is for a cluster that has too few rows for a {@link WarmUp}.
+ * Unlike a {@link WarmUp}, it needs no data.
  *
  * @param listenerFactory starts a listener on which every name is that of {@link #createCollection}
  */

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the {@link WarmUp} runs. A starting broker runs it, or else the {@link ReadPathWarmUp}, before it is ready.
+ * Decides when the {@link WarmUp} runs. A starting broker runs it and the {@link ReadPathWarmUp} before it is ready.
  * A broker whose cluster gets its data later stays ready, and waits until the index is idle, so that the warm-up
  * takes no CPU from the load. Thread-safe.
  */
@@ -55,7 +55,7 @@ public final class Readiness {
         if (warmUp == null && (!hasBeenReady || pollIndexIdleness()) && needsWarmUp.getAsBoolean()) {
             warmUp = warmUpStarter.get();
         }
-        if (warmUp == null && readPathWarmUp == null) {
+        if (readPathWarmUp == null) {
             readPathWarmUp = readPathWarmUpStarter.get();
         }
         if (isAwaitingWarmUp()) {

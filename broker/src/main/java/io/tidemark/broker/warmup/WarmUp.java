@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
 public record WarmUp(
         ControllerClient controller,
         RoundCounters rounds,
+        ClientSearchRate clientSearchRate,
         DocumentService documents,
         BooleanSupplier isCancelled,
         Callable<PrivateListener> listenerFactory) {
@@ -94,6 +95,7 @@ public record WarmUp(
         try {
             WarmUpLimits limits =
                     WarmUpLimits.fromStatus(controller.getStatus().get(SETUP_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+            clientSearchRate.stopSampling();
             BooleanSupplier isDone = () -> hasEnoughSearches()
                     || stopwatch.elapsed().compareTo(limits.maxDuration()) > 0
                     || isCancelled.getAsBoolean();
@@ -112,6 +114,8 @@ public record WarmUp(
             }
         } catch (Exception failure) {
             LOGGER.warn("The warm-up failed; the first requests will be slow", failure);
+        } finally {
+            clientSearchRate.startSample();
         }
     }
 

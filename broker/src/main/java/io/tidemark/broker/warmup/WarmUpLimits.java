@@ -9,19 +9,16 @@ record WarmUpLimits(double maxSearchRate, Duration maxDuration) {
     /** The other brokers carry this one's clients meanwhile. */
     static final Duration MAX_BUSY_DURATION = Duration.ofSeconds(10);
 
-    private static final double MIN_BUSY_CALL_RATE = 100;
+    private static final double MIN_BUSY_SEARCH_RATE = 10;
     private static final double MAX_LOAD_INCREASE = 0.1;
 
-    /** Estimates the clients' searches a second by the calls to the busiest replica of any partition. */
     static WarmUpLimits fromStatus(ClusterStatus status) {
-        double callRate = status.getNodesList().stream()
+        double searchRate = status.getNodesList().stream()
                 .filter(ClusterStatus.Node::getIsAlive)
-                .flatMap(node -> node.getReport().getCallRatesMap().values().stream())
-                .mapToDouble(Float::doubleValue)
-                .max()
-                .orElse(0);
-        return callRate < MIN_BUSY_CALL_RATE
+                .mapToDouble(node -> node.getReport().getClientSearchRate())
+                .sum();
+        return searchRate < MIN_BUSY_SEARCH_RATE
                 ? IDLE_CLUSTER
-                : new WarmUpLimits(MAX_LOAD_INCREASE * callRate, MAX_BUSY_DURATION);
+                : new WarmUpLimits(Math.max(MIN_BUSY_SEARCH_RATE, MAX_LOAD_INCREASE * searchRate), MAX_BUSY_DURATION);
     }
 }

@@ -7,7 +7,10 @@ import com.google.common.base.Ticker;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ClusterStatus;
+import io.tidemark.api.proto.NodeReport;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 final class ReadinessTest {
@@ -43,6 +46,7 @@ final class ReadinessTest {
         assertThat(startCount).isZero();
 
         isClusterServing = true;
+        readPathWarmUp.complete(true);
         assertThatThrownBy(readiness::checkReady).hasMessageContaining("warming up");
         assertThat(readiness.isAwaitingWarmUp()).isTrue();
 
@@ -78,15 +82,37 @@ final class ReadinessTest {
     }
 
     @Test
-    void limitsAWarmUpOnlyWhileLiveReadersAreBusy() {
+    void limitsAWarmUpOnlyWhileLiveBrokersAreBusy() {
         ClusterStatus.Builder status = ClusterStatus.newBuilder();
-        status.addNodesBuilder().getReportBuilder().putCallRates(0, 5000);
+        status.addNodesBuilder().getReportBuilder().setClientSearchRate(5000);
+        status.addNodesBuilder().setIsAlive(true).getReportBuilder().setClientSearchRate(5);
+        // The searches of small collections are divided between the partitions and their replicas.
         status.addNodesBuilder().setIsAlive(true).getReportBuilder().putCallRates(0, 20);
         assertThat(WarmUpLimits.fromStatus(status.build())).isEqualTo(WarmUpLimits.IDLE_CLUSTER);
 
-        status.getNodesBuilder(1).getReportBuilder().putCallRates(1, 2000);
+        status.addNodesBuilder().setIsAlive(true).getReportBuilder().setClientSearchRate(1995);
         assertThat(WarmUpLimits.fromStatus(status.build()))
                 .isEqualTo(new WarmUpLimits(200, WarmUpLimits.MAX_BUSY_DURATION));
+    }
+
+    @Test
+    void reportsTheSearchesOfClientsButNotThoseOfAWarmUp() {
+        AtomicLong searchCount = new AtomicLong();
+        ClientSearchRate rate = new ClientSearchRate(searchCount::get, ticker);
+        LongToDoubleFunction measureRate = newSearchCount -> {
+            searchCount.addAndGet(newSearchCount);
+            nowNanos += 2_000_000_000;
+            NodeReport.Builder report = NodeReport.newBuilder();
+            rate.fillReport(report);
+            return report.getClientSearchRate();
+        };
+        assertThat(measureRate.applyAsDouble(600)).isEqualTo(300);
+
+        rate.stopSampling();
+        assertThat(measureRate.applyAsDouble(16_000)).isZero();
+
+        rate.startSample();
+        assertThat(measureRate.applyAsDouble(40)).isEqualTo(20);
     }
 
     private void checkCluster() {

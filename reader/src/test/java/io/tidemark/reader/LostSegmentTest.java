@@ -4,8 +4,10 @@ import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.LostSnapshots;
+import io.tidemark.api.proto.NodeInfo;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
@@ -17,7 +19,9 @@ import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.query.batch.BatchScope;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +131,24 @@ class LostSegmentTest extends ReaderFixture {
                         .getFailure()
                         .getMessage())
                 .contains("whose loss was accepted");
+    }
+
+    @Test
+    void theSecondReplicaServesUntilTheFirstHasHadTimeToReload() throws Exception {
+        long snapshotTs = cluster.writeRecords(3000);
+        Path object = loseSegment(segment -> segment.getExpiresTs() != 0);
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        Assignment own = cluster.controller.assignments.getLast();
+        cluster.controller.assignments = List.of(
+                own.toBuilder().setNode(NodeInfo.newBuilder().setName("peer")).build(), own);
+        verifyKeywordLane(reader, snapshotTs);
+
+        restoreObject(object);
+
+        AWAIT.during(Duration.ofSeconds(1)).untilAsserted(() -> verifyRefusal(reader, snapshotTs / 2));
+        verifyKeywordLane(reader, snapshotTs);
+        cluster.controller.advanceTimestamp(snapshotTs + TimeUnit.MINUTES.toMicros(1));
+        AWAIT.untilAsserted(() -> verifyKeywordLane(reader, snapshotTs / 2));
     }
 
     /** Flushes the log, and moves the rows file of a segment of partition 0 out of the store. */

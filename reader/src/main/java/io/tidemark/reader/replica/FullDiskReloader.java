@@ -3,7 +3,6 @@ package io.tidemark.reader.replica;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Role;
-import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.SegmentFile;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.SegmentFiles;
@@ -15,9 +14,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,16 +27,11 @@ final class FullDiskReloader {
     private static final long TURN_MICROS = 20_000_000;
 
     private static final long START_WINDOW_MICROS = 2_000_000;
-    private static final long MAX_PEER_LAG_MICROS = 2_000_000;
 
-    private final String nodeName;
-    private final Role role;
-    private final ControllerClient controller;
+    private final ReplicaPeers peers;
     private final ClusterView view;
     private final Path segmentDirectory;
     private final List<IndexComponent<?>> components;
-    private @Nullable CompletableFuture<ClusterStatus> statusRequest;
-    private long statusTurn;
 
     FullDiskReloader(
             String nodeName,
@@ -48,9 +39,7 @@ final class FullDiskReloader {
             ControllerClient controller,
             Path segmentDirectory,
             List<IndexComponent<?>> components) {
-        this.nodeName = nodeName;
-        this.role = role;
-        this.controller = controller;
+        this.peers = new ReplicaPeers(nodeName, role, controller);
         this.view = controller.getView();
         this.segmentDirectory = segmentDirectory;
         this.components = components;
@@ -69,34 +58,12 @@ final class FullDiskReloader {
     }
 
     private boolean canStopServing(Replica replica) {
-        List<String> readerNames = view.getAssignments().stream()
-                .filter(assignment -> assignment.getRole().equals(role.getWireName())
-                        && assignment.getPartitionsList().contains(replica.getPartition()))
-                .map(assignment -> assignment.getNode().getName())
-                .toList();
+        List<String> readerNames = peers.listReaderNames(replica);
         long nowTs = view.getLatestCut().getTs();
         return readerNames.size() <= 1
                 || (nowTs % TURN_MICROS < START_WINDOW_MICROS
-                        && nowTs / TURN_MICROS % readerNames.size() == readerNames.indexOf(nodeName)
-                        && hasServingPeer(replica, nowTs / TURN_MICROS));
-    }
-
-    /** Requests the status once in each turn, and returns false until it has arrived. */
-    private boolean hasServingPeer(Replica replica, long turn) {
-        if (statusRequest == null || statusTurn != turn) {
-            statusRequest = controller.getStatus();
-            statusTurn = turn;
-        }
-        long minimumTs = replica.getIndex().getMinAppliedTs() - MAX_PEER_LAG_MICROS;
-        return statusRequest.state() == Future.State.SUCCESS
-                && statusRequest.resultNow().getNodesList().stream()
-                        .filter(ClusterStatus.Node::getIsAlive)
-                        .map(ClusterStatus.Node::getReport)
-                        .filter(report -> !report.getNode().getName().equals(nodeName)
-                                && report.getNode().getRolesList().contains(role.getWireName()))
-                        .flatMap(report -> report.getProgressList().stream())
-                        .anyMatch(progress -> progress.getAppliedTs() >= minimumTs
-                                && progress.getPartitionsList().contains(replica.getPartition()));
+                        && nowTs / TURN_MICROS % readerNames.size() == peers.getOwnIndex(replica)
+                        && peers.hasServingPeer(replica, nowTs / TURN_MICROS));
     }
 
     private boolean fitsOnlyAfterReload(Replica replica) {

@@ -131,6 +131,13 @@ final class Replica {
         return omittedSegments.isEmpty();
     }
 
+    boolean lacksRepairedSegment() {
+        return !isComplete()
+                && !isRetired
+                && !listInfos(DamagedSegment.listSegments(view.getManifest(partition)))
+                        .containsAll(listInfos(omittedSegments));
+    }
+
     int getPartition() {
         return partition;
     }
@@ -205,10 +212,7 @@ final class Replica {
             return;
         }
         PartitionManifest manifest = view.getManifest(partition);
-        if (!isComplete()
-                && !listInfos(DamagedSegment.listSegments(manifest)).containsAll(listInfos(omittedSegments))) {
-            LOG.info("Reloading partition {}, because a segment that it lacks is no longer damaged", partition);
-            retire();
+        if (lacksRepairedSegment()) {
             return;
         }
         if (LegacySegments.hasLegacySegment(manifest)) {

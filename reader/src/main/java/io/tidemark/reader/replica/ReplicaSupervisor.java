@@ -73,6 +73,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     private final LogFeeds feeds;
     private final Path segmentDirectory;
     private final FullDiskReloader fullDiskReloader;
+    private final IncompleteReplicaReloader incompleteReloader;
     private final Path runDirectory;
     private final Path previousRunDirectory;
     private final PartitionOptions options;
@@ -151,6 +152,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
                 () -> Assignments.getPartitions(view, config.name(), role).stream());
         this.cacheCleaner =
                 new UnassignedCacheCleaner(segmentDirectory, replicas, controller, this.store, installExecutor);
+        this.incompleteReloader = new IncompleteReplicaReloader(nodeName, role, controller);
         this.fullDiskReloader = new FullDiskReloader(nodeName, role, controller, segmentDirectory, components);
         this.runDirectory = directory.resolve("runs");
         this.previousRunDirectory = directory.resolve("previous-runs");
@@ -240,6 +242,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             if (!assigned.get(replica.getPartition()) || replica.precedesLoss()) {
                 replica.retire();
             }
+            incompleteReloader.reloadIfRepaired(replica);
             if (replica.canClose()) {
                 replicas.removeReplica(replica);
                 replica.getIndex().close();

@@ -12,6 +12,7 @@ import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ReportDamage;
 import io.tidemark.api.proto.SegmentDamage;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.CommandId;
@@ -80,6 +81,22 @@ class DamageRecordsTest {
         assertThat(state.buildFullView(0).getLogTruncatedTs())
                 .as("the log that an erasure waits for")
                 .isGreaterThanOrEqualTo(commitTs);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/slow_store_copy", message = "objects that a running copy has listed")
+    void keepsTheInputsOfAMergeForACopyThatListedThem() {
+        runForMinutes(12);
+        SegmentInfo listed = state.getManifest(0).getSegments(0);
+        applyEdit(ManifestEdit.newBuilder()
+                .addRemovedSegments(listed.getName())
+                .addAddedSegments(listed.toBuilder().setName("a1-unlisted")));
+
+        runForMinutes(5);
+
+        assertThat(getGarbage().getObjectKeysList())
+                .as("objects that a running copy has listed")
+                .doesNotContain(listed.getName() + ".rows");
     }
 
     @Test

@@ -1,5 +1,10 @@
 package io.tidemark.index.partition;
 
+import java.util.zip.CheckedOutputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.OutputStream;
+import java.io.FileOutputStream;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
 import java.io.IOException;
@@ -19,6 +24,7 @@ import org.apache.lucene.util.IOUtils;
 final class MutationFile {
     private static final int MAX_SIZE_BYTES = 4 << 20;
     private static final int MAX_MUTATION_COUNT = 8192;
+    private static final int BUFFER_BYTES = 64 << 10;
 
     private final Path path;
     private final long collectionId;
@@ -42,21 +48,26 @@ final class MutationFile {
 
     /** After an exception, the call can be repeated. */
     void appendRequest(List<Mutation> request) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(request.stream()
-                .mapToInt(mutation -> Long.BYTES + Integer.BYTES + mutation.getSizeBytes())
-                .sum());
-        for (Mutation mutation : request) {
-            byte[] operation = mutation.operation().toByteArray();
-            bytes.putLong(mutation.commitTs()).putInt(operation.length).put(operation);
-        }
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
             file.seek(sizeBytes);
-            file.write(bytes.array());
+            writeRequest(request, new FileOutputStream(file.getFD()));
         }
-        checksum.update(bytes.array());
-        sizeBytes += bytes.capacity();
+        // A second pass, because a failed write must not change the checksum.
+        sizeBytes += writeRequest(request, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
         mutationCount += request.size();
         isFrozen = sizeBytes >= MAX_SIZE_BYTES || mutationCount >= MAX_MUTATION_COUNT;
+    }
+
+    /** Returns the number of bytes. It streams them, because every collection waits for this thread. */
+    private static int writeRequest(List<Mutation> request, OutputStream destination) throws IOException {
+        try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(destination, BUFFER_BYTES))) {
+            for (Mutation mutation : request) {
+                output.writeLong(mutation.commitTs());
+                output.writeInt(mutation.operation().getSerializedSize());
+                mutation.operation().writeTo(output);
+            }
+            return output.size();
+        }
     }
 
     /** Returns the mutations above {@code afterTs}. Throws {@link IllegalStateException} if the file is damaged. */

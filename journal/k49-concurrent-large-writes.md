@@ -13,6 +13,8 @@ merges of up to 32 MB: up to 1.3 s for one batch, on 4 cores. The rule for a lag
 - After 150 ms, the rest of a batch is deferred as if the reader lagged. That covers any text that costs more than its size suggests.
 - When that thread must seal, it runs only merges of up to 2 MiB, and does not wait for longer ones: they no longer hold the seal's lock. It waits only beyond 128 small runs.
 
+Queueing a request of 15 MB on disk took that thread up to 480 ms, because it was copied three times. It is now streamed.
+
 I considered a higher weight for non-ASCII bytes and did not build it: random ASCII tokens cost as much.
 
 **Tests.** `ConcurrentLargeWritesTest`, `LimitsTest`, `OverdueSealTest`, `CollectionBacklogTest` and `DeferralPolicyTest`.

@@ -16,16 +16,19 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** P11 while many collections each send one large write at the same time. */
 class ConcurrentLargeWritesTest {
     private static final int COLLECTION_COUNT = 40;
 
-    @Test
-    void anotherCollectionReadsItsOwnWrites(@TempDir Path directory) throws Exception {
+    /** One document starts a backlog by its size. Ten do not, and take as long to index. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void anotherCollectionReadsItsOwnWrites(int documentCount, @TempDir Path directory) throws Exception {
         try (ManagedCluster cluster = TestLauncher.startCluster(directory, List.of("--partitions=8", "--replicas=1"));
                 TidemarkClient client = TestClients.createRetryingClient(cluster.getBrokers());
                 JsonApi api = new JsonApi(cluster.getBrokers().getFirst());
@@ -38,9 +41,14 @@ class ConcurrentLargeWritesTest {
             for (int index = 0; index < COLLECTION_COUNT; index++) {
                 client.createCollection("c" + index);
             }
-            String text = new String(new Random(1).ints(300_000, 0x4E00, 0x9FA6).toArray(), 0, 300_000);
-            Map<String, ?> largeWrite =
-                    Map.of("upserts", List.of(Map.of("id", "d", "text", text)), "timeout_ms", 30_000);
+            Random random = new Random(1);
+            int length = 300_000 / documentCount;
+            List<Map<String, String>> documents = new ArrayList<>();
+            for (int index = 0; index < documentCount; index++) {
+                String text = new String(random.ints(length, 0x4E00, 0x9FA6).toArray(), 0, length);
+                documents.add(Map.of("id", "d".repeat(index + 1), "text", text));
+            }
+            Map<String, ?> largeWrite = Map.of("upserts", documents, "timeout_ms", 30_000);
             List<Future<JsonNode>> writes = new ArrayList<>();
             for (int index = 0; index < COLLECTION_COUNT; index++) {
                 String path = "/v1/collections/c" + index + "/write";

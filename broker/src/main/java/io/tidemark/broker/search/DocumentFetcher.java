@@ -95,6 +95,7 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
                 }
             }
         }
+        read.finishLargeResponses();
     }
 
     private static void checkResultSize(long totalBytes) {

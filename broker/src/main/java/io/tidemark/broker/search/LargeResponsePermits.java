@@ -1,9 +1,6 @@
 package io.tidemark.broker.search;
 
 import com.google.common.util.concurrent.Striped;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.query.Deadline;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -22,24 +19,12 @@ final class LargeResponsePermits {
         collectionPermits = Striped.custom(1_024, () -> new Semaphore(Math.max(1, permitCount - 1), /* fair= */ true));
     }
 
-    /** Returns false at the deadline. */
-    boolean tryAcquire(long collectionId, Deadline deadline) {
-        if (!tryAcquire(collectionPermits.get(collectionId), deadline)) {
-            return false;
-        }
-        if (tryAcquire(permits, deadline)) {
-            return true;
-        }
-        collectionPermits.get(collectionId).release();
-        return false;
+    Semaphore getSharedPermits() {
+        return permits;
     }
 
-    private static boolean tryAcquire(Semaphore semaphore, Deadline deadline) {
-        return Uninterruptibles.tryAcquireUninterruptibly(semaphore, Duration.ofNanos(deadline.getRemainingNanos()));
-    }
-
-    void release(long collectionId) {
-        permits.release();
-        collectionPermits.get(collectionId).release();
+    /** A read acquires one of these before a shared one. */
+    Semaphore getCollectionPermits(long collectionId) {
+        return collectionPermits.get(collectionId);
     }
 }

@@ -1,9 +1,12 @@
 package io.tidemark.broker.search;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.query.Deadline;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 
 /**
  * Bounds the responses that readers send to one read. Their size is unknown beforehand, and a document's attributes or a
@@ -17,13 +20,14 @@ final class ResponseSizeLimit {
     /** Lower, because a fetch holds its response while it waits for the memory to retain it. */
     private static final int FETCH_BYTES = 128 << 10;
 
-    private final LargeResponsePermits permits;
-    private final long collectionId;
-    private boolean hasPermit;
+    private final Semaphore sharedPermits;
+    private final Semaphore collectionPermits;
+    private boolean hasSharedPermit;
+    private boolean hasCollectionPermit;
 
     ResponseSizeLimit(LargeResponsePermits permits, long collectionId) {
-        this.permits = permits;
-        this.collectionId = collectionId;
+        sharedPermits = permits.getSharedPermits();
+        collectionPermits = permits.getCollectionPermits(collectionId);
     }
 
     static ReaderRequest applyLimit(ReaderRequest.Builder request) {
@@ -35,8 +39,9 @@ final class ResponseSizeLimit {
 
     /** Waits for a permit, or throws {@code overloaded} at the deadline. */
     void removeLimit(Deadline deadline) {
-        hasPermit = hasPermit || permits.tryAcquire(collectionId, deadline);
-        if (!hasPermit) {
+        hasCollectionPermit = hasCollectionPermit || tryAcquire(collectionPermits, deadline);
+        hasSharedPermit = hasSharedPermit || (hasCollectionPermit && tryAcquire(sharedPermits, deadline));
+        if (!hasSharedPermit) {
             throw new TidemarkException(
                     ErrorCode.OVERLOADED,
                     "Other reads of large documents or facets held this broker's memory for timeout_ms "
@@ -44,10 +49,23 @@ final class ResponseSizeLimit {
         }
     }
 
+    private static boolean tryAcquire(Semaphore semaphore, Deadline deadline) {
+        return Uninterruptibles.tryAcquireUninterruptibly(semaphore, Duration.ofNanos(deadline.getRemainingNanos()));
+    }
+
+    /** Gives other collections a turn. The collection's later reads keep waiting, or none would finish all of its rounds. */
     void restoreLimit() {
-        if (hasPermit) {
-            hasPermit = false;
-            permits.release(collectionId);
+        if (hasSharedPermit) {
+            hasSharedPermit = false;
+            sharedPermits.release();
+        }
+    }
+
+    void releasePermits() {
+        restoreLimit();
+        if (hasCollectionPermit) {
+            hasCollectionPermit = false;
+            collectionPermits.release();
         }
     }
 }

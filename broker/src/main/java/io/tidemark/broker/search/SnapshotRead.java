@@ -123,6 +123,11 @@ final class SnapshotRead implements AutoCloseable {
         sizeLimit.removeLimit(deadline);
     }
 
+    /** Call it once the responses so far are discarded, or have reserved memory. */
+    void finishLargeResponses() {
+        sizeLimit.releasePermits();
+    }
+
     TidemarkException addOutages(TidemarkException refusal) {
         return new OutageDiagnosis(context.tree.getReaders()).addOutages(refusal, partitions, deadline);
     }
@@ -147,7 +152,7 @@ final class SnapshotRead implements AutoCloseable {
 
     @Override
     public void close() {
-        sizeLimit.restoreLimit();
+        finishLargeResponses();
         permit.close();
     }
 }

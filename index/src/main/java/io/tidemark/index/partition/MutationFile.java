@@ -1,13 +1,12 @@
 package io.tidemark.index.partition;
 
-import java.util.zip.CheckedOutputStream;
-import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
-import java.io.OutputStream;
-import java.io.FileOutputStream;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.Operation;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.lucene.util.IOUtils;
 
 /**

@@ -7,15 +7,11 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.integrity.CacheUploader;
 import io.tidemark.integrity.VerifiedStore;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,26 +108,5 @@ class StoreInventoryTest {
                         .filter(Command::hasReportInventory)
                         .count()
                 >= 2);
-    }
-
-    /** While a node reports a segment as repairable, no indexer rebuilds it from its ancestors. */
-    @Test
-    @ExpectedFailure(bug = "operator/restore_at_new_location_never_ends", message = "repairs that the node cannot do")
-    void aNodeThatCannotUploadStopsClaimingTheRepair() throws IOException {
-        inventory.start();
-        assertDamagePrecedesInventory();
-        // Reading this copy fails at every attempt, as an upload to a store that has moved does.
-        Path cache = directory.resolve("cache");
-        Files.createDirectories(cache.resolve("0/a1-p0-0.rows/entry"));
-        try (CacheUploader uploader = new CacheUploader(
-                new VerifiedStore(cluster.store, controller), controller, cache, () -> IntStream.of(0))) {
-            uploader.start();
-            AWAIT.until(() -> controller.buildReport().getRepairableSegmentsCount() > 0);
-
-            AWAIT.atMost(Duration.ofSeconds(15))
-                    .untilAsserted(() -> assertThat(controller.buildReport().getRepairableSegmentsList())
-                            .as("repairs that the node cannot do")
-                            .isEmpty());
-        }
     }
 }

@@ -11,6 +11,5 @@ only for damage in the collections of its conditional operations.
 
 **Test.** `LostSegmentTest` and `AcceptedLossTest.flushesTheVersionsOfOtherCollectionsWhileASegmentIsLost`.
 
-**Cost.** The partition is refused during that reload. A segment of over 128 collections still affects all of them, and one of
-release 0.3.0 its whole partition.
-`servesACollectionThatWasCreatedAfterALostSegmentWithoutACollectionList` is expected to fail.
+**Cost.** A replica is refused during that reload; [its peers wait](incomplete-replicas-reload-together.md).
+Segments of over 128 collections have [their own entry](lost-segment-refuses-later-collections.md).

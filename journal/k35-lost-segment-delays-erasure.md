@@ -10,4 +10,7 @@ cannot be flushed without it. A reader that could not load the partition also ne
 waits without a bound. The holds of the log remain: releasing them would discard the only copy of acknowledged writes. Ending them
 needs a log that is truncated for each partition, or a copy of the held records in the store.
 
+Such a copy was considered and not built. It would be the only one of acknowledged writes, in a store that has just lost an object. Readers,
+flushes and repairs would have to read it in place of the log, and inventories, restores and erasures would have to cover it.
+
 **Test.** `DamageRecordsTest.aLostSegmentHoldsNoRecordOfAnotherPartition` is expected to fail.

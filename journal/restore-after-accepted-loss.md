@@ -11,6 +11,4 @@ input would revive the removed documents.
 
 **Test.** The cases of `AcceptedLossTest.removesOnlyTheClientVersionsOfDeletedDocuments` with a restored copy.
 
-**Not covered.** The outputs of a [second acceptance that replays the log](repair-after-loss-deletes-documents.md) have no record.
-A copy from before it leaves them listed as lost.
-`completesACopyFromBeforeAnAcceptanceThatReplayedTheLog` is expected to fail.
+A second acceptance that replays the log has [its own entry](restore-after-replayed-loss.md).

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,28 @@ class HistoryRepairTest extends RepairFixture {
                 .mapToObj(document -> createOperation(document).setIsDelete(true)));
         flushLog();
         assertThat(listSegments()).isEmpty();
+
+        verifyRestore(copy);
+    }
+
+    @Test
+    void completesACopyFromBeforeAnUpgrade() throws Exception {
+        controller.isLegacy = true;
+        commitOperations(IntStream.range(0, 9000).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        commitOperations(Stream.of(createUpsert(0)));
+        flushLog();
+        truncateLog();
+        Map<Path, byte[]> copy = copyStore();
+        for (int edit = 0; edit < 3; edit++) {
+            commitOperations(IntStream.range(0, HISTORY_ROW_COUNT)
+                    .mapToObj(document -> createOperation(document).setIsPatch(true)));
+            flushLog();
+        }
+        commitOperations(IntStream.range(9000, 12_000).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        assertThat(listHistorySegments()).isNotEmpty();
+        controller.isLegacy = false;
 
         verifyRestore(copy);
     }

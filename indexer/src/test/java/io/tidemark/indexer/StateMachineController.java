@@ -14,8 +14,10 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.node.Settings;
 import io.tidemark.testsupport.FakeController;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A fake controller whose manifests, damage records and garbage come from the real state machine. */
@@ -25,6 +27,9 @@ final class StateMachineController extends FakeController {
 
     /** False stands for merge records that have expired, or that release 0.4.0 did not write. */
     volatile boolean hasLineage = true;
+
+    /** While this is true, commands are applied as those of release 0.4.0. */
+    volatile boolean isLegacy;
 
     private final ControllerState state;
 
@@ -38,14 +43,19 @@ final class StateMachineController extends FakeController {
     public synchronized CompletableFuture<CommandResult> submitCommand(Command command) {
         commands.add(command);
         long ts = getLatestCut().getTs() + 1;
+        Command.Builder applied = command.toBuilder();
+        if (isLegacy && command.hasEditManifests()) {
+            applied.getEditManifestsBuilder().getEditsBuilderList().forEach(edit -> edit.setRecordsFullLineage(false));
+        }
         Entry entry = Entry.newBuilder()
+                .setFormatVersion(isLegacy ? 1 : 0)
                 .setClockTs(ts)
                 .setSnapshotRetentionMicros(snapshotRetentionMicros)
                 .setLogRetentionMicros(Integer.MAX_VALUE)
                 .addCommands(IdentifiedCommand.newBuilder()
                         .setId(CommandId.newBuilder().setRequestId(commands.size()))
                         .setIssuedTs(ts)
-                        .setCommand(command))
+                        .setCommand(applied))
                 .build();
         Reply reply = state.applyEntry(1, entry).replies().getFirst();
         return reply.hasFailure()
@@ -61,9 +71,12 @@ final class StateMachineController extends FakeController {
 
     @Override
     public synchronized CompletableFuture<Garbage> getGarbage(boolean includeReferences) {
-        Garbage garbage = state.listGarbage(Request.GetGarbage.newBuilder()
-                .setIncludeReferences(includeReferences)
-                .build());
+        Garbage garbage = state.listGarbage(
+                Request.GetGarbage.newBuilder()
+                        .setIncludeReferences(includeReferences)
+                        .build(),
+                List.of(),
+                Settings.parseOverrides(Map.of()));
         return CompletableFuture.completedFuture(
                 hasLineage ? garbage : garbage.toBuilder().clearDamagedLineage().build());
     }

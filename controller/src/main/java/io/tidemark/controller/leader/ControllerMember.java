@@ -240,6 +240,7 @@ public final class ControllerMember {
                         TimeUnit.MICROSECONDS.convert(config.settings().snapshotRetention()))
                 .setLogRetentionMicros(
                         TimeUnit.MICROSECONDS.convert(config.settings().logRetention()))
+                .setAreFlushesOutOfSpace(diskShortages.areFlushesOutOfSpace())
                 .setMaxPinnedLogBytes(config.settings().maxPinnedLogBytes())
                 .addAllMemberships(current.newMemberships)
                 .addAllNewLogShards(current.newLogShards);
@@ -376,7 +377,9 @@ public final class ControllerMember {
                 case GET_PURGE -> reply.setPurge(assessErasures(committed).getPurge(request.getGetPurge()));
                 case GET_MANIFESTS ->
                     reply.setManifests(Reply.Manifests.newBuilder().addAllManifests(committed.listManifests()));
-                case GET_GARBAGE -> reply.setGarbage(committed.listGarbage(request.getGetGarbage()));
+                case GET_GARBAGE ->
+                    reply.setGarbage(committed.listGarbage(
+                            request.getGetGarbage(), registry.listNodes(committed.getPlacement()), config.settings()));
                 case KIND_NOT_SET ->
                     throw new TidemarkException(ErrorCode.INVALID_REQUEST, "The request's kind is missing or unknown");
             }

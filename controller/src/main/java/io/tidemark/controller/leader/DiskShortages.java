@@ -1,6 +1,7 @@
 package io.tidemark.controller.leader;
 
 import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.DiskReport;
 import io.tidemark.api.proto.DiskShortage;
@@ -25,14 +26,25 @@ final class DiskShortages {
     private record LanePartition(Lane lane, int partition) {}
 
     private List<DiskShortage> shortages = List.of();
+    private boolean hasLowIndexer;
 
     void recordHeartbeat(NodeReport heartbeat, Supplier<List<ClusterStatus.Node>> nodes) {
         if (!shortages.isEmpty() || findLowDisk(heartbeat).isPresent()) {
-            shortages = findShortages(nodes.get().stream()
+            List<NodeReport> reports = nodes.get().stream()
                     .filter(ClusterStatus.Node::getIsAlive)
                     .map(ClusterStatus.Node::getReport)
-                    .toList());
+                    .toList();
+            shortages = findShortages(reports);
+            hasLowIndexer = reports.stream()
+                    .filter(report -> report.getNode().getRolesList().contains(Role.INDEXER.getWireName()))
+                    .flatMap(report -> report.getDisksList().stream())
+                    .anyMatch(DiskReport::getIsLow);
         }
+    }
+
+    /** Returns true if writes are stopped while the disk of an indexer or of a local object store is low too. */
+    boolean areFlushesOutOfSpace() {
+        return hasLowIndexer && !shortages.isEmpty();
     }
 
     ViewUpdate addToUpdate(ViewUpdate update) {

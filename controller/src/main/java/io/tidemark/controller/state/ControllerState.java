@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
 public final class ControllerState {
     /**
      * The current manifest serves every retained snapshot, so a replaced object is kept only for downloads that have
-     * begun, and no pin holds it. See {@code journal/pinning.md}.
+     * begun and for a {@link StoreCopyHold}, and no pin holds it. See {@code journal/pinning.md}.
      */
     private static final long REPLACED_OBJECT_LIFETIME_MICROS = 60_000_000;
 
@@ -96,6 +96,9 @@ public final class ControllerState {
         Cut cut = growthHistory.markConflicts(appendCut(entry), entry.getShardReportsList());
         long ts = cut.getTs();
         if (!StoredFormat.isLegacy(entry)) {
+            if (!logRetention.hasStoreHistory()) {
+                manifests.listManifests().forEach(manifest -> lineage.recordLegacyHistory(manifest, ts));
+            }
             logRetention.recordStoreState(ts);
             catalog.startDropHistory(retention.getGcHorizonTs());
         }
@@ -167,13 +170,15 @@ public final class ControllerState {
     }
 
     /** Safe on a stale member too: garbage and orphans never become referenced again. */
-    public Garbage listGarbage(Request.GetGarbage request) {
+    public Garbage listGarbage(Request.GetGarbage request, List<ClusterStatus.Node> nodes, Settings settings) {
         // A pin must not delay the erasure of what was deleted before its snapshot.
         long releasedTs = Math.max(
                 retention.getGcHorizonTs(), Math.min(retention.getUnpinnedHorizonTs(), erasures.getLatestCleanupTs()));
         long throughTs = Math.max(
                 releasedTs, retention.computeRetentionLimit(latestCut.getTs(), REPLACED_OBJECT_LIFETIME_MICROS));
-        Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs));
+        Set<String> copiedNames =
+                new StoreCopyHold(lineage, erasures, retention, settings).listHeldSegments(latestCut.getTs(), nodes);
+        Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs, copiedNames));
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));
         }
@@ -308,8 +313,7 @@ public final class ControllerState {
             case REPORT_DAMAGE ->
                 manifests.updateManifests(
                         manifest -> DamageRecords.applyReport(manifest, command.getReportDamage(), ts), ts, changes);
-            case REPORT_INVENTORY ->
-                logRetention.recordInventory(command.getReportInventory(), entry.getLogRetentionMicros());
+            case REPORT_INVENTORY -> logRetention.recordInventory(command.getReportInventory(), entry);
             case ACCEPT_LOSS -> {
                 DamageRecords.checkLost(manifests.listManifests(), command.getAcceptLoss());
                 manifests.updateManifests(

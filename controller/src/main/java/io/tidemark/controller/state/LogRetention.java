@@ -1,6 +1,7 @@
 package io.tidemark.controller.state;
 
 import io.tidemark.api.cluster.DamagedSegment;
+import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.LogRetentionSnapshot;
 import io.tidemark.controller.proto.StateSnapshot;
 import java.util.List;
@@ -66,15 +67,19 @@ final class LogRetention {
     }
 
     /** Records that, after {@code startTs}, the store had every object whose damage is not recorded. */
-    void recordInventory(long startTs, long logRetentionMicros) {
-        long verifiedTs = Math.min(startTs, manifests.computeMinimumFlushedTs() + MAX_FLUSH_AGE_MICROS);
+    void recordInventory(long startTs, Entry entry) {
+        // Flushes that wait for the log's disk space would otherwise hold that space for ever.
+        long verifiedTs = entry.getAreFlushesOutOfSpace()
+                ? startTs
+                : Math.min(startTs, manifests.computeMinimumFlushedTs() + MAX_FLUSH_AGE_MICROS);
         if (history.isBeforeSkip(verifiedTs)) {
             return;
         }
         releasedDamageTs =
                 Math.max(releasedDamageTs, history.computeRetentionLimit(verifiedTs, LOST_SEGMENT_HOLD_MICROS));
         if (!isHeldByDamage()) {
-            restorableTs = Math.max(restorableTs, history.computeRetentionLimit(verifiedTs, logRetentionMicros));
+            restorableTs =
+                    Math.max(restorableTs, history.computeRetentionLimit(verifiedTs, entry.getLogRetentionMicros()));
             unstoredTsByCutTs.values().removeIf(unstoredTs -> unstoredTs <= restorableTs);
             damagedTsBySegment.values().removeIf(damagedTs -> damagedTs <= restorableTs);
         }
@@ -83,6 +88,11 @@ final class LogRetention {
     /** Returns a timestamp through which the store has had every record since {@link #restorableTs}. */
     long computeTruncationLimit() {
         return unstoredTsByCutTs.isEmpty() ? restorableTs : Math.min(restorableTs, unstoredTsByCutTs.firstKey() - 1);
+    }
+
+    /** Returns false until the first entry that is not {@linkplain StoredFormat#isLegacy legacy}. */
+    boolean hasStoreHistory() {
+        return hasStoreHistory;
     }
 
     boolean isHeldByDamage() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The flushes and merges within the log's retention. A copy of the object store from that period has the inputs of a merge instead
@@ -82,6 +83,55 @@ final class MergeLineage {
                         .clearCollectionIds()
                         .clearCollectionBitmap()
                         .build())
+                .toList();
+    }
+
+    /**
+     * Adds the records that release 0.4.0 omitted for history segments. Such a segment has the inputs of the ordinary output
+     * of its merge, unless a repair wrote both.
+     */
+    void recordLegacyHistory(PartitionManifest manifest, long ts) {
+        if (manifest.getDetectedDamageCount() > 0) {
+            return;
+        }
+        for (SegmentInfo history : selectSegments(manifest, segment -> segment.getExpiresTs() != 0)) {
+            MergeRecord sibling = recordsByOutput.get(history.getName().replaceFirst("-history$", ""));
+            List<SegmentInfo> olderSegments = sibling == null ? null : findOlderSegments(manifest, sibling);
+            if (sibling != null && olderSegments != null) {
+                recordsByOutput.putIfAbsent(
+                        history.getName(),
+                        sibling.toBuilder()
+                                .setOutputName(history.getName())
+                                .setTs(ts)
+                                .addAllOlderSegments(olderSegments)
+                                .build());
+            }
+        }
+    }
+
+    /** Returns the segments and ancestors that precede the output of {@code target}, or null if it has no descendant. */
+    private @Nullable List<SegmentInfo> findOlderSegments(PartitionManifest manifest, MergeRecord target) {
+        List<SegmentInfo> olderSegments = new ArrayList<>();
+        Deque<SegmentInfo> pending = new ArrayDeque<>(selectSegments(manifest, segment -> segment.getExpiresTs() == 0));
+        while (!pending.isEmpty()) {
+            SegmentInfo segment = pending.removeFirst();
+            if (segment.getName().equals(target.getOutputName())) {
+                return olderSegments;
+            }
+            if (segment.getThroughTs() <= target.getInputs(0).getAfterTs()) {
+                olderSegments.add(segment);
+            } else {
+                pending = new ArrayDeque<>(recordsByOutput
+                        .getOrDefault(segment.getName(), MergeRecord.getDefaultInstance())
+                        .getInputsList());
+            }
+        }
+        return null;
+    }
+
+    List<MergeRecord> listRecordsAfter(long ts) {
+        return recordsByOutput.sequencedValues().reversed().stream()
+                .takeWhile(record -> record.getTs() > ts)
                 .toList();
     }
 

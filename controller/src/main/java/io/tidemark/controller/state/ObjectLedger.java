@@ -10,6 +10,7 @@ import io.tidemark.controller.proto.StateSnapshot;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -103,9 +104,10 @@ final class ObjectLedger {
     }
 
     /** The page starts at another key for each {@code throughTs}, so keys that cannot be deleted hide no others. */
-    List<String> listGarbageKeys(long throughTs) {
+    List<String> listGarbageKeys(long throughTs, Set<String> heldSegmentNames) {
         List<String> keys = retiredObjects.values().stream()
-                .filter(object -> object.getRetiredTs() <= throughTs)
+                .filter(object ->
+                        object.getRetiredTs() <= throughTs && !heldSegmentNames.contains(object.getSegmentName()))
                 .map(StateSnapshot.RetiredObject::getKey)
                 .toList();
         if (keys.size() <= MAX_GARBAGE_KEY_COUNT) {

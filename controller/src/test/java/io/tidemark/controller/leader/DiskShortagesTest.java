@@ -45,6 +45,16 @@ class DiskShortagesTest {
     }
 
     @Test
+    void flushesAreOutOfSpaceOnlyWhileWritesAreStoppedToo() {
+        assertThat(sendHeartbeat("log-0", Role.LOG, true)).isNotEmpty();
+        assertThat(shortages.areFlushesOutOfSpace()).isFalse();
+        assertThat(sendHeartbeat("indexer", Role.INDEXER, true)).isNotEmpty();
+        assertThat(shortages.areFlushesOutOfSpace()).isTrue();
+        assertThat(sendHeartbeat("log-0", Role.LOG, false)).isEmpty();
+        assertThat(shortages.areFlushesOutOfSpace()).isFalse();
+    }
+
+    @Test
     void readerStopsOnlyThePartitionsThatNoOtherServes() {
         assertThat(sendHeartbeat("a", Role.KEYWORD_READER, false, 0, 1)).isEmpty();
         assertThat(sendHeartbeat("b", Role.KEYWORD_READER, true, 1)).isEmpty();

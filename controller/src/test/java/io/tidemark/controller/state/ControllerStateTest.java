@@ -244,7 +244,8 @@ class ControllerStateTest {
     }
 
     private List<String> listGarbage() {
-        return state.listGarbage(Request.GetGarbage.getDefaultInstance()).getObjectKeysList();
+        return state.listGarbage(Request.GetGarbage.getDefaultInstance(), List.of(), Settings.parseOverrides(Map.of()))
+                .getObjectKeysList();
     }
 
     private long beginAttempt() {

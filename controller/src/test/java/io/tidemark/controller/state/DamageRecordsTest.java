@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AcceptLoss;
+import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.Garbage;
@@ -17,11 +18,15 @@ import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.proto.CommandId;
 import io.tidemark.controller.proto.Entry;
+import io.tidemark.controller.proto.ErasureDecisions;
 import io.tidemark.controller.proto.Genesis;
 import io.tidemark.controller.proto.IdentifiedCommand;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
+import io.tidemark.node.Settings;
 import io.tidemark.testsupport.ExpectedFailure;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +39,7 @@ class DamageRecordsTest {
             Genesis.newBuilder().setPartitionCount(2).build());
     private long clockTs = 1_800_000_000_000_000L;
     private long nextRequestId;
+    private List<ClusterStatus.Node> nodes = List.of();
 
     @BeforeEach
     void flushAndMerge() {
@@ -84,19 +90,49 @@ class DamageRecordsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "operator/slow_store_copy", message = "objects that a running copy has listed")
     void keepsTheInputsOfAMergeForACopyThatListedThem() {
+        mergeOldSegment();
+        assertThat(getGarbage().getObjectKeysList()).containsExactly("a1-input.rows");
+
+        runForMinutes(6);
+        assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
+    }
+
+    @Test
+    void aPurgeWaitsForNoCopy() {
+        mergeOldSegment();
+        applyEdit(ManifestEdit.newBuilder().addRemovedSegments("a1-unlisted"));
+        applyEntry(Entry.newBuilder()
+                .setErasureDecisions(ErasureDecisions.newBuilder().setStartsScheduledErasure(true)));
+        runForMinutes(1);
+        assertThat(getGarbage().getObjectKeysList()).doesNotContain("a1-output.rows");
+
+        executeCommand(Command.newBuilder().setStartPurge("tickets").build());
+        runForMinutes(1);
+        assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
+    }
+
+    @Test
+    void aStoreThatIsNearlyLowKeepsNothingForACopy() {
+        mergeOldSegment();
+        ClusterStatus.Node.Builder node = ClusterStatus.Node.newBuilder().setIsAlive(true);
+        node.getReportBuilder()
+                .addDisksBuilder()
+                .setIsObjectStore(true)
+                .setMinFreeBytes(1000)
+                .setFreeBytes(1500);
+        nodes = List.of(node.build());
+
+        assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
+    }
+
+    private void mergeOldSegment() {
         runForMinutes(12);
         SegmentInfo listed = state.getManifest(0).getSegments(0);
         applyEdit(ManifestEdit.newBuilder()
                 .addRemovedSegments(listed.getName())
                 .addAddedSegments(listed.toBuilder().setName("a1-unlisted")));
-
         runForMinutes(5);
-
-        assertThat(getGarbage().getObjectKeysList())
-                .as("objects that a running copy has listed")
-                .doesNotContain(listed.getName() + ".rows");
     }
 
     @Test
@@ -127,7 +163,9 @@ class DamageRecordsTest {
 
     private Garbage getGarbage() {
         return state.listGarbage(
-                Request.GetGarbage.newBuilder().setIncludeReferences(true).build());
+                Request.GetGarbage.newBuilder().setIncludeReferences(true).build(),
+                nodes,
+                Settings.parseOverrides(Map.of()));
     }
 
     private void runForMinutes(int minuteCount) {

@@ -26,6 +26,7 @@ class LogRetentionTest {
     private int formatVersion = StoredFormat.VERSION;
     private long nextRequestId;
     private long recordCount;
+    private boolean areFlushesOutOfSpace;
 
     @BeforeEach
     void createCluster() {
@@ -79,6 +80,24 @@ class LogRetentionTest {
         assertThat(getTruncatedTs()).isZero();
         runIndexer(1);
         assertThat(getTruncatedTs()).isPositive();
+    }
+
+    @Test
+    void theFlushedPartOfABacklogLeavesTheLogWhileFlushesAreOutOfSpace() {
+        long flushedTs = state.getLatestTs();
+        appendRecord();
+        advanceClock(60);
+        applyEdit(ManifestEdit.newBuilder().setFlushedTs(flushedTs));
+        areFlushesOutOfSpace = true;
+
+        advanceClock(9);
+        reportInventory();
+        assertThat(getTruncatedTs()).isZero();
+
+        advanceClock(2);
+        assertThat(getTruncatedTs()).isZero();
+        reportInventory();
+        assertThat(getTruncatedTs()).isEqualTo(flushedTs);
     }
 
     @Test
@@ -236,7 +255,9 @@ class LogRetentionTest {
 
     private void applyEntry(Entry.Builder entry) {
         state = new ControllerState(state.buildSnapshot());
-        entry.setFormatVersion(formatVersion).setLogRetentionMicros(10 * MINUTE_MICROS);
+        entry.setFormatVersion(formatVersion)
+                .setAreFlushesOutOfSpace(areFlushesOutOfSpace)
+                .setLogRetentionMicros(10 * MINUTE_MICROS);
         for (Reply reply : state.applyEntry(1, entry.build()).replies()) {
             assertThat(reply.hasFailure()).isFalse();
             assertThat(reply.getCommandResult().getEditAppliedList()).doesNotContain(false);

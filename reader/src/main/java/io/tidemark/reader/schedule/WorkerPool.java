@@ -36,7 +36,7 @@ public final class WorkerPool implements AutoCloseable {
         this.callExecutor = callExecutor;
         queue = new FairCallQueue(
                 coreCount, maxBatchSize, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR, System.nanoTime());
-        ThreadFactory threads = BackgroundThreads.createSearchFactory("reader-worker-");
+        ThreadFactory threads = Thread.ofPlatform().daemon().name("reader-worker-", 0).factory();
         for (int i = 0; i < queue.getThreadCount(); i++) {
             threads.newThread(this::runWorker).start();
         }

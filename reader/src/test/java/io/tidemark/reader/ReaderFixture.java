@@ -73,13 +73,16 @@ abstract class ReaderFixture {
     }
 
     ReaderConnection startReader(Role role, List<Integer> partitions) throws Exception {
+        ReaderConnection connection = startLoadingReader(role, partitions);
+        connection.waitUntilApplied(partitions, cluster.log.getLatestTs());
+        return connection;
+    }
+
+    ReaderConnection startLoadingReader(Role role, List<Integer> partitions) throws Exception {
         assignPartitions(role, partitions);
         NodeContext context = startNode(role);
         resources.push(ReaderServer.start(context, cluster.controller, cluster.log, cluster.store, 0));
-        ReaderConnection connection =
-                new ReaderConnection(context.getChannel(context.getConfig().getAddress()), true);
-        connection.waitUntilApplied(partitions, cluster.log.getLatestTs());
-        return connection;
+        return new ReaderConnection(context.getChannel(context.getConfig().getAddress()), true);
     }
 
     TestQuery createRequest(long snapshotTs) {

@@ -48,6 +48,31 @@ class ReaderRecoveryTest extends ReaderFixture {
         AWAIT.until(() -> FakeCluster.listFileNames(segments).equals(expectedNames));
     }
 
+    /** While downloads fail, a reader that finds one short file in each installation never gets to the second. */
+    @Test
+    void restartAfterAPowerLossFindsAllShortFilesInOnePass() throws Exception {
+        long snapshotTs = cluster.writeRecords(300);
+        startIndexer();
+        cluster.waitUntilFlushed();
+        stopNodes();
+        startReader(Role.KEYWORD_READER);
+        stopNodes();
+        List<Path> files = FakeCluster.listFiles(directory.resolve("keyword-reader/keyword-reader/segments"));
+        assertThat(files).hasSizeGreaterThan(cluster.listPartitions().size());
+        for (Path file : files) {
+            Files.delete(file);
+            Files.createFile(file);
+        }
+        cluster.store.isDownloadFailing = true;
+
+        ReaderConnection reader = startLoadingReader(Role.KEYWORD_READER, cluster.listPartitions());
+        AWAIT.until(() -> files.stream().noneMatch(Files::exists));
+
+        cluster.store.isDownloadFailing = false;
+        reader.waitUntilApplied(cluster.listPartitions(), snapshotTs);
+        verifyKeywordLane(reader, snapshotTs);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"none", "checkpoint", ".rows"})
     void restartRestoresIntactRuns(String corruptSuffix) throws Exception {

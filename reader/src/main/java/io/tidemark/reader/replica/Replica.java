@@ -355,6 +355,22 @@ final class Replica {
                     throw e;
                 }
                 LOG.warn("{}; downloading it again", e.getMessage());
+                if (installedVersion == NOT_LOADED && corruptFiles.size() == 1) {
+                    deleteCorruptFiles(objects);
+                }
+            }
+        }
+    }
+
+    /** A power loss shortens many files, and each installation verifies all files before the next short one again. */
+    private void deleteCorruptFiles(List<SegmentObject> objects) throws IOException {
+        for (SegmentObject object : objects) {
+            try {
+                if (Files.exists(segmentDirectory.resolve(object.getKey()))) {
+                    VerifiedStore.verifyCopy(object, segmentDirectory);
+                }
+            } catch (CorruptSegmentException e) {
+                LOG.warn("{}; downloading it again", e.getMessage());
             }
         }
     }

@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Threads that yield the CPU: searches to log application, and merges and log replay to both. A thread that one of them starts inherits its
- * priority. See {@code journal/three-failures.md}.
+ * Threads that yield the CPU: large requests to searches and log application, and merges and log replay to all of them. A thread that
+ * one of them starts inherits its priority. See {@code journal/three-failures.md}.
  */
 public final class BackgroundThreads {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundThreads.class);
@@ -20,7 +20,7 @@ public final class BackgroundThreads {
     /** A tenth of a normal thread's weight, so background work still advances on a saturated machine. */
     private static final int NICE_VALUE = 10;
 
-    private static final int SEARCH_NICE_VALUE = 5;
+    private static final int LONG_TASK_NICE_VALUE = 5;
 
     private BackgroundThreads() {}
 
@@ -28,9 +28,9 @@ public final class BackgroundThreads {
         return createFactory(namePrefix, NICE_VALUE);
     }
 
-    /** For searches, which yield to log application and RPC but not to merges. */
-    public static ThreadFactory createSearchFactory(String namePrefix) {
-        return createFactory(namePrefix, SEARCH_NICE_VALUE);
+    /** For long tasks that somebody waits for, which yield to searches and log application but not to merges. */
+    public static ThreadFactory createLongTaskFactory(String namePrefix) {
+        return createFactory(namePrefix, LONG_TASK_NICE_VALUE);
     }
 
     private static ThreadFactory createFactory(String namePrefix, int niceValue) {

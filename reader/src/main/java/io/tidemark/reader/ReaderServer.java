@@ -65,7 +65,7 @@ public final class ReaderServer implements AutoCloseable {
         service = new ReaderRpcService(this::acceptCalls, replicas::getProgress);
         Path warmUpDirectory = config.dataDirectory().resolve("reader-warm-up");
         progressThread = Thread.ofPlatform().daemon().name("reader-progress").unstarted(this::runProgressLoop);
-        warmUpThread = BackgroundThreads.createSearchFactory("reader-warm-up-")
+        warmUpThread = BackgroundThreads.createLongTaskFactory("reader-warm-up-")
                 .newThread(() -> runWarmUp(warmUpDirectory, warmUpRoundCount));
     }
 

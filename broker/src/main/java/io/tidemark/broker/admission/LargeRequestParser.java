@@ -30,21 +30,21 @@ public final class LargeRequestParser {
     private static final int THREAD_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     private static final Striped<Semaphore> COLLECTION_PERMITS = Striped.semaphore(1_024, THREAD_COUNT);
     private static final Executor THREADS =
-            Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createSearchFactory("large-request-"));
+            Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createLongTaskFactory("large-request-"));
 
     /** A page of long documents can take seconds, so each collection has threads of its own for them. */
     private static final Striped<Semaphore> PAGE_PERMITS =
             Striped.custom(1_024, () -> new Semaphore(2 * THREAD_COUNT, /* fair= */ true));
 
     private static final Executor PAGE_THREADS =
-            Executors.newCachedThreadPool(BackgroundThreads.createSearchFactory("large-page-"));
+            Executors.newCachedThreadPool(BackgroundThreads.createLongTaskFactory("large-page-"));
 
     /** Writes have their own threads, so that an import delays no large search. */
     private static final Striped<Semaphore> WRITE_PERMITS =
             Striped.custom(1_024, () -> new Semaphore(THREAD_COUNT, /* fair= */ true));
 
     private static final Executor WRITE_THREADS =
-            Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createSearchFactory("large-write-"));
+            Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createLongTaskFactory("large-write-"));
 
     private LargeRequestParser() {}
 

@@ -94,11 +94,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_PENDING_UNMAP_COUNT),
-            BackgroundThreads.createSearchFactory("reader-unmap-"),
+            BackgroundThreads.createLongTaskFactory("reader-unmap-"),
             (task, _) -> task.run());
 
     private final ExecutorService largeWriteExecutor =
-            Executors.newCachedThreadPool(BackgroundThreads.createSearchFactory("reader-large-write-"));
+            Executors.newCachedThreadPool(BackgroundThreads.createLongTaskFactory("reader-large-write-"));
 
     private final SearchLoad searchLoad;
     private final BackgroundBudget budget;

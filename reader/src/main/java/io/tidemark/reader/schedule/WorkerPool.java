@@ -2,7 +2,6 @@ package io.tidemark.reader.schedule;
 
 import com.google.common.collect.AbstractIterator;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.platform.BackgroundThreads;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +35,9 @@ public final class WorkerPool implements AutoCloseable {
         this.callExecutor = callExecutor;
         queue = new FairCallQueue(
                 coreCount, maxBatchSize, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR, System.nanoTime());
-        ThreadFactory threads = Thread.ofPlatform().daemon().name("reader-worker-", 0).factory();
+        // A lower priority would put searches behind the JIT compilers and an indexer on the same cores.
+        ThreadFactory threads =
+                Thread.ofPlatform().daemon().name("reader-worker-", 0).factory();
         for (int i = 0; i < queue.getThreadCount(); i++) {
             threads.newThread(this::runWorker).start();
         }

@@ -38,9 +38,19 @@ public final class DiskLimits {
         }
     }
 
+    /** As {@link #claimSpace}, for a write without which no space can be freed. It still succeeds when other claims fail. */
+    public static void claimRecoverySpace(Path path, long sizeBytes) throws IOException {
+        ReserveFile reserve = getLimit(path).reserve();
+        if (reserve == null) {
+            claimSpace(path, sizeBytes);
+        } else {
+            reserve.claimRecoverySpace(sizeBytes);
+        }
+    }
+
     /** Call this before creating a few small files at or below {@code path}. Throws {@link DiskFullException}. */
     public static void claimSmallFiles(Path path) throws IOException {
-        claimSpace(path, 0);
+        claimRecoverySpace(path, 0);
         getDisk(path).checkFreeInodes(SMALL_FILE_COUNT);
     }
 

@@ -16,6 +16,11 @@ public final class ReserveFile {
     /** For Ratis's preallocation, for metadata, and for other nodes on the same disk. */
     static final int MARGIN_BYTES = 4 << 20;
 
+    /** The free space with which a Raft member can open and store a snapshot, and so delete its log. */
+    private static final int RECOVERY_BYTES = 1 << 20;
+    /** Released only to restore {@link #RECOVERY_BYTES}, because concurrent writes can overrun their margin. */
+    private static final int RECOVERY_RESERVE_BYTES = 2 << 20;
+
     static final int MIN_SIZE_BYTES = 8 << 20;
     private static final int MAX_SIZE_BYTES = 32 << 20;
     private static final int SIZE_DIVISOR = 16;
@@ -31,22 +36,34 @@ public final class ReserveFile {
 
     /** Ensures space for a write of {@code sizeBytes}, or throws {@link DiskFullException} if the file is used up. */
     public void claimSpace(long sizeBytes) throws IOException {
+        claimAboveMinimum(sizeBytes, MARGIN_BYTES / 2);
+    }
+
+    /** As {@link #claimSpace}, but may use the space that other claims leave. */
+    void claimRecoverySpace(long sizeBytes) throws IOException {
+        claimAboveMinimum(sizeBytes, RECOVERY_BYTES / 2);
+    }
+
+    private void claimAboveMinimum(long sizeBytes, long minRemainingBytes) throws IOException {
         if (sizeBytes <= disk.readUnreservedBytes()) {
             return;
         }
         // Even if the write would fit: another thread or node may have released that space for itself.
         releaseSpace(sizeBytes + Math.max(0, MARGIN_BYTES - disk.readFreeBytes()));
         long freeBytes = disk.readFreeBytes();
-        if (freeBytes - sizeBytes < MARGIN_BYTES / 2) {
-            throw new DiskFullException(sizeBytes, freeBytes, MARGIN_BYTES / 2);
+        if (freeBytes - sizeBytes < minRemainingBytes) {
+            throw new DiskFullException(sizeBytes, freeBytes, minRemainingBytes);
         }
     }
 
     private synchronized void releaseSpace(long sizeBytes) throws IOException {
-        if (sizeBytes > 0 && readSize() > 0) {
+        long fileBytes = readSize();
+        long releasedBytes = Math.max(
+                Math.min(sizeBytes, fileBytes - RECOVERY_RESERVE_BYTES), RECOVERY_BYTES - disk.readFreeBytes());
+        if (releasedBytes > 0 && fileBytes > 0) {
             try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
                 // A journaling file system reuses the blocks only after the truncation is committed.
-                file.truncate(Math.max(0, file.size() - sizeBytes)).force(true);
+                file.truncate(Math.max(0, fileBytes - releasedBytes)).force(true);
             }
         }
     }

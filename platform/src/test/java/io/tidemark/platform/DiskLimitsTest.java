@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,19 @@ class DiskLimitsTest {
         foreignBytes = 0;
         refillFully(reserve);
         assertThat(reservePath).hasSize(ReserveFile.MIN_SIZE_BYTES);
+    }
+
+    @Test
+    void recoveryHasSpaceAfterEssentialFilesHaveOverrunTheirMargin() throws IOException {
+        ReserveFile reserve = new ReserveFile(directory.resolve("reserve"), disk);
+        DiskLimits.registerDirectory(directory, disk, reserve);
+        refillFully(reserve);
+        assertThatThrownBy(() -> writeFile("log", TOTAL_BYTES)).isInstanceOf(DiskFullException.class);
+        Files.write(directory.resolve("concurrent"), new byte[(int) disk.readFreeBytes()]);
+
+        DiskLimits.claimSmallFiles(directory);
+        DiskLimits.claimRecoverySpace(directory, MIB / 4);
+        assertThatThrownBy(() -> DiskLimits.claimSpace(directory, 1)).isInstanceOf(DiskFullException.class);
     }
 
     private static void refillFully(ReserveFile reserve) throws IOException {

@@ -1,6 +1,7 @@
 package io.tidemark.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.platform.DiskFullException;
 import io.tidemark.platform.DiskLimits;
 import java.io.IOException;
@@ -18,6 +19,7 @@ final class FullDiskRecovery {
 
     private final Path directory;
     private final Consumer<Throwable> fatalFailureHandler;
+    private final RateLimiter warningRate = RateLimiter.create(1.0 / 60);
     private volatile boolean needsRestart;
 
     interface Step {
@@ -60,7 +62,10 @@ final class FullDiskRecovery {
             if (!isCausedByFullDisk(failure)) {
                 throw failure;
             }
-            LOG.debug("The disk of {} is still full", directory, failure);
+            if (warningRate.tryAcquire()) {
+                LOG.warn(
+                        "The Raft member in {} cannot run until its disk has space: {}", directory, failure.toString());
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.raft;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.cluster.Memberships;
@@ -27,7 +28,7 @@ final class PeerPoller implements Runnable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RECOVERY_INTERVAL = Duration.ofMillis(100);
     private static final Duration MEMBERSHIP_INTERVAL = Duration.ofSeconds(1);
-    private static final int ATTEMPTS_PER_WARNING = 100;
+    private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
     private static final int MEMBERSHIP_POLLS_PER_WARNING = 10;
 
     private final NodeContext context;
@@ -109,13 +110,18 @@ final class PeerPoller implements Runnable {
      */
     private boolean collectStatuses(GroupMembership polled) throws InterruptedException {
         guard.expectMembers(listPeers(polled));
-        for (int attempt = 1; ; attempt++) {
+        Stopwatch sinceWarning = Stopwatch.createStarted();
+        while (true) {
+            boolean shouldWarn = sinceWarning.elapsed().compareTo(WARNING_INTERVAL) >= 0;
+            if (shouldWarn) {
+                sinceWarning.reset().start();
+            }
             for (String address : guard.listPendingMembers()) {
                 if (membership.getLatest().getVersion() != polled.getVersion()) {
                     return false;
                 }
                 String failure = pollPeer(address, polled);
-                if (failure != null && attempt % ATTEMPTS_PER_WARNING == 0) {
+                if (failure != null && shouldWarn) {
                     LOG.warn("{} cannot rejoin until {} {}", polled.getGroupName(), address, failure);
                 }
             }
@@ -145,6 +151,7 @@ final class PeerPoller implements Runnable {
                             .setMembership(polled)
                             .build());
         } catch (StatusRuntimeException exception) {
+            guard.recordFailedRequest(address);
             return "replies (" + exception.getMessage() + "). If that node is gone for good, run"
                     + " `tidemark exclude-member` and then `tidemark replace-member`";
         }

@@ -246,6 +246,7 @@ final class RatisMember implements AutoCloseable {
                 .setIsLive(isLive())
                 .setIsConfigured(configurationChanger.isConfigured(latest))
                 .addAllAwaitedAddresses(guard.listPendingMembers())
+                .addAllUnresponsiveAddresses(guard.listUnresponsiveMembers())
                 .build();
     }
 
@@ -255,6 +256,8 @@ final class RatisMember implements AutoCloseable {
             throw new IOException("A member of " + groupName + " without a configuration cannot count votes");
         }
         leadershipMonitor.checkCandidacy();
+        // A leader must also be able to append.
+        DiskLimits.claimSpace(directory, 0);
         DiskLimits.claimSmallFiles(directory);
     }
 
@@ -354,7 +357,7 @@ final class RatisMember implements AutoCloseable {
 
     InstallSnapshotReplyProto handleSnapshot(InstallSnapshotRequestProto request) throws IOException {
         checkLeader(request.getServerRequest(), request.getLeaderTerm());
-        DiskLimits.claimSpace(directory, request.getSerializedSize());
+        DiskLimits.claimRecoverySpace(directory, request.getSerializedSize());
         synchronized (snapshotLock) {
             return snapshotInstaller.installChunk(request);
         }

@@ -2,6 +2,7 @@ package io.tidemark.raft;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.tidemark.raft.proto.MemberStatus;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  */
 final class RecoveryGuard {
     private final Set<String> pendingMembers = new HashSet<>();
+    private final Set<String> failedMembers = new HashSet<>();
     private final Map<String, TermIndex> lastEntriesByMember = new HashMap<>();
     private boolean areMembersKnown;
     private long decidedVoteCount;
@@ -29,12 +31,22 @@ final class RecoveryGuard {
     /** Closes the guard until each of {@code otherMembers} has replied, whether or not it replied before. */
     synchronized void expectMembers(Collection<String> otherMembers) {
         areMembersKnown = true;
+        failedMembers.clear();
         pendingMembers.clear();
         pendingMembers.addAll(otherMembers);
     }
 
     synchronized Set<String> listPendingMembers() {
         return Set.copyOf(pendingMembers);
+    }
+
+    /** Does not open the guard. The controller decides whether a leaving member is lost. */
+    synchronized void recordFailedRequest(String member) {
+        failedMembers.add(member);
+    }
+
+    synchronized Set<String> listUnresponsiveMembers() {
+        return Set.copyOf(Sets.intersection(pendingMembers, failedMembers));
     }
 
     synchronized void recordStatus(String member, MemberStatus status) {

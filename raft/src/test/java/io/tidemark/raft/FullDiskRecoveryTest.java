@@ -41,6 +41,47 @@ class FullDiskRecoveryTest {
         }
     }
 
+    /** With {@code isLeaderCompacted}, the member needs the leader's snapshot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithoutSpaceForEntriesOpensAndDeletesItsLog(boolean isLeaderCompacted, @TempDir Path directory)
+            throws Exception {
+        try (RaftGroupFixture group = new RaftGroupFixture(directory)) {
+            String padding = " ".repeat(RaftMember.LOG_SEGMENT_BYTES);
+            List<String> values = new ArrayList<>(List.of("large"));
+            group.appendValue("large" + padding);
+            group.checkReplication(values);
+            group.waitForLiveMembers();
+            int follower = (group.waitForLeader() + 1) % 3;
+            group.stopNode(follower);
+            Path oldestSegment = group.listFiles(follower, "log_0-\\d+").getFirst();
+            AtomicLong freeBytes = new AtomicLong(2_000 << 10);
+            DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 30, 64 << 20);
+            DiskLimits.registerDirectory(
+                    group.getDirectory(follower), disk, new ReserveFile(directory.resolve("reserve"), disk));
+            values.add("missed");
+            group.appendValue("missed" + padding);
+            group.checkReplication(values);
+            if (isLeaderCompacted) {
+                for (int index : group.listRunningNodes()) {
+                    group.compactLog(index);
+                }
+            }
+
+            group.startNode(follower);
+            assertThat(group.getRatisMember(follower)).as("the member").isNotNull();
+            group.waitForValues(follower, (isLeaderCompacted ? values : values.subList(0, 2)).toArray(String[]::new));
+            if (!isLeaderCompacted) {
+                group.compactLog(follower);
+            }
+            RaftGroupFixture.AWAIT.until(() -> Files.notExists(oldestSegment));
+
+            freeBytes.set(1L << 30);
+            group.checkReplication(values);
+            assertThat(group.failures).isEmpty();
+        }
+    }
+
     @Test
     void memberRestartsAfterAFailedLogWriteOnAFullDisk(@TempDir Path directory) throws Exception {
         try (RaftGroupFixture group = new RaftGroupFixture(directory)) {

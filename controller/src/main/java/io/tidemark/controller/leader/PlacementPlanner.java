@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  * when enough others are caught up. The marks are part of the placement, so a new leader continues the moves.
  */
 final class PlacementPlanner {
-    /** When every reader lags, more replicas only add load. */
+    /** When every reader lags, more replicas only add load. Those on degraded hosts do not count, because load is not their cause. */
     private static final int MAX_LIVE_REPLICA_FACTOR = 2;
 
     private final ReplicaLayout layout;
@@ -114,7 +114,10 @@ final class PlacementPlanner {
             }
             int liveCount = listReplicas(partition, replica -> replica.health != ReplicaHealth.DEAD)
                     .size();
-            Host spare = liveCount < MAX_LIVE_REPLICA_FACTOR * replicaCount
+            int workingCount = listReplicas(
+                            partition, replica -> replica.health != ReplicaHealth.DEAD && !replica.host.isDegraded)
+                    .size();
+            Host spare = workingCount < MAX_LIVE_REPLICA_FACTOR * replicaCount
                     ? layout.findSpareHost(partition, null, Double.POSITIVE_INFINITY)
                     : null;
             // A degraded host is no better than a lagging one. In an outage of the store, all of them are degraded.

@@ -65,7 +65,7 @@ record ReplacementPlanner(GroupMonitor monitor) {
             changes.removeOutgoingMembers();
         } else if (reports.stream().filter(MemberReport::getIsLive).count() >= majority) {
             Memberships.listAddresses(group, Memberships.OUTGOING).stream()
-                    .filter(this::isSilent)
+                    .filter(address -> isUnresponsive(group, address))
                     .forEach(changes::markLost);
         }
         return changes.buildMembership();
@@ -111,12 +111,23 @@ record ReplacementPlanner(GroupMonitor monitor) {
                 throw createUnsafe(
                         oldAddress,
                         address + " is not a live member of " + group.getGroupName()
-                                + (report.getAwaitedAddressesList().contains(oldAddress) && isSilent(oldAddress)
+                                + (report.getAwaitedAddressesList().contains(oldAddress)
+                                                && isUnresponsive(group, oldAddress)
                                         ? "; it waits for the lost node, so first run `tidemark exclude-member --node "
                                                 + address + " --lost-member " + oldAddress + "`"
                                         : "; start it and let it catch up, or replace it first if it is lost"));
             }
         }
+    }
+
+    /** A node with a hung disk or a blocked port still sends heartbeats. See {@code journal/hung-member-blocks-replacement.md}. */
+    private boolean isUnresponsive(GroupMembership group, String address) {
+        return isSilent(address)
+                || (!monitor.getReport(group, address).getIsLive()
+                        && listActive(group).stream()
+                                .anyMatch(peer -> monitor.getReport(group, peer)
+                                        .getUnresponsiveAddressesList()
+                                        .contains(address)));
     }
 
     private boolean isSilent(String address) {

@@ -86,6 +86,22 @@ class GroupCoordinatorTest {
     }
 
     @Test
+    void memberWithHeartbeatsIsLostOnlyIfItIsNotLiveAndFailsARequest() {
+        replaceMember("c", "d");
+        nodes.get("c").report().setIsLive(false);
+        nodes.get("d").report().addAwaitedAddresses("c");
+        checkMembers("a:ACTIVE b:ACTIVE c:LEAVING d:ACTIVE");
+        nodes.get("c").report().setIsLive(true);
+        nodes.get("d").report().addUnresponsiveAddresses("c");
+        checkMembers("a:ACTIVE b:ACTIVE c:LEAVING d:ACTIVE");
+        nodes.get("c").report().setIsLive(false);
+        nodes.get("b").report().setIsLive(false);
+        checkMembers("a:ACTIVE b:ACTIVE c:LEAVING d:ACTIVE");
+        nodes.get("b").report().setIsLive(true);
+        checkMembers("a:ACTIVE b:ACTIVE c:LOST d:ACTIVE");
+    }
+
+    @Test
     void onlyTheJoiningMemberCanBeReplacedDuringAReplacement() {
         replaceMember("c", "d");
         assertThatThrownBy(() -> replaceMember("a", "e")).hasMessageContaining("d is still joining controller");

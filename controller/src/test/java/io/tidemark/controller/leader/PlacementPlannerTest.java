@@ -143,6 +143,37 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void partitionOfTwoStalledIndexersMovesToAThird() {
+        startIndexers("x", "y");
+        setIndexerState(IndexerState.INDEXER_STALLED, "x", "y");
+        liveNodes.remove("x");
+        runSeconds(11);
+        startIndexers("x");
+        assertNoMoves(100);
+        startIndexers("z");
+        assertThat(countPartitions()).isEqualTo(Map.of("z", 24));
+    }
+
+    @Test
+    void partitionOfFourStalledReadersMovesToWorkingOnes() {
+        startReaders("a", "b");
+        for (String name : List.of("a", "b", "c", "d")) {
+            healthReports.put(
+                    name,
+                    NodeReport.newBuilder()
+                            .addAllStalledPartitions(placement.getAssignments(0).getPartitionsList()));
+        }
+        liveNodes.clear();
+        startReaders("c", "d");
+        runSeconds(11);
+        startReaders("a", "b");
+        assertThat(countPartitions()).isEqualTo(Map.of("a", 24, "b", 24, "c", 24, "d", 24));
+        startReaders("e", "f");
+        runSeconds(10);
+        assertThat(countPartitions()).isEqualTo(Map.of("e", 24, "f", 24));
+    }
+
+    @Test
     void replicaThatCannotInstallManifestsMovesOnlyToAReaderThatCan() {
         startReaders("a", "b", "c");
         placement

@@ -1,17 +1,20 @@
-# A slow copy of the store misses merged segments (open)
+# A slow copy of the store missed merged segments
 
 **Found** by reading the garbage collector, and reproduced on real processes. A copy listed the store, read it 75 s later, and skipped the
 files that had vanished. After its restore, with all caches erased, 8,000 rows were listed as lost.
 
-**Cause.** A merge's inputs are deleted after a minute, or after `snapshot_retention` if that is shorter. The copy had listed the inputs, but not
-the output, and the log no longer had their records.
+**Cause.** A merge's inputs were deleted after a minute. The copy had listed the inputs, but not the output, and the log no longer had their records.
 
-**Why it is not fixed.** The cluster cannot see a copy, so it would have to keep every replaced object for `log_retention`. That contradicts P9:
-an erasure can rewrite a segment only after `snapshot_retention`, and `max_erasure_delay` need only exceed the longer retention, not their sum.
-Keeping all but an erasure's inputs would leave the same loss during each erasure. It would also multiply the store's
-replaced bytes by ten with the defaults, and by 1,440 with a daily backup; those figures are ratios of the lifetimes. It was not built.
+**Fix.** The cluster cannot see a copy, so `StoreCopyHold` always keeps a merge's inputs for `log_retention`, beyond which no copy is completed.
+An input whose range began within a minute of the merge is exempt, because the log rebuilds it. The merge records already have these ranges,
+so no state is added.
 
-**What works.** Every object of the manifest at the start of a pass outlives a pass of under a minute. `docs/operations.md` had no procedure for
-taking a copy, and now says to repeat it until a pass is that short, or to use a snapshot.
+**What remains.** No hold can be unconditional. An erasure rewrites a segment only after `snapshot_retention`, and `max_erasure_delay` need only exceed
+the longer retention, not their sum. A full disk must also be able to free itself. So the hold yields to a purge, to an erasure that cannot wait,
+and to a nearly low disk. It lasts at most an hour and twice `snapshot_retention`, which bounds its space. For those cases,
+`docs/operations.md` says to repeat the copy until one pass is short.
 
-**Test.** `DamageRecordsTest.keepsTheInputsOfAMergeForACopyThatListedThem` is expected to fail.
+**Test.** `DamageRecordsTest.keepsTheInputsOfAMergeForACopyThatListedThem`, and the two cases after it.
+
+**Cost.** With the defaults, older replaced segments stay for 10 minutes instead of one. The space was not measured. A scheduled erasure ends up to
+that much later.

@@ -157,11 +157,13 @@ class RepairModelTest {
                 Files.delete(getStore().resolve(name));
             }
         }
-        listCacheNodes().forEach(cluster::restartNode);
+        stopCluster();
+        startCluster("1h");
         waitUntilAsserted(() -> assertThat(client.listLosses())
                 .isNotEmpty()
                 .hasSameSizeAs(client.getStatusJson().get("damaged_objects")));
         List<SegmentLoss> losses = client.listLosses();
+        copyStore();
         runCommand("accept-loss", "--all");
         waitUntilAsserted(this::assertNoDamage);
 
@@ -173,11 +175,30 @@ class RepairModelTest {
                                 .anyMatch(
                                         loss -> !loss.historyOnly() && loss.afterTs() < ts && ts <= loss.throughTs()));
         assertThat(lostDocuments).isNotEmpty();
-        contentByPinnedTs.clear();
         writeOperations(0);
+        verifySnapshot(commitTs, model.getContent());
+        assertThat(isExpired(heldTs)).isTrue();
+        contentByPinnedTs.keySet().removeIf(this::isExpired);
         verifySnapshots();
         assertThatThrownBy(() -> client.getChanges(COLLECTION, heldTs, 1)).hasMessageContaining("do not show the loss");
+
+        // The restore rebuilds the outputs of the loss, which ends the earlier snapshots.
+        contentByPinnedTs.clear();
+        applyEvent(Event.PIN);
+        applyEvent(Event.RESTORE_STORE);
         writeRequest(WriteRequest.ofUpserts(lostDocuments));
+    }
+
+    private boolean isExpired(long snapshotTs) {
+        try {
+            var _ = client.search(
+                    COLLECTION,
+                    SearchRequest.of("ticket").withMode(SearchMode.KEYWORD).withSnapshotTs(snapshotTs));
+            return false;
+        } catch (TidemarkClientException refusal) {
+            assertThat(refusal.getCode()).isEqualTo("snapshot_expired");
+            return true;
+        }
     }
 
     private void recoverCollection() throws IOException {
@@ -194,6 +215,7 @@ class RepairModelTest {
         assertThat(historyNames).isNotEmpty();
         IOUtils.deleteFilesIfExist(historyNames.stream().map(getCopy()::resolve).toList());
         client.deleteCollection(COLLECTION);
+        contentByPinnedTs.clear();
         runCommand("recover", "--object-store=" + getCopy());
         writeOperations(0);
     }

@@ -78,6 +78,19 @@ class RequestFramingTest extends BrokerFixture {
     }
 
     @Test
+    void ignoresAnEmptyLineAfterABody() throws IOException {
+        assertThat(findStatuses(WRITE + "Content-Length: 2\r\n\r\n{}\r\n" + LAST_REQUEST))
+                .containsExactly("200", "200");
+    }
+
+    @Test
+    void acceptsOnlyTheIdentityEncoding() throws IOException {
+        String requests = WRITE + "Content-Encoding: %s\r\nContent-Length: 2\r\n\r\n{}" + LAST_REQUEST;
+        assertThat(findStatuses(requests.formatted("Identity"))).containsExactly("200", "200");
+        assertThat(findStatuses(requests.formatted("gzip"))).containsExactly("400");
+    }
+
+    @Test
     void namesTheRequiredHttpVersion() throws IOException {
         assertThat(readUntilClosed("GET /healthz HTTP/1.0\r\n\r\n")).contains(" 505 ", "use HTTP/1.1");
     }

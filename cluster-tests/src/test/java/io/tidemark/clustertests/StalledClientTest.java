@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Document;
@@ -20,8 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** P11 for clients that stall, against a broker with a 384 MiB heap and 1,024 file descriptors. */
 class StalledClientTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int WAITING_TIMEOUT_MS = 8_000;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;
@@ -136,6 +141,132 @@ class StalledClientTest {
         for (Socket scan : scans) {
             assertThat(readStatus(scan)).isNotEqualTo("HTTP/1.1 400");
         }
+    }
+
+    @Test
+    void unreadScansOfALargeDocumentExhaustNoHeap() throws IOException {
+        long commitTs = loadCollection("attachments", 1, _ -> Map.of("attachment", "a".repeat(15_000_000)));
+
+        sendWithoutReading("/v1/collections/attachments/scan", formatRead(commitTs, "\"limit\": 1"), 16);
+    }
+
+    @Test
+    void unreadLongArraysExhaustNoHeap() throws IOException {
+        long commitTs = loadCollection("arrays", 1, _ -> Map.of("tags", Collections.nCopies(100_000, "\u0001\u0001")));
+
+        sendWithoutReading("/v1/collections/arrays/get", formatRead(commitTs, "\"ids\": [\"0\"]"), 100);
+    }
+
+    @Test
+    void unreadBatchesOfSmallResponsesExhaustNoHeap() throws IOException {
+        long commitTs = loadCollection("notes", 1, _ -> Map.of("note", "a".repeat(100_000)));
+
+        sendWithoutReading("/v1/batch", formatBatch("notes/get", formatRead(commitTs, "\"ids\": [\"0\"]"), 256), 24);
+    }
+
+    @Test
+    void unreadFacetsExhaustNoHeap() throws IOException {
+        long commitTs = loadCollection("links", 1000, index -> Map.of("url", "a".repeat(1000) + index));
+        String search = formatRead(
+                commitTs, "\"query\": \"refund\", \"mode\": \"keyword\", \"facets\": [\"url\"], \"facet_limit\": 1000");
+
+        sendWithoutReading("/v1/batch", formatBatch("links/search", search, 8), 60);
+    }
+
+    @Test
+    void waitingChunkedSearchesLeaveMemoryForAnotherCollection() throws IOException {
+        String query = "\"query\": \"" + "refund ".repeat(3000) + "\"";
+        String head =
+                "POST /v1/collections/%s/search HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n";
+        UnaryOperator<String> encoder = body -> "%x\r\n%s\r\n0\r\n\r\n".formatted(body.length(), body);
+
+        requireSuccessBesideWaitingRequests(
+                head.formatted("tickets") + encoder.apply(formatWaitingRead(query)),
+                2,
+                head.formatted("manuals") + encoder.apply(formatRead(0, query)));
+    }
+
+    @Test
+    void waitingBatchesLeavePermitsForAnotherCollection() throws IOException {
+        String query = "\"query\": \"refund\", \"mode\": \"keyword\"";
+
+        requireSuccessBesideWaitingRequests(
+                formatRequest("/v1/batch", formatBatch("tickets/search", formatWaitingRead(query), 256)),
+                64,
+                formatRequest("/v1/batch", formatBatch("manuals/search", formatRead(0, query), 1)));
+    }
+
+    @Test
+    void waitingSearchesLeaveConnectionsForAnotherCollection() throws IOException {
+        String query = "\"query\": \"refund\", \"mode\": \"keyword\"";
+
+        requireSuccessBesideWaitingRequests(
+                formatRequest("/v1/collections/tickets/search", formatWaitingRead(query)),
+                520,
+                formatRequest("/v1/collections/manuals/search", formatRead(0, query)));
+    }
+
+    /** Requires that {@code request} succeeds before the first waiting request ends. */
+    private void requireSuccessBesideWaitingRequests(String waitingRequest, int waitingCount, String request)
+            throws IOException {
+        for (int index = 0; index < waitingCount; index++) {
+            sendText(waitingRequest);
+        }
+        // A broker does not show which requests wait for a snapshot.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+
+        Socket socket = sendText(request.replace("Host: localhost", "Host: localhost\r\nConnection: close"));
+        socket.setSoTimeout(WAITING_TIMEOUT_MS - 2_000);
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("\"hits\"");
+        // The next test starts with a free broker.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(WAITING_TIMEOUT_MS - 1_000));
+    }
+
+    /** Sends each request once the previous response has begun, and then requires that the broker still works. */
+    private void sendWithoutReading(String path, String body, int requestCount) throws IOException {
+        for (int index = 0; index < requestCount; index++) {
+            assertThat(readStatus(sendText(formatRequest(path, body)))).isIn("HTTP/1.1 200", "HTTP/1.1 429");
+        }
+        requireLargeRequestsToSucceed();
+    }
+
+    private static long loadCollection(String name, int documentCount, IntFunction<Map<String, ?>> attributeFactory) {
+        try (JsonApi api = new JsonApi(cluster.getBrokers().getFirst())) {
+            api.sendRequest("PUT", "/v1/collections/" + name, Map.of());
+            List<?> upserts = IntStream.range(0, documentCount)
+                    .mapToObj(index -> Map.of(
+                            "id",
+                            Integer.toString(index),
+                            "text",
+                            "refund",
+                            "attributes",
+                            attributeFactory.apply(index)))
+                    .toList();
+            return api.sendRequest(
+                            "POST",
+                            "/v1/collections/" + name + "/write",
+                            Map.of("upserts", upserts, "timeout_ms", 30_000))
+                    .required("commit_ts")
+                    .asLong();
+        }
+    }
+
+    private static String formatRead(long minTs, String fields) {
+        return "{%s, \"min_ts\": %d, \"timeout_ms\": 30000}".formatted(fields, minTs);
+    }
+
+    private static String formatWaitingRead(String fields) {
+        return "{%s, \"min_ts\": %d, \"timeout_ms\": %d}"
+                .formatted(fields, (System.currentTimeMillis() + 600_000) * 1000, WAITING_TIMEOUT_MS);
+    }
+
+    private static String formatBatch(String path, String body, int requestCount) {
+        return "{\"path\": \"/v1/collections/%s\"}\n%s\n".formatted(path, body).repeat(requestCount);
+    }
+
+    private static String formatRequest(String path, String body) {
+        return "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(path, body.length(), body);
     }
 
     @Test

@@ -1,42 +1,42 @@
 package io.tidemark.broker.admission;
 
-import com.google.common.primitives.Ints;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.query.Deadline;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the heap that large requests and responses hold together. A reservation leaves its own size free, up to a
- * quarter of the capacity, so a smaller request never waits behind larger ones. It also leaves free what its collection's other
- * requests hold, up to another quarter, so no number of requests of one collection takes all memory from the others.
+ * Bounds the heap that requests hold, from the body to the last byte of the response. Every request over {@link #UNCOUNTED_BYTES}
+ * is counted in a {@link SharedQuota}, so no number of requests exhausts the heap or takes all memory from other collections.
+ *
+ * <p>Small requests have their own quota, and use the capacity once that is exhausted. There, a reservation leaves its own size
+ * free, up to a quarter of the capacity, so a smaller request never waits behind larger ones. It also leaves free what its
+ * collection's other requests hold, up to another quarter.
  *
  * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One request at a
  * time therefore gets the <i>overflow</i>, which is a second capacity. So does a collection's only request that others keep
  * from growing. See journal/stalled-clients.md and journal/k50-shared-response-memory.md.
  */
 public final class MemoryBudget {
-    /** The bytes that a request may hold without a reservation; the connection limit bounds their sum. */
-    private static final long UNCOUNTED_BYTES = 128 << 10;
+    /** The bytes that a request may hold without a reservation; the limits on the number of requests bound their sum. */
+    private static final long UNCOUNTED_BYTES = 4 << 10;
 
-    /** A request whose parsed objects exceed this needs a share of {@link #smallRequestPermits} to stay uncounted. */
-    private static final long UNCOUNTED_PARSED_BYTES = 4 << 10;
+    private static final long MAX_SMALL_REQUEST_BYTES = 128 << 10;
 
-    /** One permit for each byte, in addition to the capacity, so that large requests cannot take them. */
-    private final Semaphore smallRequestPermits;
+    /** In addition to the capacity, so that large requests cannot take it. */
+    private final SharedQuota smallRequestBytes;
+
+    /** What requests have already allocated while they wait for its reservation. */
+    private final SharedQuota waitingBytes;
 
     private final long capacityBytes;
     private final long maxHeldBytes;
     private final Duration maxWait;
 
     // Guarded by this.
-    private final Map<String, Long> heldBytesByCollection = new HashMap<>();
-    private long freeBytes;
+    private final SharedQuota reservedBytes;
     private int waiterCount;
     private long waiterHeldBytes;
     private boolean isOverflowTaken;
@@ -46,8 +46,9 @@ public final class MemoryBudget {
         this.capacityBytes = capacityBytes;
         this.maxHeldBytes = capacityBytes / 8 * 5;
         this.maxWait = maxWait;
-        this.freeBytes = capacityBytes;
-        this.smallRequestPermits = new Semaphore(Ints.saturatedCast(capacityBytes / 4));
+        this.reservedBytes = new SharedQuota(capacityBytes);
+        this.smallRequestBytes = new SharedQuota(capacityBytes / 4);
+        this.waitingBytes = new SharedQuota(capacityBytes / 4);
     }
 
     public Reservation openReservation() {
@@ -66,8 +67,16 @@ public final class MemoryBudget {
         return isContended;
     }
 
-    private synchronized void acquireBytes(Reservation reservation, long timeoutNanos) {
-        long deadlineNanos = System.nanoTime() + timeoutNanos;
+    private synchronized void acquireBytes(Reservation reservation, long allocatedBytes, long timeoutNanos) {
+        boolean mayWait = allocatedBytes == 0 || waitingBytes.tryAcquire(reservation.collectionName, allocatedBytes);
+        try {
+            awaitBytes(reservation, System.nanoTime() + (mayWait ? timeoutNanos : 0));
+        } finally {
+            waitingBytes.releaseAmount(reservation.collectionName, mayWait ? allocatedBytes : 0);
+        }
+    }
+
+    private synchronized void awaitBytes(Reservation reservation, long deadlineNanos) {
         while (!tryAcquireBytes(reservation)) {
             boolean mayDeadlock = reservation.heldBytes > 0 && waiterHeldBytes > 0;
             boolean isBlockedByOthers = reservation.heldBytes > 0
@@ -88,7 +97,7 @@ public final class MemoryBudget {
         if (missingBytes > 0) {
             long spareBytes = Math.min(countedBytes, capacityBytes / 4)
                     + Math.min(countSiblingBytes(reservation), capacityBytes / 4);
-            if (countedBytes > maxHeldBytes || freeBytes < missingBytes + spareBytes) {
+            if (countedBytes > maxHeldBytes || reservedBytes.getFreeAmount() < missingBytes + spareBytes) {
                 return false;
             }
             addHeldBytes(reservation, missingBytes);
@@ -100,18 +109,12 @@ public final class MemoryBudget {
     private long countSiblingBytes(Reservation reservation) {
         return reservation.collectionName == null
                 ? 0
-                : heldBytesByCollection.getOrDefault(reservation.collectionName, 0L) - reservation.heldBytes;
+                : reservedBytes.getHeldAmount(reservation.collectionName) - reservation.heldBytes;
     }
 
     private void addHeldBytes(Reservation reservation, long sizeBytes) {
-        long siblingBytes = countSiblingBytes(reservation);
-        freeBytes -= sizeBytes;
+        reservedBytes.addAmount(reservation.collectionName, sizeBytes);
         reservation.heldBytes += sizeBytes;
-        long collectionBytes = siblingBytes + reservation.heldBytes;
-        if (reservation.collectionName != null) {
-            heldBytesByCollection.compute(
-                    reservation.collectionName, (_, _) -> collectionBytes == 0 ? null : collectionBytes);
-        }
     }
 
     @SuppressWarnings("WaitNotInLoop") // The caller has the loop.
@@ -134,84 +137,133 @@ public final class MemoryBudget {
         }
     }
 
-    private synchronized void releaseBytes(Reservation reservation) {
-        addHeldBytes(reservation, -reservation.heldBytes);
-        isOverflowTaken &= !reservation.hasOverflow;
-        reservation.hasOverflow = false;
+    private synchronized void releaseSurplus(Reservation reservation) {
+        if (reservation.hasOverflow) {
+            reservation.hasOverflow = false;
+            isOverflowTaken = !tryAcquireBytes(reservation);
+            reservation.hasOverflow = isOverflowTaken;
+        }
+        addHeldBytes(reservation, Math.max(0, reservation.countBytes()) - reservation.heldBytes);
         notifyAll();
+    }
+
+    private synchronized void transferBytes(Reservation reservation, String collectionName) {
+        reservedBytes.addAmount(collectionName, reservation.heldBytes);
+        reservedBytes.releaseAmount(reservation.collectionName, reservation.heldBytes);
+        smallRequestBytes.addAmount(collectionName, reservation.smallBytes);
+        smallRequestBytes.releaseAmount(reservation.collectionName, reservation.smallBytes);
+        if (reservation.heldBytes > 0) {
+            notifyAll();
+        }
     }
 
     /** The memory of one request. */
     public final class Reservation implements AutoCloseable {
         private long totalBytes;
+        /** The part of {@link #totalBytes} that is counted in the capacity. */
         private long heldBytes;
-        private long uncountedBytes = UNCOUNTED_BYTES;
-        private int permitCount;
+        /** Taken from {@link #smallRequestBytes} until the request ends. */
+        private long smallBytes;
+
         private boolean hasOverflow;
         private @Nullable String collectionName;
 
         private Reservation() {}
 
-        /** Counts this request towards a collection's share. Call it before the first reservation. */
+        /** Counts this request, with what it has reserved so far, towards a collection's share. */
         public void setCollectionName(String collectionName) {
+            if (heldBytes > 0 || smallBytes > 0) {
+                transferBytes(this, collectionName);
+            }
             this.collectionName = collectionName;
+        }
+
+        public boolean isEmpty() {
+            return totalBytes == 0;
         }
 
         /** Waits for memory, or throws {@code overloaded}. A request that can never fit gets {@code invalid_request}. */
         public void reserveBytes(long sizeBytes) {
-            addBytes(sizeBytes, maxWait.toNanos());
+            addBytes(sizeBytes, 0, maxWait.toNanos());
         }
 
         /** As {@link #reserveBytes(long)}, and waits no longer than {@code deadline}. */
         public void reserveBytes(long sizeBytes, Deadline deadline) {
-            addBytes(sizeBytes, Math.min(maxWait.toNanos(), deadline.getRemainingNanos()));
+            reserveBytes(sizeBytes, 0, deadline);
+        }
+
+        /**
+         * As {@link #reserveBytes(long, Deadline)}, if {@code allocatedBytes} of {@code sizeBytes} are already on the heap. Does
+         * not wait if the waiting requests hold too many such bytes.
+         */
+        public void reserveBytes(long sizeBytes, long allocatedBytes, Deadline deadline) {
+            addBytes(sizeBytes, allocatedBytes, Math.min(maxWait.toNanos(), deadline.getRemainingNanos()));
+        }
+
+        /** As {@link #reserveBytes(long, long, Deadline)}, for a complete response. */
+        public void reserveAllocatedBytes(long sizeBytes) {
+            addBytes(sizeBytes, sizeBytes, maxWait.toNanos());
         }
 
         /** Reserves the objects of the parsed request without waiting. After false, the caller may wait in {@code reserveBytes}. */
         public boolean tryReserveParsedBytes(long sizeBytes) {
-            if (sizeBytes <= UNCOUNTED_PARSED_BYTES) {
-                return true;
-            }
-            if (sizeBytes <= UNCOUNTED_BYTES && smallRequestPermits.tryAcquire((int) sizeBytes)) {
-                permitCount += (int) sizeBytes;
-                return true;
-            }
-            uncountedBytes = Math.min(uncountedBytes, totalBytes);
             totalBytes += sizeBytes;
-            if (tryAcquireBytes(this)) {
+            if (tryCoverTotal() || tryAcquireBytes(this)) {
                 return true;
             }
             totalBytes -= sizeBytes;
             return false;
         }
 
-        private void addBytes(long sizeBytes, long timeoutNanos) {
-            totalBytes += sizeBytes;
+        /** Returns {@code sizeBytes} of the reserved bytes to the budget. */
+        public void releaseBytes(long sizeBytes) {
+            totalBytes -= sizeBytes;
+            if (heldBytes > 0 || hasOverflow) {
+                releaseSurplus(this);
+            }
+        }
+
+        private void addBytes(long sizeBytes, long allocatedBytes, long timeoutNanos) {
             long maxBytes = maxHeldBytes + capacityBytes;
-            if (totalBytes > maxBytes) {
+            if (totalBytes + sizeBytes > maxBytes) {
                 throw new TidemarkException(
                         ErrorCode.INVALID_REQUEST,
                         "The request needs over " + maxBytes + " bytes of this broker's heap;"
                                 + " lower 'limit', request fewer snippets, or give the broker a larger heap");
             }
-            if (countBytes() > heldBytes) {
-                acquireBytes(this, timeoutNanos);
+            totalBytes += sizeBytes;
+            try {
+                if (!tryCoverTotal()) {
+                    acquireBytes(this, allocatedBytes, timeoutNanos);
+                }
+            } catch (TidemarkException e) {
+                totalBytes -= sizeBytes;
+                throw e;
             }
         }
 
+        /** Returns true if {@link #totalBytes} needs no more of the capacity. */
+        private boolean tryCoverTotal() {
+            long missingBytes = countBytes() - heldBytes;
+            if (totalBytes <= UNCOUNTED_BYTES || missingBytes <= 0) {
+                return true;
+            }
+            if (totalBytes > MAX_SMALL_REQUEST_BYTES || !smallRequestBytes.tryAcquire(collectionName, missingBytes)) {
+                return false;
+            }
+            smallBytes += missingBytes;
+            return true;
+        }
+
         private long countBytes() {
-            return totalBytes - uncountedBytes - (hasOverflow ? capacityBytes : 0);
+            return totalBytes - smallBytes - (hasOverflow ? capacityBytes : 0);
         }
 
         @Override
         public void close() {
-            if (permitCount > 0) {
-                smallRequestPermits.release(permitCount);
-                permitCount = 0;
-            }
-            if (heldBytes > 0 || hasOverflow) {
-                releaseBytes(this);
-            }
+            releaseBytes(totalBytes);
+            smallRequestBytes.releaseAmount(collectionName, smallBytes);
+            smallBytes = 0;
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.broker.http;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.common.uri.UriQuery;
 import io.helidon.http.Header;
@@ -12,6 +14,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.admission.SharedQuota;
 import io.tidemark.broker.http.RouteTable.TimedRoute;
 import io.tidemark.broker.json.BatchParser;
 import io.tidemark.broker.json.BatchParser.Item;
@@ -22,12 +25,14 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,13 +47,21 @@ final class BatchRunner {
     private static final Set<String> OPERATIONS = Set.of("search", "get", "write");
     private static final int BUFFER_BYTES = 32 << 10;
 
+    /** A request's stack and uncounted objects take about a tenth of this. */
+    private static final long HEAP_BYTES_PER_REQUEST = 128 << 10;
+
+    /** A request that is authorized and has one of {@link #requestPermits}. */
+    private record AdmittedRequest(
+            int index, Item item, TimedRoute timedRoute, JsonRoute route, String collectionName) {}
+
     private record Outcome(int index, int status, JsonBody body, Reservation memory) {}
 
     private final RouteTable routes;
     private final MemoryBudget memoryBudget;
     private final BrokerMetrics metrics;
-    /** Bounds the memory that small requests hold without a reservation, as the connection limit does for others. */
-    private final Semaphore requestPermits = new Semaphore(HttpServer.MAX_CONNECTION_COUNT);
+    /** Bounds the memory that requests hold without a reservation, as the connection limit does outside batches. */
+    private final SharedQuota requestPermits = new SharedQuota(
+            Math.min(HttpServer.MAX_CONNECTION_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST));
 
     BatchRunner(RouteTable routes, MemoryBudget memoryBudget, BrokerMetrics metrics) {
         this.routes = routes;
@@ -56,17 +69,24 @@ final class BatchRunner {
         this.metrics = metrics;
     }
 
-    void runBatch(List<Item> items, ApiKey key, long arrivalNanos, ServerResponse response) {
-        if (!requestPermits.tryAcquire(items.size())) {
-            memoryBudget.recordContention();
-            throw new TidemarkException(
-                    ErrorCode.OVERLOADED, "This broker runs too many batched requests; retry, or add brokers");
-        }
+    /** {@code bodyMemory} holds {@code items}. */
+    void runBatch(List<Item> items, Reservation bodyMemory, ApiKey key, long arrivalNanos, ServerResponse response) {
         BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
-        for (int i = 0; i < items.size(); i++) {
-            int index = i;
-            Thread.startVirtualThread(() -> outcomes.add(runRequest(index, items.get(index), key, arrivalNanos)));
+        Multiset<String> permitCounts = HashMultiset.create();
+        Map<String, Integer> bodyBytesByCollection = new HashMap<>();
+        for (int index = 0; index < items.size(); index++) {
+            AdmittedRequest request = admitRequest(index, items.get(index), key, outcomes);
+            if (request != null) {
+                permitCounts.add(request.collectionName());
+                bodyBytesByCollection.merge(
+                        request.collectionName(), request.item().body().length, Integer::sum);
+                Thread.startVirtualThread(() -> outcomes.add(runRequest(request, key, arrivalNanos)));
+            }
         }
+        // Otherwise one collection's waiting batches would fill the share in which all batches are uploaded.
+        bodyBytesByCollection.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .ifPresent(largest -> bodyMemory.setCollectionName(largest.getKey()));
         int pendingCount = items.size();
         try {
             OutputStream output = new BufferedOutputStream(
@@ -91,7 +111,7 @@ final class BatchRunner {
             for (; pendingCount > 0; pendingCount--) {
                 Uninterruptibles.takeUninterruptibly(outcomes).memory().close();
             }
-            requestPermits.release(items.size());
+            permitCounts.forEachEntry(requestPermits::releaseAmount);
         }
     }
 
@@ -121,10 +141,9 @@ final class BatchRunner {
         output.write(("{\"index\":" + index + ",\"status\":" + status + "}\n").getBytes(StandardCharsets.US_ASCII));
     }
 
-    private Outcome runRequest(int index, Item item, ApiKey key, long arrivalNanos) {
-        Reservation memory = memoryBudget.openReservation();
+    /** Returns null after it has added a refusal to {@code outcomes}. */
+    private @Nullable AdmittedRequest admitRequest(int index, Item item, ApiKey key, BlockingQueue<Outcome> outcomes) {
         String operation = RequestDispatcher.UNROUTED_OPERATION;
-        TidemarkException failure;
         try {
             RouteTable.Match match = routes.matchPath(item.path());
             TimedRoute timedRoute = match.routes().get(Method.POST);
@@ -137,18 +156,48 @@ final class BatchRunner {
             }
             operation = route.operation();
             timedRoute.policy().checkKey(key, match.parameter());
-            memory.setCollectionName(match.parameter());
-            JsonBody body = route.handler()
-                    .apply(new Exchange(UriQuery.empty(), item::body, match.parameter(), key, arrivalNanos, memory));
-            timedRoute.timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
-            return new Outcome(index, 200, body, memory);
-        } catch (TidemarkException e) {
-            failure = e;
+            RequestDispatcher.acquirePermit(requestPermits, match.parameter(), memoryBudget);
+            return new AdmittedRequest(index, item, timedRoute, route, match.parameter());
+        } catch (RuntimeException e) {
+            outcomes.add(describeFailure(index, operation, e));
+            return null;
+        }
+    }
+
+    private Outcome runRequest(AdmittedRequest request, ApiKey key, long arrivalNanos) {
+        Reservation memory = memoryBudget.openReservation();
+        try {
+            memory.setCollectionName(request.collectionName());
+            JsonBody body = request.route()
+                    .handler()
+                    .apply(new Exchange(
+                            UriQuery.empty(),
+                            request.item()::body,
+                            request.collectionName(),
+                            key,
+                            arrivalNanos,
+                            memory));
+            request.timedRoute().timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
+            return new Outcome(request.index(), 200, body, memory);
         } catch (RuntimeException | Error e) {
-            LOGGER.error("Operation {} failed", operation, e);
+            memory.close();
+            return describeFailure(request.index(), request.route().operation(), e);
+        }
+    }
+
+    private Outcome describeFailure(int index, String operation, Throwable cause) {
+        TidemarkException failure;
+        if (cause instanceof TidemarkException refusal) {
+            failure = refusal;
+        } else {
+            LOGGER.error("Operation {} failed", operation, cause);
             failure = RequestDispatcher.createInternalFailure();
         }
         metrics.countError(operation, failure.getCode());
-        return new Outcome(index, failure.getCode().getHttpStatus(), Responses.describeError(failure), memory);
+        return new Outcome(
+                index,
+                failure.getCode().getHttpStatus(),
+                Responses.describeError(failure),
+                memoryBudget.openReservation());
     }
 }

@@ -17,6 +17,8 @@ record BodyReader(RequestBody body, Reservation memory) {
     private static final int BODY_MEMORY_FACTOR = 4;
 
     private static final int CHUNKED_PREFIX_BYTES = 16 << 10;
+    /** Few steps, because bodies that have filled the memory together can only grow one at a time. */
+    private static final int CHUNKED_GROWTH_FACTOR = 16;
 
     static TidemarkException createPayloadFailure() {
         return new TidemarkException(
@@ -50,16 +52,17 @@ record BodyReader(RequestBody body, Reservation memory) {
     }
 
     private byte[] readChunkedBody(InputStream input) throws IOException {
-        byte[] prefix = input.readNBytes(CHUNKED_PREFIX_BYTES);
-        if (prefix.length < CHUNKED_PREFIX_BYTES) {
-            return prefix;
+        int maxLength = CHUNKED_PREFIX_BYTES;
+        byte[] content = input.readNBytes(maxLength);
+        while (content.length == maxLength && maxLength < Limits.MAX_REQUEST_BYTES) {
+            maxLength = Math.min(CHUNKED_GROWTH_FACTOR * maxLength, Limits.MAX_REQUEST_BYTES);
+            memory.reserveBytes((long) BODY_MEMORY_FACTOR * (maxLength - content.length));
+            content = Bytes.concat(content, input.readNBytes(maxLength - content.length));
         }
-        // One reservation for the largest body: requests that grew theirs in steps could block each other.
-        memory.reserveBytes((long) BODY_MEMORY_FACTOR * Limits.MAX_REQUEST_BYTES);
-        byte[] rest = input.readNBytes(Limits.MAX_REQUEST_BYTES - prefix.length);
         if (input.read() >= 0) {
             throw createPayloadFailure();
         }
-        return Bytes.concat(prefix, rest);
+        memory.releaseBytes((long) BODY_MEMORY_FACTOR * (maxLength - content.length));
+        return content;
     }
 }

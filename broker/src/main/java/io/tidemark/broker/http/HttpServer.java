@@ -90,7 +90,12 @@ public final class HttpServer implements AutoCloseable {
         int maxConnectionCount = getMaxConnectionCount();
         ConnectionMonitor monitor = new ConnectionMonitor(maxConnectionCount, memoryBudget::pollContention);
         RequestDispatcher dispatcher = new RequestDispatcher(
-                endpoints, authenticator, new BrowserGuard(credentials == null), memoryBudget, metrics);
+                endpoints,
+                authenticator,
+                new BrowserGuard(credentials == null),
+                memoryBudget,
+                maxConnectionCount,
+                metrics);
         DirectHandlers.Builder protocolErrorHandlers = DirectHandlers.builder();
         for (EventType type : EventType.values()) {
             protocolErrorHandlers.addHandler(type, HttpServer::describeProtocolError);

@@ -65,7 +65,9 @@ final class RequestBody extends InputStream {
                 throw createFailure("Content-Length must be one number of bytes");
             }
         }
-        if (length.orElse(1) > 0 && headers.contains(HeaderNames.CONTENT_ENCODING)) {
+        if (length.orElse(1) > 0
+                && !headers.all(HeaderNames.CONTENT_ENCODING, List::of).stream()
+                        .allMatch(encoding -> Ascii.equalsIgnoreCase(encoding.strip(), "identity"))) {
             throw createFailure("send the body without a Content-Encoding");
         }
         return length;

@@ -1,5 +1,6 @@
 package io.tidemark.broker.http;
 
+import com.google.common.io.CountingOutputStream;
 import io.helidon.common.buffers.DataReader;
 import io.helidon.http.Header;
 import io.helidon.http.HeaderNames;
@@ -16,12 +17,14 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
+import io.tidemark.broker.admission.SharedQuota;
 import io.tidemark.broker.http.RouteTable.TimedRoute;
 import io.tidemark.broker.json.BatchParser;
 import io.tidemark.broker.json.JsonBody;
 import io.tidemark.broker.json.Responses;
 import io.tidemark.security.ApiKey;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +47,20 @@ final class RequestDispatcher implements Handler {
 
     static final String UNROUTED_OPERATION = "none";
 
+    /** The objects of a listing take up to this many times the size of its JSON. */
+    private static final long LISTING_MEMORY_FACTOR = 4;
+
+    /** A batch holds this for each of its requests, also for a refused one. */
+    private static final long BATCH_ITEM_BYTES = 384;
+
     private final RouteTable routeTable;
     private final BatchRunner batchRunner;
     private final Authenticator authenticator;
     private final BrowserGuard guard;
     private final MemoryBudget memoryBudget;
+    /** One permit for each connection, so that one collection's waiting requests cannot occupy all of them. */
+    private final SharedQuota requestPermits;
+
     private final BrokerMetrics metrics;
     private volatile boolean isDraining;
     private volatile boolean isRefusing;
@@ -58,7 +70,9 @@ final class RequestDispatcher implements Handler {
             Authenticator authenticator,
             BrowserGuard guard,
             MemoryBudget memoryBudget,
+            int maxConnectionCount,
             BrokerMetrics metrics) {
+        this.requestPermits = new SharedQuota(maxConnectionCount);
         this.authenticator = authenticator;
         this.guard = guard;
         this.memoryBudget = memoryBudget;
@@ -74,6 +88,14 @@ final class RequestDispatcher implements Handler {
 
     static TidemarkException createStopFailure() {
         return new TidemarkException(ErrorCode.UNAVAILABLE, "This broker is stopping; use another");
+    }
+
+    static void acquirePermit(SharedQuota permits, String shareName, MemoryBudget memoryBudget) {
+        if (!permits.tryAcquire(shareName, 1)) {
+            memoryBudget.recordContention();
+            throw new TidemarkException(
+                    ErrorCode.OVERLOADED, "This broker runs too many requests; retry, or add brokers");
+        }
     }
 
     /** A write's timeout starts after its upload, so one whose body arrives from now on could outlast the stop. */
@@ -107,7 +129,7 @@ final class RequestDispatcher implements Handler {
                 framer.closeAfterResponse();
             }
         });
-        try (Reservation memory = memoryBudget.openReservation()) {
+        try {
             framer.getBody().checkFraming();
             guard.checkHeaders(request.headers());
             Method method = request.prologue().method();
@@ -124,19 +146,28 @@ final class RequestDispatcher implements Handler {
             }
             operation = timedRoute.endpoint().operation();
             ApiKey key = authorizeRequest(request, timedRoute.policy(), match.parameter());
-            // Requests that name no collection, such as the bodies of batches, share the empty name.
-            memory.setCollectionName(match.parameter());
-            BodyReader body = new BodyReader(framer.getBody(), memory);
-            switch (timedRoute.endpoint()) {
-                case BatchRoute _ ->
-                    batchRunner.runBatch(BatchParser.parseBatch(readBody(body)), key, arrivalNanos, response);
-                case JsonRoute route -> {
-                    checkParameters(request, route);
-                    Exchange exchange = new Exchange(
-                            request.query(), () -> readBody(body), match.parameter(), key, arrivalNanos, memory);
-                    sendJson(request, response, route.handler().apply(exchange));
+            // A route without a collection has its own share, under a name that no collection can have.
+            String shareName = match.parameter().isEmpty() ? path : match.parameter();
+            acquirePermit(requestPermits, shareName, memoryBudget);
+            try (Reservation memory = memoryBudget.openReservation()) {
+                memory.setCollectionName(shareName);
+                BodyReader body = new BodyReader(framer.getBody(), memory);
+                switch (timedRoute.endpoint()) {
+                    case BatchRoute _ -> {
+                        List<BatchParser.Item> items = BatchParser.parseBatch(readBody(body));
+                        memory.reserveBytes(BATCH_ITEM_BYTES * items.size());
+                        batchRunner.runBatch(items, memory, key, arrivalNanos, response);
+                    }
+                    case JsonRoute route -> {
+                        checkParameters(request, route);
+                        Exchange exchange = new Exchange(
+                                request.query(), () -> readBody(body), match.parameter(), key, arrivalNanos, memory);
+                        sendJson(request, response, runHandler(route, exchange));
+                    }
+                    case ContentRoute route -> sendContent(request, response, route, memory);
                 }
-                case ContentRoute route -> sendContent(request, response, route);
+            } finally {
+                requestPermits.releaseAmount(shareName, 1);
             }
             timedRoute.timer().record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
         } catch (TidemarkException e) {
@@ -152,6 +183,20 @@ final class RequestDispatcher implements Handler {
             }
             sendError(request, response, operation, Status.INTERNAL_SERVER_ERROR_500, createInternalFailure());
         }
+    }
+
+    /**
+     * Reads of documents reserve their responses while they build them. The response of any other {@code GET} is measured here.
+     * That of a mutation is not, because a refusal would deny its effect.
+     */
+    static JsonBody runHandler(JsonRoute route, Exchange exchange) {
+        JsonBody body = route.handler().apply(exchange);
+        if (route.method().equals(Method.GET) && exchange.memory().isEmpty()) {
+            CountingOutputStream counter = new CountingOutputStream(OutputStream.nullOutputStream());
+            body.writeObject(counter);
+            exchange.memory().reserveAllocatedBytes(LISTING_MEMORY_FACTOR * counter.getCount());
+        }
+        return body;
     }
 
     private byte[] readBody(BodyReader body) {
@@ -205,13 +250,17 @@ final class RequestDispatcher implements Handler {
         sendJson(request, response, Responses.describeError(error));
     }
 
-    private static void sendContent(ServerRequest request, ServerResponse response, ContentRoute route) {
+    private static void sendContent(
+            ServerRequest request, ServerResponse response, ContentRoute route, Reservation memory) {
+        byte[] content = route.content().get();
+        // Helidon copies the content into its own buffer.
+        memory.reserveAllocatedBytes(2L * content.length);
         BrowserGuard.CONTENT_HEADERS.forEach(response::header);
         response.header(HeaderNames.CONTENT_TYPE, route.contentType());
         if (request.prologue().method().equals(Method.HEAD)) {
             response.send();
         } else {
-            ResponseStream.sendBytes(response, route.content().get());
+            ResponseStream.sendBytes(response, content);
         }
     }
 

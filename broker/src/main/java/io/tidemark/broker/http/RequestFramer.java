@@ -137,6 +137,7 @@ final class RequestFramer {
         int length = 0;
         int lineStart = 0;
         int lineCount = 0;
+        boolean hasSkippedLine = false;
         for (int next = input.read(); next >= 0; next = input.read()) {
             if (length == maxLength || lineCount > 1 + MAX_HEADER_COUNT) {
                 throw createRefusal(lineCount == 0 ? Status.REQUEST_URI_TOO_LONG_414 : HEADERS_TOO_LARGE);
@@ -148,7 +149,11 @@ final class RequestFramer {
                 head = Arrays.copyOf(head, Math.min(2 * length, maxLength));
             }
             head[length++] = (byte) next;
-            if (next == '\n') {
+            if (next == '\n' && length == 2 && !hasSkippedLine) {
+                // RFC 9112, section 2.2: some clients send an empty line after a body.
+                hasSkippedLine = true;
+                length = 0;
+            } else if (next == '\n') {
                 if (length - lineStart == 2) {
                     return Arrays.copyOf(head, length);
                 }

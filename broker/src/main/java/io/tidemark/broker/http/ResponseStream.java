@@ -33,6 +33,7 @@ final class ResponseStream extends OutputStream {
             chunkedOutput = new BufferedOutputStream(
                     ClientConnection.CURRENT.get().monitorOutput(response.outputStream()), MAX_BUFFER_BYTES);
             chunkedOutput.write(buffer, 0, size);
+            buffer = new byte[0];
         }
         if (chunkedOutput != null) {
             chunkedOutput.write(bytes, offset, length);

@@ -1,7 +1,9 @@
 package io.tidemark.broker.json;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import io.tidemark.api.proto.Attribute;
 import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Operation;
@@ -9,20 +11,21 @@ import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.Value;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.search.FieldSelection;
+import java.io.IOException;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the fields of documents and operations into the generator's current object. */
 final class DocumentWriter {
     private DocumentWriter() {}
 
-    /** {@code vectorName} is the property of the document's vector. */
+    /** {@code vectorName} is the property of the document's vector. {@code document} has only the selected attributes. */
     static void writeDocument(JsonGenerator json, StoredDocument document, FieldSelection fields, String vectorName) {
         writeUtf8Property(json, "id", document.getId());
         if (fields.hasText()) {
             writeUtf8Property(json, "text", document.getText());
         }
         if (fields.hasAttributes()) {
-            writeAttributes(json, document.getAttributes(), fields);
+            writeAttributes(json, document.getAttributes());
         }
         if (fields.hasVector()) {
             writeVector(json, vectorName, document.getVector());
@@ -40,7 +43,7 @@ final class DocumentWriter {
             if (!operation.getIsPatch()) {
                 writeUtf8Property(json, "text", operation.getText());
             }
-            writeAttributes(json, operation.getAttributes(), FieldSelection.ALL);
+            writeAttributes(json, operation.getAttributes());
             writeVector(json, "vector", operation.getVector());
         }
         if (operation.hasVersion()) {
@@ -81,15 +84,50 @@ final class DocumentWriter {
         }
     }
 
-    private static void writeAttributes(JsonGenerator json, ByteString attributes, FieldSelection fields) {
+    /** Reads the message in place: parsed, it can be 17 times as large, and a slow client would keep it on the heap. */
+    private static void writeAttributes(JsonGenerator json, ByteString attributes) {
         json.writeObjectPropertyStart("attributes");
-        for (Attribute attribute : parseAttributes(attributes).getEntriesList()) {
-            if (fields.hasAllAttributes() || fields.attributeNames().contains(attribute.getName())) {
-                json.writeName(attribute.getName());
-                writeValue(json, attribute.getValue());
+        try {
+            CodedInputStream entries = openMessage(attributes);
+            while (entries.readTag() != 0) {
+                writeAttribute(json, openMessage(entries.readBytes()));
             }
+        } catch (IOException e) {
+            throw new IllegalStateException("A stored document has malformed attributes", e);
         }
         json.writeEndObject();
+    }
+
+    private static void writeAttribute(JsonGenerator json, CodedInputStream attribute) throws IOException {
+        String name = "";
+        ByteString serializedValue = ByteString.EMPTY;
+        for (int tag = attribute.readTag(); tag != 0; tag = attribute.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case Attribute.NAME_FIELD_NUMBER -> name = attribute.readString();
+                case Attribute.VALUE_FIELD_NUMBER -> serializedValue = attribute.readBytes();
+                default -> throw new InvalidProtocolBufferException("An attribute has the unknown tag " + tag);
+            }
+        }
+        json.writeName(name);
+        CodedInputStream value = openMessage(serializedValue);
+        switch (WireFormat.getTagFieldNumber(value.readTag())) {
+            case Value.STRING_VALUE_FIELD_NUMBER -> writeUtf8(json, value.readBytes());
+            case Value.STRING_LIST_FIELD_NUMBER -> {
+                json.writeStartArray();
+                CodedInputStream elements = openMessage(value.readBytes());
+                while (elements.readTag() != 0) {
+                    writeUtf8(json, elements.readBytes());
+                }
+                json.writeEndArray();
+            }
+            default -> writeValue(json, Value.parseFrom(serializedValue));
+        }
+    }
+
+    private static CodedInputStream openMessage(ByteString message) {
+        CodedInputStream input = message.newCodedInput();
+        input.enableAliasing(true);
+        return input;
     }
 
     static Attributes parseAttributes(ByteString attributes) {

@@ -5,12 +5,15 @@ import io.tidemark.api.proto.Filter;
 import io.tidemark.api.proto.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one filter, and enforces its limits while it reads. */
 final class FilterParser {
     /** Bounds filters that have many conditions but no values, such as nested empty conjunctions. */
     private static final int MAX_CONDITION_COUNT = 5 * Limits.MAX_FILTER_VALUE_COUNT;
+
+    private static final Set<String> BOUND_NAMES = Set.of("gt", "gte", "lt", "lte");
 
     private final JsonInput input;
     private int valueCount;
@@ -52,6 +55,9 @@ final class FilterParser {
         Bounds bounds = null;
         int operatorCount = 0;
         for (String name = input.readFieldName(); name != null; name = input.readFieldName()) {
+            if (input.isNull() && BOUND_NAMES.contains(name)) {
+                continue;
+            }
             operatorCount++;
             switch (name) {
                 case "field" -> {

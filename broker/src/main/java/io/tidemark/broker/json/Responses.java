@@ -3,6 +3,7 @@ package io.tidemark.broker.json;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.CommitUnknownException;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.log.LogClient.Change;
 import io.tidemark.api.log.LogClient.ChangePage;
@@ -27,16 +28,20 @@ import tools.jackson.core.JsonGenerator;
 public final class Responses {
     private Responses() {}
 
+    /** The body does not retain {@code failure}, whose stack trace is far larger than a batched request. */
     public static JsonBody describeError(TidemarkException failure) {
+        ErrorCode code = failure.getCode();
+        // Encoding replaces any unpaired surrogate that the message quotes from the request.
+        ByteString message = ByteString.copyFromUtf8(String.valueOf(failure.getMessage()));
+        Long commitDeadlineTs =
+                failure instanceof CommitUnknownException unknown ? unknown.getCommitDeadlineTs() : null;
         return json -> {
             json.writeObjectPropertyStart("error");
-            json.writeStringProperty("code", failure.getCode().getWireName());
-            // Encoding replaces any unpaired surrogate that the message quotes from the request.
-            DocumentWriter.writeUtf8Property(
-                    json, "message", ByteString.copyFromUtf8(String.valueOf(failure.getMessage())));
-            json.writeBooleanProperty("retryable", failure.getCode().isRetryable());
-            if (failure instanceof CommitUnknownException unknown) {
-                json.writeNumberProperty("commit_deadline_ts", unknown.getCommitDeadlineTs());
+            json.writeStringProperty("code", code.getWireName());
+            DocumentWriter.writeUtf8Property(json, "message", message);
+            json.writeBooleanProperty("retryable", code.isRetryable());
+            if (commitDeadlineTs != null) {
+                json.writeNumberProperty("commit_deadline_ts", commitDeadlineTs);
             }
             json.writeEndObject();
         };

@@ -26,29 +26,34 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
     /** A page ends soon after this size. */
     private static final int MAX_PAGE_BYTES = 4 << 20;
 
+    /** Reserved before the first call. A page of large documents reserves the rest once their size is known. */
+    private static final long INITIAL_HEAP_BYTES = 2L * MAX_PAGE_BYTES;
+
     private static final Comparator<StoredDocument> ID_ORDER =
             Comparator.comparing(StoredDocument::getId, ByteString.unsignedLexicographicalComparator());
 
     ScanPage scanCollection(String name, ScanRequest request, Deadline deadline, Reservation memory) {
-        memory.reserveBytes(2L * MAX_PAGE_BYTES, deadline);
+        memory.reserveBytes(INITIAL_HEAP_BYTES, deadline);
         long digest = CursorCodec.computeScanDigest(name);
         if (request.cursor() != null) {
             Cursor cursor = codec.decodeCursor(request.cursor());
             cursor.checkRequest(digest, request.snapshot());
             return opener.readAtCursor(
-                    name, cursor, LANES, deadline, read -> readPage(read, request, cursor, deadline));
+                    name, cursor, LANES, deadline, read -> readPage(read, request, cursor, deadline, memory));
         }
         try (SnapshotRead read = opener.openRead(name, request.snapshot(), LANES, deadline)) {
-            return readPage(read, request, Cursor.createStart(read, 0, Long.MAX_VALUE, digest), deadline);
+            return readPage(read, request, Cursor.createStart(read, 0, Long.MAX_VALUE, digest), deadline, memory);
         }
     }
 
-    private ScanPage readPage(SnapshotRead read, ScanRequest request, Cursor position, Deadline deadline) {
+    private ScanPage readPage(
+            SnapshotRead read, ScanRequest request, Cursor position, Deadline deadline, Reservation memory) {
         List<Integer> partitions = read.getPartitions().stream().boxed().toList();
         List<StoredDocument> entries = new ArrayList<>();
         int groupStart = Math.toIntExact(position.offset());
         ByteString afterId = position.lastHit().getId();
         int remainingBytes = MAX_PAGE_BYTES;
+        long reservedBytes = INITIAL_HEAP_BYTES;
         do {
             int groupEnd = Math.min(partitions.size(), groupStart + GROUP_PARTITION_COUNT);
             Ranking<StoredDocument> batch = scanGroup(
@@ -59,6 +64,14 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
                     remainingBytes);
             entries.addAll(batch.elements());
             remainingBytes -= sumBytes(batch.elements());
+            // Writing a field copies it.
+            long heapBytes =
+                    2L * (MAX_PAGE_BYTES - remainingBytes) + DocumentFetcher.DOCUMENT_OVERHEAD_BYTES * entries.size();
+            if (heapBytes > reservedBytes) {
+                read.reserveResponseBytes(
+                        memory, heapBytes - reservedBytes, Math.max(0, heapBytes / 2 - reservedBytes));
+                reservedBytes = heapBytes;
+            }
             groupStart = batch.isTruncated() ? groupStart : groupEnd;
             afterId = batch.isTruncated() ? entries.getLast().getId() : ByteString.EMPTY;
             if (groupStart == partitions.size()) {

@@ -23,6 +23,9 @@ import java.util.function.ToLongBiFunction;
  * and the limit grows only with the memory that the request has reserved.
  */
 record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
+    /** The objects of a stored document, without the contents of its fields. */
+    static final long DOCUMENT_OVERHEAD_BYTES = 192;
+
     private static final int MAX_RESULT_BYTES = 64 << 20;
     private static final int MIN_ROUND_BYTES = 128 << 10;
     private static final int MAX_ROUND_BYTES = 2 << 20;
@@ -41,16 +44,20 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
         List<StoredDocument> documents = new ArrayList<>(ids.size());
         fetchBatches(ids, (batch, retainedBytes) -> {
             long batchBytes = 0;
+            long overheadBytes = 0;
             for (StoredDocument stored : batch) {
                 StoredDocument document = fields.trimDocument(stored);
                 documents.add(document);
+                overheadBytes += DOCUMENT_OVERHEAD_BYTES + document.getId().size();
                 batchBytes += document.getText().size()
                         + document.getAttributes().size()
                         + document.getVector().size();
             }
-            memory.reserveBytes(
-                    estimateHeapBytes(retainedBytes + batchBytes) - estimateHeapBytes(retainedBytes),
-                    read.getDeadline());
+            long reservedBytes = estimateHeapBytes(retainedBytes);
+            read.reserveResponseBytes(
+                    memory,
+                    overheadBytes + estimateHeapBytes(retainedBytes + batchBytes) - reservedBytes,
+                    Math.max(0, overheadBytes + retainedBytes + batchBytes - reservedBytes));
             return batchBytes;
         });
         return documents;

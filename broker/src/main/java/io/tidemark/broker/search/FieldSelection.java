@@ -1,5 +1,8 @@
 package io.tidemark.broker.search;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.StoredDocument;
 import java.util.Set;
 
@@ -13,9 +16,9 @@ public record FieldSelection(boolean hasText, boolean hasAllAttributes, Set<Stri
         return hasAllAttributes || !attributeNames.isEmpty();
     }
 
-    /** Drops the fields that are not selected at all, so that they use no memory. */
+    /** Drops the fields that are not selected, so that they use no memory. */
     StoredDocument trimDocument(StoredDocument document) {
-        if (hasText && hasAttributes() && (hasVector || document.getVector().isEmpty())) {
+        if (hasText && hasAllAttributes && (hasVector || document.getVector().isEmpty())) {
             return document;
         }
         StoredDocument.Builder trimmed = document.toBuilder();
@@ -24,7 +27,22 @@ public record FieldSelection(boolean hasText, boolean hasAllAttributes, Set<Stri
         }
         if (!hasAttributes()) {
             trimmed.clearAttributes();
+        } else if (!hasAllAttributes) {
+            trimmed.setAttributes(selectAttributes(document.getAttributes()));
         }
         return (hasVector ? trimmed : trimmed.clearVector()).build();
+    }
+
+    private ByteString selectAttributes(ByteString attributes) {
+        try {
+            return Attributes.newBuilder()
+                    .addAllEntries(Attributes.parseFrom(attributes).getEntriesList().stream()
+                            .filter(attribute -> attributeNames.contains(attribute.getName()))
+                            .toList())
+                    .build()
+                    .toByteString();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A stored document has malformed attributes", e);
+        }
     }
 }

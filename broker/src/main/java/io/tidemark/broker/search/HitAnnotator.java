@@ -24,6 +24,9 @@ final class HitAnnotator {
     /** Highlighting holds several ints for each character of the one text that it works on. */
     private static final int WORKING_BYTES_PER_TEXT_BYTE = 24;
 
+    /** The objects of an annotation or a snippet, without the contents of their arrays. */
+    private static final long OVERHEAD_BYTES = 128;
+
     private final @Nullable Highlighter highlighter;
     private final @Nullable KeywordExplainer keywordExplainer;
     private final boolean hasClientVectors;
@@ -125,10 +128,11 @@ final class HitAnnotator {
                 : (long) Long.BYTES * annotation.keyword().terms().size();
         if (annotation.snippets() != null) {
             for (Snippet snippet : annotation.snippets()) {
-                sizeBytes += (long) Character.BYTES * snippet.text().length()
+                sizeBytes += OVERHEAD_BYTES
+                        + (long) Character.BYTES * snippet.text().length()
                         + (long) Integer.BYTES * snippet.matchOffsets().length();
             }
         }
-        return sizeBytes;
+        return OVERHEAD_BYTES + sizeBytes;
     }
 }

@@ -102,7 +102,8 @@ record PageRanking(
         }
         int start = Math.toIntExact(position.offset());
         int end = Math.min(fused.size(), start + request.limit());
-        List<RankedHit> hits = fused.subList(start, end);
+        // A view would keep the whole window on the heap until the response is sent.
+        List<RankedHit> hits = List.copyOf(fused.subList(start, end));
 
         if (end < fused.size()) {
             Cursor next = position.advancePosition(hits.size(), digest, statistics, SearchAfter.getDefaultInstance());

@@ -14,8 +14,8 @@ import java.util.concurrent.Semaphore;
  * few permits for large responses. Confined to the read's thread.
  */
 final class ResponseSizeLimit {
-    /** A search consumes its responses at once, and a scan has reserved memory for a document with the longest text. */
-    private static final int DEFAULT_BYTES = 3 << 19;
+    /** A search with facets has reserved this much, and a scan enough for a document with the longest text. */
+    static final int DEFAULT_BYTES = 3 << 19;
 
     /** Lower, because a fetch holds its response while it waits for the memory to retain it. */
     private static final int FETCH_BYTES = 128 << 10;
@@ -35,6 +35,10 @@ final class ResponseSizeLimit {
                 ? FETCH_BYTES + 2 * request.getFetch().getMaxBytes()
                 : DEFAULT_BYTES + request.getScan().getMaxBytes();
         return request.setMaxResponseBytes(maxBytes).build();
+    }
+
+    boolean hasPermit() {
+        return hasSharedPermit;
     }
 
     /** Waits for a permit, or throws {@code overloaded} at the deadline. */

@@ -65,7 +65,7 @@ public final class SearchService {
         timer.finishStage("snapshot");
         SearchRequest request = read.bindRequest(unboundRequest);
         ResponseOptions options = request.response();
-        PageRanking ranking = PageRanking.rankPage(read, request, position);
+        PageRanking ranking = rankPage(read, request, position, memory);
         timer.finishStage("rank");
         List<RankedHit> hits = ranking.hits();
         List<StoredDocument> documents = read.createFetcher(options.getFetchedFields())
@@ -90,6 +90,20 @@ public final class SearchService {
                 options.explains() ? new SearchPage.Explanation(statistics, timer.getStageNanos()) : null,
                 ranking.next() == null ? null : codec.encodeCursor(ranking.next()),
                 ranking.isWindowExhausted());
+    }
+
+    private static PageRanking rankPage(SnapshotRead read, SearchRequest request, Cursor position, Reservation memory) {
+        long queryBytes = SearchSizes.estimateQueryBytes(request);
+        long workingBytes = SearchSizes.estimateWorkingBytes(request);
+        memory.reserveBytes(queryBytes + workingBytes, queryBytes, read.getDeadline());
+        PageRanking ranking = PageRanking.rankPage(read, request, position);
+        long missingBytes = SearchSizes.estimateRankingBytes(ranking) - workingBytes;
+        if (missingBytes > 0) {
+            read.reserveResponseBytes(memory, missingBytes, missingBytes);
+        } else {
+            memory.releaseBytes(-missingBytes);
+        }
+        return ranking;
     }
 
     private static void checkDocuments(List<RankedHit> hits, List<StoredDocument> documents, long snapshotTs) {

@@ -12,6 +12,7 @@ import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StatisticsRequest;
 import io.tidemark.broker.admission.AdmissionController.Permit;
 import io.tidemark.broker.admission.LargeRequestParser;
+import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.admission.ReadDelays;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
@@ -121,6 +122,12 @@ final class SnapshotRead implements AutoCloseable {
     /** Blocks until the queries so far may have responses of any size. */
     void allowLargeResponses() {
         sizeLimit.removeLimit(deadline);
+    }
+
+    /** Reserves {@code sizeBytes}, of which {@code receivedBytes} are responses that no reservation covers yet. */
+    void reserveResponseBytes(Reservation memory, long sizeBytes, long receivedBytes) {
+        // A permit covers responses of any size.
+        memory.reserveBytes(sizeBytes, sizeLimit.hasPermit() ? 0 : receivedBytes, deadline);
     }
 
     /** Call it once the responses so far are discarded, or have reserved memory. */

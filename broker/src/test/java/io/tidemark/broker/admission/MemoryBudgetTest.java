@@ -9,6 +9,7 @@ import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -82,6 +83,43 @@ class MemoryBudgetTest {
             assertThatCode(() -> response.reserveBytes(40 << 20, Deadline.startNow(1)))
                     .doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void smallResponsesAreCountedAndLeaveMemoryForAnotherCollection() {
+        assertThatThrownBy(() -> IntStream.range(0, 1_100)
+                        .forEach(_ -> openReservation("tickets").reserveBytes(100 << 10, Deadline.startNow(1))))
+                .hasMessageContaining("request memory");
+
+        assertThatCode(() -> openReservation("manuals").reserveBytes(100 << 10, Deadline.startNow(1)))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void requestDoesNotWaitWithMoreAllocatedBytesThanWaitersMayHold() {
+        fillBudget("tickets");
+
+        assertThatThrownBy(() -> openReservation("tickets").reserveAllocatedBytes(21 << 20))
+                .hasMessageContaining("request memory");
+    }
+
+    @Test
+    void shrinkingReservationReturnsTheOverflow() {
+        reserveMebibytes(60).releaseBytes(59 << 20);
+
+        assertThatCode(() -> budget.openReservation().reserveBytes(60 << 20, Deadline.startNow(1)))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void renamedReservationLeavesItsFirstShare() {
+        Reservation batch = openReservation("/v1/batch");
+        batch.reserveBytes(5 << 20);
+        batch.setCollectionName("tickets");
+        fillBudget("tickets");
+
+        assertThatCode(() -> openReservation("/v1/batch").reserveBytes(10 << 20, Deadline.startNow(1)))
+                .doesNotThrowAnyException();
     }
 
     private void fillBudget(String collectionName) {

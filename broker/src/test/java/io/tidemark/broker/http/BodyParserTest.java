@@ -29,8 +29,8 @@ class BodyParserTest {
             """)
     void smallBodyWithManyValuesNeedsReservedMemory(String operation, String template) {
         MemoryBudget budget = new MemoryBudget(2 << 20, Duration.ZERO);
-        budget.openReservation().reserveBytes(1400 << 10);
-        budget.openReservation().reserveBytes(500 << 10);
+        budget.openReservation().reserveBytes(1272 << 10);
+        budget.openReservation().reserveBytes(372 << 10);
         String values =
                 IntStream.range(0, 3_000).mapToObj(id -> "\"" + id + "\"").collect(Collectors.joining(","));
         // The refusal precedes any use of a service.

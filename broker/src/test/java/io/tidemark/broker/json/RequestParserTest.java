@@ -13,9 +13,11 @@ import io.tidemark.api.proto.Filter;
 import io.tidemark.broker.catalog.ClientVectors;
 import io.tidemark.broker.search.SearchRequest;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -87,6 +89,17 @@ class RequestParserTest {
     void describesAnInvalidDocument(String document, String message) {
         assertRefused(
                 WRITE, ("{\"upserts\": [" + document + "], \"deletes\": [\"deleted\"]}").getBytes(UTF_8), message);
+    }
+
+    @Test
+    void nullBoundIsAbsent() {
+        String search = "{\"query\":\"a\",\"filter\":{\"field\":\"priority\"%s}}";
+        Function<String, Filter> parser =
+                bounds -> ReadParser.parseSearch(search.formatted(bounds).getBytes(StandardCharsets.UTF_8))
+                        .filter();
+
+        assertThat(parser.apply(",\"lt\":null,\"gte\":2")).isEqualTo(parser.apply(",\"gte\":2"));
+        assertThatThrownBy(() -> parser.apply(",\"lt\":null")).hasMessageContaining("exactly one of");
     }
 
     @Test

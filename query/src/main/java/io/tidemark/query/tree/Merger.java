@@ -1,6 +1,8 @@
 package io.tidemark.query.tree;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.BatchResponse;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
@@ -46,7 +48,7 @@ final class Merger implements BatchTarget {
     void acceptBatches(List<InboundBatch> batches) {
         List<MergeTask> tasks = new ArrayList<>();
         for (InboundBatch inbound : batches) {
-            MergeTask task = new MergeTask(inbound.getBatch(), inbound.getDeadline(), inbound);
+            MergeTask task = new MergeTask(inbound.getBatch(), inbound.getDeadline(), new RemoteSink(inbound));
             inbound.addCancellationListener(task::cancelTask);
             remoteQueryCount.add(inbound.getBatch().queryCount());
             tasks.add(task);
@@ -109,6 +111,27 @@ final class Merger implements BatchTarget {
             task.scatter.complete(runner.startScatter(task.batch, task, router, targets));
         }
         targets.forEach(BatchTarget::flushBatches);
+    }
+
+    /** Replaces the results for a root that does not read, because no reservation on this broker covers them. */
+    private record RemoteSink(InboundBatch batch) implements BatchSink {
+        private static final ReaderResponse REFUSAL = ResultMerger.createFailure(
+                new TidemarkException(ErrorCode.OVERLOADED, "The broker has not read the merger's earlier responses"));
+
+        @Override
+        public void addResult(int queryIndex, ReaderResponse result) {
+            batch.addResult(queryIndex, batch.isCongested() && !result.hasFailure() ? REFUSAL : result);
+        }
+
+        @Override
+        public void reportMissingPartitions(ByteString partitions) {
+            batch.reportMissingPartitions(partitions);
+        }
+
+        @Override
+        public void flushResults() {
+            batch.flushResults();
+        }
     }
 
     private final class MergeTask implements Scatter.Listener {

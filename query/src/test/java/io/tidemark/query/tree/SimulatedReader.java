@@ -45,6 +45,7 @@ final class SimulatedReader extends SimulatedProcess {
     /** Counts each partition of each wide query. */
     long partitionSearchCount;
 
+    ByteString candidates = ByteString.EMPTY;
     long extraDelayNanos;
     int refusalPercent;
 
@@ -133,7 +134,7 @@ final class SimulatedReader extends SimulatedProcess {
                     refusalCode != null && clock.random.nextInt(100) < refusalPercent
                             ? ResultMerger.createFailure(new TidemarkException(refusalCode, "Injected refusal"))
                             : ReaderResponse.newBuilder()
-                                    .setCandidates(ByteString.EMPTY)
+                                    .setCandidates(candidates)
                                     .setStatistics(computeChecksum(scope, queries.get(index)))
                                     .build());
             if (clock.random.nextInt(8) == 0) {

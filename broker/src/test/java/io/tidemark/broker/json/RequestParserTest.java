@@ -93,9 +93,10 @@ class RequestParserTest {
 
     @Test
     void nullBoundIsAbsent() {
-        String search = "{\"query\":\"a\",\"filter\":{\"field\":\"priority\"%s}}";
         Function<String, Filter> parser =
-                bounds -> ReadParser.parseSearch(search.formatted(bounds).getBytes(StandardCharsets.UTF_8))
+                bounds -> ReadParser.parseSearch("{\"query\":\"a\",\"filter\":{\"field\":\"priority\"%s}}"
+                                .formatted(bounds)
+                                .getBytes(StandardCharsets.UTF_8))
                         .filter();
 
         assertThat(parser.apply(",\"lt\":null,\"gte\":2")).isEqualTo(parser.apply(",\"gte\":2"));

@@ -39,11 +39,6 @@ public record CollectionRoutes(
     private static final int DROP_COUNT_TIMEOUT_MS = 1_000;
 
     private static final int WRITE_PARSE_TIMEOUT_MS = 8_000;
-    /** The timeout starts after the upload, so that a slow link cannot use it up. */
-    private static final BodyParser<WriteRequest> WRITE_PARSER = new BodyParser<>(
-            WriteParser::parseWrite,
-            ParsedRequestSizes::estimateWriteBytes,
-            request -> Deadline.startNow(request.timeoutMs()));
 
     public List<JsonRoute> listRoutes() {
         String path = "/v1/collections/*";
@@ -117,7 +112,13 @@ public record CollectionRoutes(
     private JsonBody commitWrite(Exchange exchange) {
         String name = exchange.getCollectionName();
         byte[] body = exchange.readBody();
-        var parsed = WRITE_PARSER.parseBody(
+        // The timeout starts after the upload, so that a slow link cannot use it up.
+        long arrivalNanos = System.nanoTime();
+        BodyParser<WriteRequest> parser = new BodyParser<>(
+                WriteParser::parseWrite,
+                ParsedRequestSizes::estimateWriteBytes,
+                request -> new Deadline(arrivalNanos, request.timeoutMs()));
+        var parsed = parser.parseBody(
                 exchange, body, LargeRequestParser::parseWrite, Deadline.startNow(WRITE_PARSE_TIMEOUT_MS));
         long commitTs = new PatchGuard(view, collections, writes, documents)
                 .commitWrite(name, parsed.request(), parsed.deadline(), exchange.memory());

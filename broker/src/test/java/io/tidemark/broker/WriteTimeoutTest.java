@@ -1,0 +1,41 @@
+package io.tidemark.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.broker.admission.LargeRequestParser;
+import io.tidemark.query.Deadline;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class WriteTimeoutTest extends BrokerFixture {
+    @Test
+    void waitForAParserThreadCountsTowardsTheTimeout() throws InterruptedException {
+        sendLargeWrite(30_000).requireSuccess();
+        int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+        CountDownLatch started = new CountDownLatch(threadCount);
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        for (int count = 0; count < threadCount; count++) {
+            Thread.startVirtualThread(
+                    () -> LargeRequestParser.parseWrite("other", 1 << 20, Deadline.startNow(30_000), () -> {
+                        started.countDown();
+                        return release.join();
+                    }));
+        }
+        started.await();
+        release.completeOnTimeout(true, 3, TimeUnit.SECONDS);
+
+        assertThat(sendLargeWrite(200).requireError(503, "unavailable")).contains("timeout_ms 200 passed");
+        assertThat(log.changes).hasSize(1);
+    }
+
+    private Response sendLargeWrite(int timeoutMs) {
+        return sendRequest(
+                "POST",
+                TICKETS + "/write",
+                Map.of("upserts", List.of(Map.of("id", "t-1", "text", " ".repeat(40_000))), "timeout_ms", timeoutMs));
+    }
+}

@@ -50,6 +50,17 @@ public record ColumnMapping(
         return name.equalsIgnoreCase("attributes") && value.isObject();
     }
 
+    /** Includes the members of {@code attributes}. */
+    static List<Map.Entry<String, JsonNode>> listFields(Row row) {
+        List<Map.Entry<String, JsonNode>> fields = new ArrayList<>(row.fields().entrySet());
+        row.fields().forEach((name, value) -> {
+            if (isAttributeObject(name, value)) {
+                fields.addAll(value.properties());
+            }
+        });
+        return fields;
+    }
+
     /** Throws {@link ImportException} if {@code row} is not a valid document or delete. */
     Operation mapRow(Row row) {
         try {
@@ -81,8 +92,8 @@ public record ColumnMapping(
 
     private Document mapContent(String id, Row row, Map<String, JsonNode> unusedFields) {
         List<String> texts = new ArrayList<>();
-        boolean hasText = textColumns.stream()
-                .anyMatch(column -> containsColumn(row.fields().keySet(), column));
+        List<String> names = listFields(row).stream().map(Map.Entry::getKey).toList();
+        boolean hasText = textColumns.stream().anyMatch(column -> containsColumn(names, column));
         for (String column : textColumns) {
             JsonNode text = hasText
                     ? takeOptionalField(row, column, unusedFields)

@@ -118,12 +118,7 @@ final class ColumnSearch {
     }
 
     private void searchRow(Row row) {
-        List<Map.Entry<String, JsonNode>> fields = new ArrayList<>(row.fields().entrySet());
-        row.fields().forEach((name, value) -> {
-            if (ColumnMapping.isAttributeObject(name, value)) {
-                fields.addAll(value.properties());
-            }
-        });
+        List<Map.Entry<String, JsonNode>> fields = ColumnMapping.listFields(row);
         List<String> names = fields.stream().map(Map.Entry::getKey).toList();
         if (firstRowColumns.isEmpty()) {
             firstRowColumns = names;

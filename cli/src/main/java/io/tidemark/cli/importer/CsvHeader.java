@@ -135,7 +135,9 @@ final class CsvHeader {
                 .forEach(foundNames::add);
         boolean isIdAName = foundNames.contains(getId(cells));
         if (foundNames.contains(getName(names, idIndex))) {
-            return foundNames.size() > 1 || (isIdAName && previousIdHasDigit);
+            return foundNames.size() > 1
+                    ? isIdAName || previousIdHasDigit || 2 * foundNames.size() > distinctNames.size()
+                    : isIdAName && previousIdHasDigit;
         }
         if (foundNames.size() < 2) {
             return false;

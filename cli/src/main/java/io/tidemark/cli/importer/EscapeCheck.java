@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /** Refuses a tab-separated file that is valid both with and without backslash escapes. An instance checks one file. */
 final class EscapeCheck {
-    private static final Pattern ESCAPE = Pattern.compile("\\\\[\\\\nrt]|^\\\\N$");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\[\\\\0bfnrtv]|^\\\\N$");
     private static final CharMatcher ALWAYS_ESCAPED = CharMatcher.anyOf("\\\n\t");
 
     private final String fileName;

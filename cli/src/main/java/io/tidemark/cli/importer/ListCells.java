@@ -23,6 +23,9 @@ final class ListCells {
     /** PostgreSQL writes no space after a comma. */
     private static final Pattern PYTHON_SET_START = Pattern.compile("\\{(?:'[^'\"]*+'|\"[^\"\\\\]*+\"),\\s++['\"]");
 
+    /** Python means the word, and PostgreSQL the word with its quotes. */
+    private static final Pattern AMBIGUOUS_SET = Pattern.compile("\\{'[^',]*+'}");
+
     private static final Pattern BRACKETED_ELEMENT_START = Pattern.compile("\\[[^\\[\\]\"']*+\\].");
     private static final Pattern QUOTED_LIST_START = Pattern.compile("[\\[{(]\\s*[\"']|\\(\\)$");
     private static final Predicate<String> IS_NUMBER =
@@ -38,6 +41,12 @@ final class ListCells {
     /** Returns empty for a cell in brackets that is not a flat array of strings or numbers. */
     static Optional<List<String>> parseCell(String cell) {
         String text = cell.strip();
+        if (text.equals("set()")) {
+            return Optional.of(List.of());
+        }
+        if (AMBIGUOUS_SET.matcher(text).matches()) {
+            return Optional.empty();
+        }
         if (text.startsWith("{") && text.endsWith("}")) {
             return PYTHON_SET_START.matcher(text).lookingAt()
                     ? parseElements(

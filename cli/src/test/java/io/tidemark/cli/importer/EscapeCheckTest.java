@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class EscapeCheckTest {
     @ParameterizedTest
-    @ValueSource(strings = {"first\\nsecond", "a\\tb", "C:\\\\Users", "\\N"})
+    @ValueSource(strings = {"first\\nsecond", "a\\tb", "a\\vb", "a\\fb", "a\\0b", "C:\\\\Users", "\\N"})
     void refusesAnAmbiguousFileUnlessTheRuleIsExplicit(String cell) throws IOException {
         String content = "id\ttext\n1\tplain\n2\t" + cell + "\n";
 

@@ -221,6 +221,25 @@ class InputFormatsTest {
     }
 
     @Test
+    void readsAnEmptyPythonSet() throws IOException {
+        assertThat(readListCell("set()")).isEqualTo(List.of());
+    }
+
+    @Test
+    void readsARowWhoseAttributesAreColumnNames() throws IOException {
+        assertThat(readDocuments("id,text,language,format\nhello,Hello,en,text\nhalo,Halo,id,text\n"))
+                .hasSize(2);
+    }
+
+    @Test
+    void readsARowWhoseOnlyTextIsAmongTheAttributes() throws IOException {
+        mapping = new ColumnMapping("id", List.of("title", "body"), List.of(), List.of(), FeedColumns.NONE);
+
+        assertThat(readJson("{'id':1,'title':'a'}{'id':2,'attributes':{'body':'b'}}"))
+                .containsExactly(new Document("1", "a"), new Document("2", "b"));
+    }
+
+    @Test
     void readsAPlainListOfBracketedElements() throws IOException {
         assertThat(readListCell("[bug], [ui]")).isEqualTo(List.of("[bug]", "[ui]"));
     }
@@ -293,7 +312,15 @@ class InputFormatsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"['a' 'b']", "{a,NULL}", "{{a},{b}}", "[\"a\", null]", "{\"a\": 1}", "[[a], [b]]", "[\"a\", \"b"
+            strings = {
+                "['a' 'b']",
+                "{'vip'}",
+                "{a,NULL}",
+                "{{a},{b}}",
+                "[\"a\", null]",
+                "{\"a\": 1}",
+                "[[a], [b]]",
+                "[\"a\", \"b"
             })
     void refusesAnAmbiguousListCell(String cell) {
         assertThatThrownBy(() -> readListCell(cell)).hasMessageStartingWith("file:2: attribute 'tags'");

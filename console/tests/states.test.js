@@ -70,7 +70,9 @@ test("the badge and the map name each fault in the status", async (context) => {
   assert.match(await page.locator("#problems").innerText(), /log-1/);
   changes = { damaged_objects: [{ key: "a1-p0-1.text", partition: 0, state: "lost" }] };
   await badge.getByText("Data lost").waitFor();
-  changes = { nodes: [{ name: "keyword-reader-0", alive: false, draining: false }] };
+  changes = { nodes: [{ name: "indexer-0", roles: ["indexer"], alive: false, draining: true }] };
+  await page.locator("#problems").getByText("indexer-0").waitFor();
+  changes = { nodes: [{ name: "keyword-reader-0", roles: ["keyword-reader"], alive: false, draining: false }] };
   await page.locator("#problems").getByText("keyword-reader-0").waitFor();
   const tile = page.locator(".partition").first();
   assert.match((await tile.getAttribute("title")) ?? "", /keyword-reader-0 \(down\)/);
@@ -89,6 +91,33 @@ test("with a limited key, the results age and a dead broker is shown", async (co
   await page.locator("#keyword-lane").getByText("No hits").waitFor();
   await page.route("**/v1/**", (route) => route.abort());
   await page.locator("#cluster-notice").getByText("does not respond").waitFor();
+});
+
+test("while the broker is silent, the results age and the badge says so", async (context) => {
+  const page = await openConsole(context, "outage");
+  const age = page.locator("#snapshot-age");
+  await page.route("**/v1/**", () => {});
+  await page.locator("#cluster-notice").getByText("has not responded").waitFor();
+  await age.filter({ hasNotText: await age.innerText() }).waitFor();
+});
+
+test("polling resumes once a refused key works again", async (context) => {
+  const page = await openConsole(context, "refused");
+  await page.route("**/v1/**", (route) => route.fulfill({ status: 401, json: { error: { code: "unauthorized" } } }));
+  await page.locator("#health").getByText("Key required").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await page.keyboard.press("Escape");
+  await page.locator("#query").fill("printers");
+  await page.locator("#summary").waitFor();
+});
+
+test("a reload keeps a collection that is not among the first 1,000", async (context) => {
+  const page = await openConsole(context, "unlisted");
+  const collections = Array.from({ length: 1000 }, (_, index) => ({ name: `a${index}` }));
+  await page.route("**/v1/collections?limit=*", (route) => route.fulfill({ json: { collections } }));
+  await page.reload();
+  await page.locator("#keyword-lane .hit-id").waitFor();
+  assert.equal(await page.locator("#collection").inputValue(), "unlisted");
 });
 
 test("a silent lane delays no other list, keeps no old hits, and recovers", async (context) => {

@@ -14,13 +14,14 @@
  *   pin_count: number, indexing_paused: boolean, partitions: Partition[],
  *   disks: {node: string, kind: string, low: boolean}[], damaged_objects: {key: string, state: string}[],
  *   raft_groups: {name: string, state: string}[],
- *   nodes: {name: string, alive: boolean, draining: boolean}[]}} Status
+ *   nodes: {name: string, roles: string[], alive: boolean, draining: boolean}[]}} Status
  */
 
+export const MAX_LISTED_COLLECTION_COUNT = 1000;
 const KEY_ITEM = "tidemark.apiKey";
 const REQUEST_TIMEOUT_MS = 15_000;
 
-/** Dispatches `unauthorized` when the broker asks for a key. */
+/** Dispatches `unauthorized` when the broker asks for a key, and `authorized` when it accepts the current one. */
 export const apiEvents = new EventTarget();
 
 export class ApiError extends Error {
@@ -80,8 +81,8 @@ async function callBroker(path, body, signal) {
   } catch {
     throw new ApiError("unreachable", "The broker does not respond.", true);
   }
-  if (response.status === 401 && key === getApiKey()) {
-    apiEvents.dispatchEvent(new Event("unauthorized"));
+  if ((response.ok || response.status === 401) && key === getApiKey()) {
+    apiEvents.dispatchEvent(new Event(response.ok ? "authorized" : "unauthorized"));
   }
   if (!response.ok) {
     const { code = "unreachable", message = `HTTP ${response.status}`, retryable = true } = content.error ?? {};
@@ -100,9 +101,9 @@ export function captureError(call) {
   return call.catch((error) => (error instanceof ApiError ? error : Promise.reject(error)));
 }
 
-/** @returns {Promise<Collection[]>} the first 1,000 */
+/** @returns {Promise<Collection[]>} the first page */
 export async function listCollections() {
-  return (await callBroker("collections?limit=1000")).collections;
+  return (await callBroker(`collections?limit=${MAX_LISTED_COLLECTION_COUNT}`)).collections;
 }
 
 /**

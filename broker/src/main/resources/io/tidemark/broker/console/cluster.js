@@ -9,16 +9,19 @@ import { getLatestTs, selectSnapshot, updateTimeline } from "./timeline.js";
 const LAGGING_MS = 1000;
 /** Past this lag, a search gets `too_stale`. */
 const STALE_MS = 2000;
+const STATUS_TIMEOUT_MS = 3000;
 const MAX_DETAILED_PARTITION_COUNT = 24;
 const MAX_LISTED_NAME_COUNT = 8;
 const MAX_LISTED_PIN_COUNT = 8;
 
 /** @param {boolean} readsStatus false for a key that is known to be refused; returns its next value */
 export async function refreshCluster(readsStatus) {
+  const timer = setTimeout(showNotice, STATUS_TIMEOUT_MS, "No status", "stale", "The broker has not responded yet.");
   const [status, pinOutcome] = await Promise.all([
     readsStatus ? captureError(getStatus()) : undefined,
     captureError(listPins()),
   ]);
+  clearTimeout(timer);
   const pins = pinOutcome instanceof ApiError ? [] : pinOutcome.toSorted((a, b) => a.snapshot_ts - b.snapshot_ts);
   const isScoped = status === undefined || (status instanceof ApiError && status.code === "forbidden");
   const failure = isScoped ? pinOutcome : status;
@@ -95,7 +98,11 @@ function listProblems(status, nodes) {
 /** @param {Status} status */
 function renderStatus(status) {
   const { partitions } = status;
-  const nodes = status.nodes.filter((node) => node.alive || !node.draining);
+  const liveRoles = new Set(status.nodes.filter((node) => node.alive).flatMap((node) => node.roles));
+  // A drained node is still missed if nothing has taken its role.
+  const nodes = status.nodes.filter(
+    (node) => node.alive || !node.draining || node.roles.some((role) => !liveRoles.has(role)),
+  );
   const maxLagMs = Math.max(...partitions.map(getLagMs));
   const aliveCount = nodes.filter((node) => node.alive).length;
   const downNames = new Set(status.nodes.filter((node) => !node.alive).map((node) => node.name));

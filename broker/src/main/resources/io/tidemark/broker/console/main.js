@@ -54,6 +54,10 @@ apiEvents.addEventListener("unauthorized", () => {
   keyButton.hidden = false;
   dialog.showModal();
 });
+apiEvents.addEventListener("authorized", () => {
+  refusedKey = undefined;
+  keyError.hidden = true;
+});
 getElement("#key-form", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   changeKey(keyInput.value.trim());

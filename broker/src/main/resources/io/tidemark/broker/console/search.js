@@ -2,7 +2,14 @@
 
 /** @import { Collection } from "./api.js" */
 /** @import { Mode } from "./results.js" */
-import { ApiError, captureError, getCollection, listCollections, searchCollection } from "./api.js";
+import {
+  ApiError,
+  MAX_LISTED_COLLECTION_COUNT,
+  captureError,
+  getCollection,
+  listCollections,
+  searchCollection,
+} from "./api.js";
 import { getElement } from "./dom.js";
 import { MODES, SNIPPET_LENGTH, showOutcome } from "./results.js";
 import { getSelectedTs, showAnsweredTs, timelineEvents, updateTimeline } from "./timeline.js";
@@ -54,7 +61,7 @@ export async function resetSearch() {
   searchController.abort();
   showEverywhere("");
   const error = await captureError(refreshCollections());
-  if (!error && !findCollection(getCollectionName())) {
+  if (!error && collections.length < MAX_LISTED_COLLECTION_COUNT && !findCollection(getCollectionName())) {
     collectionInput.placeholder = "";
     collectionInput.value = "";
   }

@@ -10,6 +10,7 @@ const DEFAULT_RETENTION_MICROS = 300e6;
 const HORIZON_MARGIN_MICROS = 10e6;
 /** Older results are no longer labelled as the latest. */
 const MAX_LATEST_AGE_MICROS = 2e6;
+const RENDER_INTERVAL_MS = 1000;
 const STEP_COUNT = 1000;
 const MAX_MARKER_COUNT = 100;
 
@@ -35,6 +36,8 @@ export function startTimeline() {
     selectSnapshot(fraction === 1 ? undefined : Math.round(oldestTs + fraction * (getLatestTs() - oldestTs)));
   });
   latestButton.addEventListener("click", () => selectSnapshot(undefined));
+  // The results also age while no poll succeeds.
+  setInterval(renderTimeline, RENDER_INTERVAL_MS);
 }
 
 export function getSelectedTs() {

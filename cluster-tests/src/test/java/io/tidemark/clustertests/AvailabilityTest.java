@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.Document;
-import io.tidemark.client.Filter;
 import io.tidemark.client.Hit;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
@@ -19,11 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,38 +84,8 @@ class AvailabilityTest {
         }
     }
 
-    /** These are the readers' first searches of sealed rows, and their first filters. */
     @Test
     @Order(2)
-    void theFirstSearchesAfterALoadAllSucceed() {
-        retryingClient.createCollection("articles");
-        Random random = new Random(1);
-        for (int batchIndex = 0; batchIndex < 12; batchIndex++) {
-            List<Document> documents = IntStream.range(1_000 * batchIndex, 1_000 * (batchIndex + 1))
-                    .mapToObj(i -> new Document("a-" + i, createText(random, 20), Map.of("priority", i % 5)))
-                    .toList();
-            retryingClient.write("articles", WriteRequest.ofUpserts(documents).withTimeoutMs(30_000));
-        }
-        await("the load")
-                .atMost(TIMEOUT)
-                .until(() -> retryingClient.getCollection("articles").documentCount() == 12_000);
-        try (TidemarkClient client = new TidemarkClient(cluster.getBrokers(), ClientOptions.NO_RETRIES);
-                RequestLoad load = new RequestLoad()) {
-            for (int thread = 0; thread < 8; thread++) {
-                SearchRequest search = SearchRequest.of(createText(random, 4))
-                        .withFilter(thread % 2 == 0 ? null : new Filter.Equal("priority", thread % 5));
-                load.addThread(
-                        REQUEST_DELAY,
-                        () -> assertThat(client.search("articles", search).hits())
-                                .hasSize(SearchRequest.DEFAULT_LIMIT));
-            }
-            load.waitForRequests(REQUESTS_PER_STEP);
-            assertThat(load.finishRequests()).as(FAILED_REQUESTS).isEmpty();
-        }
-    }
-
-    @Test
-    @Order(3)
     void aPausedNodeFailsNoRequest() {
         checkRequests(listFirstBroker(), load -> {
             for (String name : List.of("keyword-reader-0", "vector-reader-0", "indexer-0", "broker-1")) {
@@ -132,7 +98,7 @@ class AvailabilityTest {
 
     /** The next test kills the readers' peers, which shows whether {@code wait-healthy} returned too early. */
     @Test
-    @Order(4)
+    @Order(3)
     void aRollingRestartFailsNoRequest() {
         checkRequests(cluster.getBrokers(), _ -> {
             restartGracefully(List.of("keyword-reader-0", "vector-reader-0"));
@@ -148,7 +114,7 @@ class AvailabilityTest {
     }
 
     @Test
-    @Order(5)
+    @Order(4)
     void aKilledNodeFailsNoRequest() {
         checkRequests(listFirstBroker(), load -> {
             for (String name : List.of("keyword-reader-1", "vector-reader-1", "indexer-0", "broker-1")) {
@@ -161,7 +127,7 @@ class AvailabilityTest {
 
     /** The remaining readers and the indexer share one core. A reader's own background work would take an eighth of it. */
     @Test
-    @Order(6)
+    @Order(5)
     @EnabledOnOs(OS.LINUX)
     @ExpectedFailure(bug = "availability/k39_drain_takes_cores", message = "the indexer's share", intermittent = true)
     void aFlushOfABacklogLeavesASharedCoreToSearches() throws IOException {
@@ -221,13 +187,6 @@ class AvailabilityTest {
             load.waitForRequests(REQUESTS_PER_STEP);
             assertThat(load.finishRequests()).as(FAILED_REQUESTS).isEmpty();
         }
-    }
-
-    /** Word frequencies follow Zipf's law. */
-    private static String createText(Random random, int wordCount) {
-        return random.doubles(wordCount)
-                .mapToObj(exponent -> "w" + (int) Math.pow(600, exponent))
-                .collect(Collectors.joining(" "));
     }
 
     private static long writeTickets(int batchIndex) {

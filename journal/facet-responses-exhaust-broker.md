@@ -7,6 +7,9 @@
 **Fix.** Before it asks the readers, a search reserves its query terms, its rank window and, with facets, one reader response of 1.5 MiB. After ranking it adjusts
 the reservation to its hits and counts (`SearchSizes`). A hybrid page no longer refers to its whole window. See [the invariant](batched-small-responses-exhaust-broker.md).
 
+**A failed attempt.** With only this change, no search of the batch in `LimitsTest.largestFacets` succeeded. The one with the permit for large responses
+waited for memory, which the others held while they waited for that permit. The holder of a permit now takes the overflow. Scans and gets use the same path.
+
 **Test.** `StalledClientTest.unreadFacetsExhaustNoHeap`.
 
 **Cost.** By these sizes, a collection runs at most about 170 searches with facets at once for each GiB of a broker's heap. Further ones wait for up to 5 s.

@@ -78,7 +78,7 @@ public final class MemoryBudget {
 
     private synchronized void awaitBytes(Reservation reservation, long deadlineNanos) {
         while (!tryAcquireBytes(reservation)) {
-            boolean mayDeadlock = reservation.heldBytes > 0 && waiterHeldBytes > 0;
+            boolean mayDeadlock = reservation.holdsPermit || (reservation.heldBytes > 0 && waiterHeldBytes > 0);
             boolean isBlockedByOthers = reservation.heldBytes > 0
                     && reservation.collectionName != null
                     && countSiblingBytes(reservation) == 0;
@@ -166,6 +166,7 @@ public final class MemoryBudget {
         private long smallBytes;
 
         private boolean hasOverflow;
+        private boolean holdsPermit;
         private @Nullable String collectionName;
 
         private Reservation() {}
@@ -198,6 +199,19 @@ public final class MemoryBudget {
          */
         public void reserveBytes(long sizeBytes, long allocatedBytes, Deadline deadline) {
             addBytes(sizeBytes, allocatedBytes, Math.min(maxWait.toNanos(), deadline.getRemainingNanos()));
+        }
+
+        /**
+         * As {@link #reserveBytes(long, Deadline)}, for a request that holds a permit for which others wait with their memory.
+         * It takes the overflow instead of waiting for them.
+         */
+        public void reserveBytesWithPermit(long sizeBytes, Deadline deadline) {
+            holdsPermit = true;
+            try {
+                reserveBytes(sizeBytes, deadline);
+            } finally {
+                holdsPermit = false;
+            }
         }
 
         /** As {@link #reserveBytes(long, long, Deadline)}, for a complete response. */

@@ -126,8 +126,12 @@ final class SnapshotRead implements AutoCloseable {
 
     /** Reserves {@code sizeBytes}, of which {@code receivedBytes} are responses that no reservation covers yet. */
     void reserveResponseBytes(Reservation memory, long sizeBytes, long receivedBytes) {
-        // A permit covers responses of any size.
-        memory.reserveBytes(sizeBytes, sizeLimit.hasPermit() ? 0 : receivedBytes, deadline);
+        if (sizeLimit.hasPermit()) {
+            // The permit covers responses of any size.
+            memory.reserveBytesWithPermit(sizeBytes, deadline);
+        } else {
+            memory.reserveBytes(sizeBytes, receivedBytes, deadline);
+        }
     }
 
     /** Call it once the responses so far are discarded, or have reserved memory. */

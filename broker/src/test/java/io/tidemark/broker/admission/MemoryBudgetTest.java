@@ -122,6 +122,14 @@ class MemoryBudgetTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void holderOfAPermitDoesNotWaitForTheRequestsThatNeedIt() {
+        fillBudget("tickets");
+
+        assertThatCode(() -> openReservation("tickets").reserveBytesWithPermit(2 << 20, Deadline.startNow(1)))
+                .doesNotThrowAnyException();
+    }
+
     private void fillBudget(String collectionName) {
         long admittedCount = Stream.generate(() -> openReservation(collectionName))
                 .takeWhile(reservation -> reservation.tryReserveParsedBytes(1 << 20))

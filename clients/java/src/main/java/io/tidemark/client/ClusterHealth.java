@@ -72,6 +72,10 @@ public final class ClusterHealth implements AutoCloseable {
         if (status.required("warming_reader_count").intValue() > 0) {
             problems.add("readers are warming up");
         }
+        // A reader may have the last copy of such an object.
+        if (!status.path("damaged_objects").isEmpty()) {
+            problems.add("the object store has damaged objects");
+        }
         return problems;
     }
 

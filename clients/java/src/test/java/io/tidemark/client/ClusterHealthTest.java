@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class ClusterHealthTest {
     private static final String HEALTHY_STATUS = """
-            {"under_replicated_partition_count": 0, "warming_reader_count": 0,
+            {"under_replicated_partition_count": 0, "warming_reader_count": 0, "damaged_objects": [],
              "disks": [{"node": "log", "low": false}, {"node": "indexer", "low": true}],
              "raft_groups": [{"name": "log-0", "state": "healthy"}],
              "nodes": [
@@ -33,6 +33,7 @@ final class ClusterHealthTest {
             healthy,                       degraded,                      Raft group log-0 is degraded
             cated_partition_count": 0,     cated_partition_count": 1,     partitions are under-replicated
             warming_reader_count": 0,      warming_reader_count": 1,      readers are warming up
+            damaged_objects": [],          damaged_objects": [{}],        the object store has damaged objects
             """)
     void reportsEachLossOfRedundancy(String healthyField, String changedField, String expectedProblem) {
         assertThat(listProblems(HEALTHY_STATUS.replace(healthyField, changedField)))

@@ -99,8 +99,19 @@ final class StorageRepair {
         return directory.resolveSibling(directory.getFileName() + ".corrupt");
     }
 
+    /** The quarantine of a symbolic link is that link, and the records are in its target. */
     static void deleteQuarantine(Path directory) throws IOException {
-        deleteIfExists(getQuarantine(directory));
+        Path quarantine = getQuarantine(directory);
+        // An operator may have linked the directory to the same target again.
+        if (Files.isDirectory(quarantine) && !(Files.exists(directory) && Files.isSameFile(directory, quarantine))) {
+            for (Path path : MoreFiles.listFiles(quarantine)) {
+                // The target may be the root of a file system.
+                if (!path.endsWith("lost+found")) {
+                    deleteIfExists(path);
+                }
+            }
+        }
+        deleteIfExists(quarantine);
     }
 
     static void deleteIfExists(Path directory) throws IOException {

@@ -1,5 +1,7 @@
 package io.tidemark.api.cluster;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
@@ -24,6 +26,22 @@ public final class Epochs {
                 .setEpochId(findEpochId(history, ts))
                 .setRestoreVersion(history.getRestoreVersion())
                 .build();
+    }
+
+    /**
+     * Throws {@code snapshot_expired} if a restart skipped {@code ts}. Restored controllers cannot tell a restart from
+     * a return to a backup, after which {@code ts} names a state that they lack.
+     */
+    public static void checkNotSkipped(EpochHistory history, String fieldName, long ts) {
+        for (Epoch epoch : history.getEpochsList()) {
+            if (epoch.getAfterTs() < ts && ts < epoch.getResumedTs()) {
+                throw new TidemarkException(
+                        ErrorCode.SNAPSHOT_EXPIRED,
+                        fieldName + " " + ts + " is not in the cluster's history, which skips from "
+                                + epoch.getAfterTs() + " to " + epoch.getResumedTs()
+                                + " because of a restart or a return to a backup; start again from a new snapshot");
+            }
+        }
     }
 
     /** Returns true if {@code history} has another epoch at the position: it has diverged, or is not up to date. */

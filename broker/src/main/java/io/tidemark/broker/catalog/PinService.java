@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.SetPin;
@@ -59,9 +60,13 @@ public final class PinService {
                     ErrorCode.INVALID_REQUEST,
                     "Pin '" + pinId + "' was not issued by this cluster; check the broker's URL, or create a new pin");
         }
+        long snapshotTs = Long.parseLong(matcher.group(1));
+        if (ttlMs > 0) {
+            Epochs.checkNotSkipped(controller.getView().getEpochHistory(), "snapshot_ts", snapshotTs);
+        }
         SetPin.Builder setPin = SetPin.newBuilder()
                 .setPinId(pinId)
-                .setSnapshotTs(Long.parseLong(matcher.group(1)))
+                .setSnapshotTs(snapshotTs)
                 .setHoldsChanges(matcher.group(2) != null)
                 .setOwnerSuffix(Strings.nullToEmpty(matcher.group(4)))
                 .setTtlMs(ttlMs);

@@ -4,6 +4,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.RollbackGate;
@@ -48,6 +49,7 @@ public final class SnapshotSelector {
             long snapshotTs = request.exactTs().getAsLong();
             checkRetained(snapshotTs);
             awaitCut("snapshot_ts", snapshotTs, deadline);
+            Epochs.checkNotSkipped(view.getEpochHistory(), "snapshot_ts", snapshotTs);
             awaitWatermark(
                     listReplicas(lanes, partitions), collection.getId(), snapshotTs, ErrorCode.UNAVAILABLE, deadline);
             return snapshotTs;

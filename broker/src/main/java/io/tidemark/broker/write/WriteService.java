@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.log.LogClient.ChangePage;
@@ -67,6 +68,7 @@ public final class WriteService {
     public ChangePage readChanges(String name, long afterTs, int limit, Deadline deadline, Reservation memory) {
         while (true) {
             Collection collection = collections.getCurrentCollection(name, deadline);
+            Epochs.checkNotSkipped(view.getEpochHistory(), "after_ts", afterTs);
             checkNoDropAfter(collection, afterTs);
             // Nothing commits before the creation, so that part of the range need not be in the log.
             ChangePage page = log.readChanges(

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 final class ClusterClock {
     /** Leaves over a century below 2^53, however wrong the wall clock is. */
     private static final long MAX_WALL_CLOCK_MICROS = 1L << 52;
-    /** A shorter lag is not skipped, so that pending commit deadlines survive a quick restart. */
+    /** A running cluster skips no shorter lag, so that pending commit deadlines survive a change of leader. */
     private static final long MIN_SKIP_MICROS = TimeUnit.MINUTES.toMicros(1);
     /** Bounds the drift that a new leader adds, and covers the cut that the latest heartbeat names. */
     private static final long OBSERVATION_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(2);
@@ -31,6 +31,8 @@ final class ClusterClock {
     private long reportedOffsetMicros = NO_OFFSET;
     /** The largest offset that any running process has had. Timestamps skip no further, whatever the wall clock says. */
     private long survivorOffsetMicros = NO_OFFSET;
+
+    private boolean hasSequencedCut;
 
     ClusterClock(MemberEnvironment environment) {
         this.environment = environment;
@@ -66,10 +68,16 @@ final class ClusterClock {
 
     /** Records that this process has sequenced a cut, which rules out a restart of the whole cluster. */
     void markClusterRunning() {
+        hasSequencedCut = true;
         survivorOffsetMicros = Math.max(survivorOffsetMicros, Collections.max(offsetMicrosByTs.values()));
     }
 
-    boolean isClusterRunning() {
+    /** Returns true if a skip to {@code resumeTs} is long, and only the wall clock supports it. */
+    boolean isUnboundedSkip(long resumeTs, long nowMicros) {
+        return !isClusterRunning() && resumeTs - computeTimestamp(nowMicros) > MIN_SKIP_MICROS;
+    }
+
+    private boolean isClusterRunning() {
         return survivorOffsetMicros != NO_OFFSET;
     }
 
@@ -77,11 +85,16 @@ final class ClusterClock {
         return offsetMicrosByTs.isEmpty() ? readWallClock() : nowMicros + Collections.max(offsetMicrosByTs.values());
     }
 
-    /** Returns the timestamp to skip to if the timestamps lag far behind Unix time, and otherwise 0. */
+    /**
+     * Returns the timestamp to skip to, or 0. Unless a running process has seen this history's latest cuts, the state may
+     * be a backup, and any lag may hold timestamps that were issued already.
+     */
     long findResumeTs(long nowMicros) {
         long resumeTs =
                 isClusterRunning() ? Math.min(readWallClock(), nowMicros + survivorOffsetMicros) : readWallClock();
-        return resumeTs - computeTimestamp(nowMicros) > MIN_SKIP_MICROS ? resumeTs : 0;
+        boolean mayBeRestored =
+                !hasSequencedCut && !offsetMicrosByTs.isEmpty() && !offsetMicrosByTs.containsKey(reportedTs);
+        return resumeTs - computeTimestamp(nowMicros) > (mayBeRestored ? 0 : MIN_SKIP_MICROS) ? resumeTs : 0;
     }
 
     private long readWallClock() {

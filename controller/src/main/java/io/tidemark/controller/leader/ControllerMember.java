@@ -193,8 +193,9 @@ public final class ControllerMember {
             clock.adoptReportedOffset();
             resumeTs = clock.findResumeTs(nowMicros);
         }
-        boolean awaitsSurvivors =
-                resumeTs != 0 && !clock.isClusterRunning() && nowMicros - current.startMicros < RESUME_DELAY_MICROS;
+        boolean awaitsSurvivors = resumeTs != 0
+                && clock.isUnboundedSkip(resumeTs, nowMicros)
+                && nowMicros - current.startMicros < RESUME_DELAY_MICROS;
         if (current.proposal != null || awaitsSurvivors) {
             return pollMicros;
         }

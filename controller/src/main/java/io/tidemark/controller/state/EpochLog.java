@@ -1,5 +1,7 @@
 package io.tidemark.controller.state;
 
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
@@ -26,14 +28,25 @@ final class EpochLog {
         }
         if (isNewTerm) {
             EpochHistory.Builder extended = history.toBuilder()
-                    .addEpochs(Epoch.newBuilder().setId(entry.getProposalId()).setAfterTs(cut.getPreviousTs()));
+                    .addEpochs(Epoch.newBuilder()
+                            .setId(entry.getProposalId())
+                            .setAfterTs(cut.getPreviousTs())
+                            .setResumedTs(entry.getResumeTs() == 0 ? 0 : cut.getTs()));
             history = (extended.getEpochsCount() > MAX_EPOCH_COUNT ? extended.removeEpochs(0) : extended).build();
             changes.setEpochHistory(history);
         }
         if (changes.getCollectionsCount() + changes.getDropsCount() > 0
+                || changesLogMembers(entry)
                 || cut.getRangesList().stream().anyMatch(range -> range.getRecordCount() > 0)) {
             lastWriteTs = cut.getTs();
         }
+    }
+
+    /** Such a change counts as a write, because the log nodes store it. */
+    private static boolean changesLogMembers(Entry entry) {
+        return entry.getNewLogShardsCount() > 0
+                || entry.getMembershipsList().stream()
+                        .anyMatch(membership -> Memberships.getRole(membership) == Role.LOG);
     }
 
     /** Unix time orders two restores of one backup, which a counter would not. */

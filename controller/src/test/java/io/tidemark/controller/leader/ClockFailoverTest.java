@@ -1,9 +1,13 @@
 package io.tidemark.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.Epoch;
+import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.NodeReport;
 import io.tidemark.controller.ControllerFixtures;
 import io.tidemark.controller.client.ClientProtocol;
@@ -102,6 +106,41 @@ class ClockFailoverTest {
 
         assertThat(getLagMicros()).isNegative();
         assertThat(getRunningMicros() - startMicros).isBetween(2 * SECOND_MICROS, 3 * SECOND_MICROS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 90})
+    void aReturnToABackupSkipsEveryAbandonedTimestamp(int backupAgeSeconds) {
+        runTerm(5, new Member());
+        StateSnapshot backup = state.buildSnapshot();
+        int backupEntryCount = log.size();
+        long backupTs = state.getLatestTs();
+        runTerm(backupAgeSeconds, leader);
+        long abandonedTs = state.getLatestTs();
+
+        state = new ControllerState(backup);
+        log.subList(backupEntryCount, log.size()).clear();
+        runTerm(3, new Member());
+
+        EpochHistory history = state.buildFullView(0).getEpochHistory();
+        assertThatThrownBy(() -> Epochs.checkNotSkipped(history, "after_ts", abandonedTs))
+                .hasMessageContaining("skips from " + backupTs);
+        Epochs.checkNotSkipped(history, "after_ts", backupTs);
+        Epochs.checkNotSkipped(history, "after_ts", state.getLatestTs());
+    }
+
+    @Test
+    void aChangeOfLeaderSkipsNoTimestamp() {
+        Member follower = new Member();
+        follower.wallClockOffsetMicros = 30 * SECOND_MICROS;
+        runTerm(5, new Member(), follower);
+        follower.controller.handleMessage(_ -> {}, connectClient().buildHeartbeat(NodeReport.getDefaultInstance()));
+
+        runTerm(1, follower);
+
+        assertThat(state.buildFullView(0).getEpochHistory().getEpochsList())
+                .extracting(Epoch::getResumedTs)
+                .containsExactly(0L, 0L);
     }
 
     private ClientProtocol connectClient() {

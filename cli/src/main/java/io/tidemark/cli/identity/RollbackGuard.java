@@ -65,12 +65,17 @@ public final class RollbackGuard implements AutoCloseable {
      *
      * @param storeTimeout bounds the wait for an unreachable store, whose check then continues in the background
      */
-    public void awaitCurrentControllers(Duration storeTimeout) throws InterruptedException {
+    public void awaitCurrentControllers(Duration storeTimeout) throws IOException, InterruptedException {
         controller.addReportContributor(report -> report.setKnowsLostWrites(isDiskAhead || isStoreAhead));
         storeChecker.start();
         var _ = firstStoreCheck.await(storeTimeout.toMillis(), TimeUnit.MILLISECONDS);
         while (!tryClearNode()) {
             Thread.sleep(RETRY_INTERVAL);
+        }
+        if (config.roles().contains(Role.LOG)) {
+            // Before the position is overwritten, so that an interrupted check is repeated.
+            new AbandonedShards(config, controller)
+                    .checkShards(Epochs.lacksPosition(view.getEpochHistory(), recordedPosition));
         }
         recorder.repeatTask(this::recordLastWrite, RECORD_INTERVAL_MICROS);
     }

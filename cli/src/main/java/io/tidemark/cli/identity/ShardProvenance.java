@@ -184,7 +184,7 @@ final class ShardProvenance {
         return writerIds;
     }
 
-    private static Batch parseBatch(ByteString command) {
+    static Batch parseBatch(ByteString command) {
         try {
             return Batch.parseFrom(command);
         } catch (InvalidProtocolBufferException failure) {

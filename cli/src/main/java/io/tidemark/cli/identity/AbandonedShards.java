@@ -1,0 +1,183 @@
+package io.tidemark.cli.identity;
+
+import com.google.common.io.MoreFiles;
+import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.Cut;
+import io.tidemark.api.proto.GroupMembership;
+import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.ShardRange;
+import io.tidemark.node.NodeConfig;
+import io.tidemark.raft.MembershipFile;
+import io.tidemark.raft.RatisHost;
+import io.tidemark.raft.StoredRaftLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a log node whose disk is newer than the cluster's backup from bringing the abandoned history back. See
+ * {@code journal/shard-added-again-after-restore.md}.
+ */
+final class AbandonedShards {
+    private static final Logger LOG = LoggerFactory.getLogger(AbandonedShards.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+    /** Also begins the names of a shard's quarantine and membership file. */
+    private static final Pattern GROUP_NAME = Pattern.compile("log-[0-9]+");
+
+    private final NodeConfig config;
+    private final ControllerClient controller;
+    private final ClusterView view;
+    private final Path raftDirectory;
+
+    AbandonedShards(NodeConfig config, ControllerClient controller) {
+        this.config = config;
+        this.controller = controller;
+        view = controller.getView();
+        raftDirectory = StoredIdentity.getGroupDirectory(config.dataDirectory(), "");
+    }
+
+    /**
+     * Blocks until every shard on the disk is deleted or safe to start, or throws {@link IdentityException}.
+     *
+     * @param isDiskAbandoned the disk has seen writes that the operator has given up
+     */
+    void checkShards(boolean isDiskAbandoned) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                for (String groupName : listGroupNames()) {
+                    if (isDiskAbandoned || findShard(groupName).isEmpty()) {
+                        controller.requestFreshCut().get();
+                        checkShard(groupName, isDiskAbandoned);
+                    }
+                }
+                return;
+            } catch (ExecutionException failure) {
+                LOG.debug("Cannot compare {} with the controllers; retrying", raftDirectory, failure);
+                Thread.sleep(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    private void checkShard(String groupName, boolean isDiskAbandoned)
+            throws IOException, ExecutionException, InterruptedException {
+        Path directory = raftDirectory.resolve(groupName);
+        LogShard shard = findShard(groupName).orElse(null);
+        if (shard == null) {
+            if (isDiskAbandoned) {
+                deleteShard(directory);
+            } else if (StoredRaftLog.readSnapshotIndex(directory) >= 0
+                    || readDeadlines(directory, -1).getCount() > 0) {
+                throw new IdentityException(
+                        directory + " holds a log shard that the controllers lack, so they run on old"
+                                + " copies of their disks. " + StoreComparison.ROLLBACK_ADVICE
+                                + ". If the cluster has returned to a backup, delete that directory and " + groupName
+                                + ".members");
+            }
+        } else if (isDiskAbandoned) {
+            checkNewerCopy(directory, shard);
+        }
+    }
+
+    /** A member's copy continues that of the backup, and may be the only one, so it is never deleted. */
+    private void checkNewerCopy(Path directory, LogShard shard)
+            throws IOException, ExecutionException, InterruptedException {
+        GroupMembership current = Memberships.getMembership(shard);
+        GroupMembership stored = new MembershipFile(raftDirectory, current.getGroupName()).readMembership();
+        boolean hasJoinedAfterBackup = Memberships.findMemberId(current, config.getAddress()) < 0
+                && Memberships.findMemberId(stored, config.getAddress()) >= 0;
+        if (shard.getSequencedIndex() < 0 || hasJoinedAfterBackup) {
+            deleteShard(directory);
+        } else if (stored.getVersion() >= current.getVersion() && !stored.equals(current)) {
+            throw createRefusal(directory, "its members have changed since");
+        } else if (StoredRaftLog.readSnapshotIndex(directory) > fetchFlushedIndex(shard)) {
+            throw createRefusal(directory, "it is compacted beyond the backup's segments");
+        } else {
+            awaitDeadlines(directory, shard);
+        }
+    }
+
+    /** The next cut covers the abandoned entries, whose records are void only after their commit deadlines. */
+    private void awaitDeadlines(Path directory, LogShard shard) throws IOException, InterruptedException {
+        long deadlineTs = readDeadlines(directory, shard.getSequencedIndex()).getMax();
+        if (view.getLatestCut().getTs() < deadlineTs) {
+            LOG.info(
+                    "Waiting for timestamp {}, after which the abandoned writes in {} are void", deadlineTs, directory);
+        }
+        while (view.getLatestCut().getTs() < deadlineTs) {
+            Thread.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    private static LongSummaryStatistics readDeadlines(Path directory, long afterIndex) throws IOException {
+        LongSummaryStatistics deadlines = new LongSummaryStatistics();
+        StoredRaftLog.readEntries(directory, entry -> {
+            if (entry.index() > afterIndex) {
+                deadlines.accept(ShardProvenance.parseBatch(entry.command()).getCommitDeadlineTs());
+            }
+        });
+        return deadlines;
+    }
+
+    /** Returns the index above which readers and indexers need the shard's entries. */
+    private long fetchFlushedIndex(LogShard shard) throws ExecutionException, InterruptedException {
+        long latestTs = view.getLatestCut().getTs();
+        long afterTs = controller.fetchManifests().get().stream()
+                .mapToLong(PartitionManifest::getFlushedTs)
+                .min()
+                .orElseThrow();
+        while (afterTs < latestTs) {
+            ControllerClient.CutPage page = controller.readCuts(afterTs).get();
+            for (Cut cut : page.cuts()) {
+                for (ShardRange range : cut.getRangesList()) {
+                    if (range.getShardId() == shard.getId()) {
+                        return range.getAfterIndex();
+                    }
+                }
+            }
+            afterTs = page.throughTs();
+        }
+        return shard.getSequencedIndex();
+    }
+
+    private static void deleteShard(Path directory) throws IOException {
+        LOG.warn("Deleting {}, which followed the backup that the cluster has returned to", directory);
+        RatisHost.deleteGroup(directory);
+    }
+
+    private static IdentityException createRefusal(Path directory, String reason) {
+        return new IdentityException(
+                directory + " is newer than the backup that the cluster has returned to, and " + reason
+                        + ". Restore this node's --data-directory from that backup. If another member of each of its shards"
+                        + " was restored, an empty directory will do");
+    }
+
+    private Optional<LogShard> findShard(String groupName) {
+        return view.getLogShards().stream()
+                .filter(shard -> Memberships.getMembership(shard).getGroupName().equals(groupName))
+                .findFirst();
+    }
+
+    private List<String> listGroupNames() throws IOException {
+        return Files.notExists(raftDirectory)
+                ? List.of()
+                : MoreFiles.listFiles(raftDirectory).stream()
+                        .map(path -> GROUP_NAME.matcher(path.getFileName().toString()))
+                        .filter(Matcher::lookingAt)
+                        .map(Matcher::group)
+                        .distinct()
+                        .toList();
+    }
+}

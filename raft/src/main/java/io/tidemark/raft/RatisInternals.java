@@ -3,10 +3,14 @@ package io.tidemark.raft;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -107,6 +111,47 @@ final class RatisInternals {
         }
     }
 
+    /**
+     * A candidate raises and stores its term under a monitor of its own, so it races with a vote for another member. This
+     * moves that step under the division's monitor. Call it during the pre-vote, which precedes the step.
+     */
+    static void synchronizeElection(RaftServer.Division division) {
+        Object election = findElection(division);
+        if (election == null) {
+            return;
+        }
+        Object server = readField(election, "server");
+        if (Proxy.isProxyClass(server.getClass())) {
+            return;
+        }
+        InvocationHandler handler = (_, method, arguments) -> {
+            if (!method.getName().equals("initElection")) {
+                return invokeMethod(server, method, arguments);
+            }
+            synchronized (division) {
+                if (!election.equals(findElection(division))) {
+                    throw new IOException("The member is no longer a candidate");
+                }
+                return invokeMethod(server, method, arguments);
+            }
+        };
+        Class<?> type = server.getClass();
+        writeField(election, "server", Proxy.newProxyInstance(type.getClassLoader(), type.getInterfaces(), handler));
+    }
+
+    private static @Nullable Object findElection(RaftServer.Division division) {
+        return ((AtomicReference<?>) readField(readField(division, "role"), "leaderElection")).get();
+    }
+
+    private static @Nullable Object invokeMethod(Object target, Method method, Object[] arguments) throws Throwable {
+        try {
+            method.setAccessible(true);
+            return method.invoke(target, arguments);
+        } catch (InvocationTargetException failure) {
+            throw failure.getTargetException();
+        }
+    }
+
     private static Method getMethod(Class<?> type, String name, Class<?>... parameterTypes) {
         try {
             Method method = type.getDeclaredMethod(name, parameterTypes);
@@ -124,6 +169,16 @@ final class RatisInternals {
             return field.get(target);
         } catch (ReflectiveOperationException failure) {
             throw new LinkageError(target.getClass().getName() + " has no field " + name, failure);
+        }
+    }
+
+    private static void writeField(Object target, String name, Object value) {
+        try {
+            Field field = target.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            field.set(target, value);
+        } catch (ReflectiveOperationException failure) {
+            throw new LinkageError(target.getClass().getName() + " has no writable field " + name, failure);
         }
     }
 }

@@ -251,6 +251,7 @@ final class RatisMember implements AutoCloseable {
     }
 
     private void checkCandidacy() throws IOException {
+        RatisInternals.synchronizeElection(division);
         if (division.getRaftConf().getLogEntryIndex() < snapshotInstaller.getMinConfigurationIndex()
                 && getStatus().getLastEntryIndex() >= 0) {
             throw new IOException("A member of " + groupName + " without a configuration cannot count votes");

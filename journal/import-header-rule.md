@@ -4,7 +4,8 @@
 
 **Cause.** Only the rule of `psql`, which is one cell, was recognized.
 
-**Fix.** The line directly below the header is skipped if every cell has only dashes.
+**Fix.** The line directly below a header is skipped if every cell has only dashes. The first fix missed repeated headers, as the independent
+tester of that fix showed (`import_repeated_header_rule`).
 
 **Test.** `InputFormatsTest.skipsTheRuleBelowTheHeaderOfSqlcmd`.
 

@@ -17,8 +17,8 @@ import tools.jackson.databind.JsonNode;
 final class ColumnSearch {
     private static final String DELETED_OPTION = "--deleted-column";
     private static final Pattern DELETION_WORD = Pattern.compile(
-            "delet|(?<![a-z])del(?![a-z])|remov|tombstone|eras|purge|trash|archiv|dropped|discard|destroy|gone");
-    private static final int MAX_TYPO_DISTANCE = 2;
+            "delet|(?<![a-z])del(?![a-z])|remov|tombstone|erase|purge|trash|archiv|dropped|discard|destroy|gone");
+    private static final int MAX_TYPO_DISTANCE = 1;
 
     /** A column that no row so far has. */
     private static final class MissingColumn {
@@ -147,7 +147,9 @@ final class ColumnSearch {
             if (!column.option.equals(DELETED_OPTION)
                     || columnName.contains(fieldName)
                     || column.typos.run(fieldName)
-                    || DELETION_WORD.matcher(fieldName).find()) {
+                    || DELETION_WORD
+                            .matcher(name.replaceAll("(?<=[a-z])(?=[A-Z])", "_").toLowerCase(Locale.ROOT))
+                            .find()) {
                 column.candidateName = name;
             } else {
                 column.unrelatedName = name;

@@ -35,12 +35,14 @@ final class CsvRowReader {
     /** The line of the previous row if it has only its first cell, in a file with a title; otherwise 0. */
     private long titleLineNumber;
 
+    private long latestHeaderLineNumber;
     private boolean previousIdHasDigit;
 
     private CsvRowReader(String fileName, CsvHeader header, Consumer<Row> sink) {
         this.fileName = fileName;
         this.header = header;
         this.sink = sink;
+        latestHeaderLineNumber = header.lastLineNumber;
     }
 
     /** The first of {@code requiredColumns} is the id. */
@@ -119,13 +121,14 @@ final class CsvRowReader {
                 && header.names.size() > 1
                 && PSQL_DECORATION.matcher(cells.getFirst()).matches();
         // sqlcmd and SQL*Plus underline each column name.
-        boolean isHeaderRule = lineNumber == header.lastLineNumber + 1
+        boolean isHeaderRule = lineNumber == latestHeaderLineNumber + 1
                 && cells.stream()
                         .allMatch(cell -> !cell.isEmpty() && CharMatcher.is('-').matchesAllOf(cell));
         if (isPsqlDecoration || isHeaderRule || cells.stream().allMatch(String::isBlank)) {
             return;
         }
         if (header.isRepeatedBy(cells)) {
+            latestHeaderLineNumber = lineNumber;
             if (titleLineNumber > 0) {
                 throw new ImportException(
                         fileName + ":" + titleLineNumber,

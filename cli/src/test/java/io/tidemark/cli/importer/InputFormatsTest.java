@@ -257,7 +257,10 @@ class InputFormatsTest {
 
         assertThat(readDocuments(row)).hasSize(1);
         assertThat(warnings).singleElement().asString().contains("no row has 'deleted'", "'public'");
-        for (String name : List.of("dleeted", "removed", "del_flag")) {
+        for (String name : List.of("related", "selected", "cameras", "model")) {
+            assertThat(readDocuments(row.replace("public", name))).hasSize(1);
+        }
+        for (String name : List.of("dleeted", "removed", "del_flag", "isDel", "delFlag", "isErased")) {
             assertThatThrownBy(() -> readDocuments(row.replace("public", name)))
                     .hasMessageContaining(name + "' could be meant");
         }
@@ -299,9 +302,9 @@ class InputFormatsTest {
 
     @Test
     void skipsTheRuleBelowTheHeaderOfSqlcmd() throws IOException {
-        assertThat(readDocuments("id,text\n--,----\n1,a\n--,--\n"))
+        assertThat(readDocuments("id,text\n--,----\n1,a\nid,text\n--,----\n2,b\n--,--\n"))
                 .extracting(Document::id)
-                .containsExactly("1", "--");
+                .containsExactly("1", "2", "--");
     }
 
     @Test

@@ -32,7 +32,6 @@ import io.tidemark.index.spi.PartitionSources;
 import io.tidemark.index.spi.RowVersion;
 import io.tidemark.index.vector.Searches.Hit;
 import io.tidemark.index.vector.code.VectorSpace;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -123,19 +122,8 @@ class FloatVectorTest {
 
     /** With 8 partitions, the collection has just too many documents for an exact search. */
     @ParameterizedTest
-    @CsvSource({"100, 8", "384, 8", "100, 1000"})
+    @CsvSource({"100, 8", "384, 8", "100, 1000", "384, 1000"})
     void recallMeetsTarget(int dimensionCount, int partitionCount) {
-        checkRecall(dimensionCount, partitionCount);
-    }
-
-    /** The search aims at the collection's top 100, and the top 10 of one partition in 1,000 reach rank 10,000. */
-    @Test
-    @ExpectedFailure(bug = "search/partition_recall_at_1000_partitions", message = "recall at 10 of one partition")
-    void recallMeetsTargetWithManyPartitionsAndDimensions() {
-        checkRecall(384, LARGE_PARTITION_COUNT);
-    }
-
-    private static void checkRecall(int dimensionCount, int partitionCount) {
         Random random = new Random(dimensionCount);
         List<VectorQuery> queries = Stream.generate(() -> createQuery(random, dimensionCount, 100))
                 .map(query ->

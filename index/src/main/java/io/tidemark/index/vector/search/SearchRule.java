@@ -35,8 +35,8 @@ final class SearchRule {
     /** Learned vectors have no predictable scores, so their first lists are only the nearest 2%, which serve to estimate the scores. */
     private static final double CLIENT_PRIOR_SCORE = 0.85;
 
-    /** A binomial distribution with a small mean has a longer tail than its standard deviation shows. */
-    private static final int MIN_SCORED_COUNT = 24;
+    /** Finds a partition's own top 10, however small its expected share of a page is. */
+    private static final int MIN_SCORED_COUNT = 4 * TOP_RANK;
 
     private static final int MAX_EXACT_DOCUMENT_COUNT = 50_000;
     private static final int MAX_EXACT_COMPONENT_COUNT = 4_000_000;

@@ -17,6 +17,9 @@ old location of a moved store report 884 objects as damaged.
 A rule by content alone was rejected: a documented restore puts a stale copy in place on purpose. For that reason an older copy at the
 recorded location is still taken for a restore, and is completed from the log and the caches.
 
+The first version also refused a recent backup at a new location after the store's directory was lost, a restore that 0.4.0 completed. That case needs no
+marker now, if the directory does not exist and the log has the whole range of every missing segment. A wrong guess then loses nothing.
+
 **Tests.** `StoreOwnershipTest`: `aStaleCopyIsRefusedUntilTheOperatorMarksItAsTheReplacement`, `afterAMoveTheOldLocationIsNeitherChangedNorReportedAsDamaged`.
 
 **Cost.** A node that starts with another location lists the store once or twice. Restoring an older copy to a new location takes one more step.

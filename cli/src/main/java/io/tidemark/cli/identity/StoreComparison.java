@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,6 +82,20 @@ final class StoreComparison {
                 .map(Map.Entry::getKey)
                 .filter(remainingKeys::contains)
                 .toList();
+    }
+
+    boolean canRebuildFromLog(List<String> keys) throws IOException {
+        Set<String> remainingKeys = new HashSet<>(keys);
+        for (PartitionManifest manifest : ControllerCalls.awaitResult(controller.fetchManifests())) {
+            // Patches from before an accepted loss cannot be replayed.
+            long oldestTs = Math.max(view.getLogTruncatedTs(), manifest.getLossTs());
+            List<SegmentInfo> segments = manifest.getSegmentsList().stream()
+                    .filter(segment -> segment.getAfterTs() >= oldestTs)
+                    .toList();
+            SegmentObject.listObjects(manifest.getPartition(), segments)
+                    .forEach(object -> remainingKeys.remove(object.getKey()));
+        }
+        return remainingKeys.isEmpty();
     }
 
     /** A repair that was in flight may have written a damaged object to any location, so those do not count. */

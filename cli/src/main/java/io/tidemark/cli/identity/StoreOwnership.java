@@ -249,7 +249,10 @@ public final class StoreOwnership {
         return binding.getId() != 0 && !StoreLocations.isBound(config, binding);
     }
 
-    /** Only the operator can tell a stale copy from a backup that replaces a lost store. */
+    /**
+     * Only the operator can tell a stale copy from a backup that replaces a lost store, unless the store's directory is gone
+     * and the log has everything that the copy lacks.
+     */
     private void checkOtherLocation(ObjectStore store, ObjectStoreBinding binding) throws IOException {
         StoreMarker replacementMarker = createReplacementMarker(binding);
         // A copy would have a catalog backup beside the marker.
@@ -269,7 +272,8 @@ public final class StoreOwnership {
             }
         }
         List<String> missingKeys = comparison.listMissingKeys(store);
-        if (!missingKeys.isEmpty()) {
+        if (!missingKeys.isEmpty()
+                && !(isMissingDirectory(binding.getLocation()) && comparison.canRebuildFromLog(missingKeys))) {
             throw new IdentityException("--object-store " + config.objectStore() + " lacks " + missingKeys.size()
                     + " objects, such as " + missingKeys.getFirst() + ", so it is a stale copy of the store at "
                     + binding.getLocation() + ". Correct the option, or copy all objects while the indexers are"

@@ -183,6 +183,23 @@ class StoreOwnershipTest {
     }
 
     @Test
+    void aCopyThatTheLogCompletesReplacesADirectoryThatIsGone() throws Exception {
+        putObject(openForWriting(own, store));
+        Path copy = copyStore();
+        commitSegment(own, store, 1);
+        MoreFiles.deleteRecursively(store, RecursiveDeleteOption.ALLOW_INSECURE);
+
+        // An empty directory may be the mount point of an intact volume.
+        Files.createDirectory(store);
+        verifyRefusals(copy, "stale copy");
+
+        Files.delete(store);
+        openForReading(copy);
+        openForWriting(own, copy);
+        assertThat(own.getView().getObjectStore().getLocation()).isEqualTo(copy.toString());
+    }
+
+    @Test
     void afterAMoveTheOldLocationIsNeitherChangedNorReportedAsDamaged() throws Exception {
         List<ObjectStore> oldStores = List.of(openForWriting(own, store), openForReading(store));
         putObject(oldStores.getFirst());

@@ -13,7 +13,7 @@
   - A starting broker waits for those readers, for 30 s at most. `ReadPathWarmUp` then reads an empty collection through HTTP and the readers.
 - **Test.** `NewClusterTest` had 20 failed requests without the fix, and none in two runs with it; the slowest search took 549 ms.
   Also `WarmUpTest`, `ReadinessTest` and `ReaderPoolTest`. The load above failed nothing in two runs, and the check that found the bug passed three of three.
-- **Cost.** `cluster up` on 4 cores took 27 s, against 18 to 24 s. A broker opens its port up to 2 s later.
+- **Cost.** `cluster up` on 4 cores took 27 s, against 18 to 24 s. A broker opens its port about 2 s later.
 
 | Attempt, one run each on the load above | Failed searches, of 488 |
 |---|---:|
@@ -24,5 +24,6 @@
 | The fix with 48 rounds and 32 searches, instead of 128 and 256 | 62 |
 | The fix, and C2 at nice 5 or 10 | 0, as without it |
 
-**Not shown.** K46 was measured with 1M documents at half of the goodput, where the JIT compilers need cores that the requests also need. That was
-not run again, and this fix does not remove that work. With 100,000 documents, a load that rose from 60 to 300 requests/s over 40 s failed nothing in three runs.
+**Open.** K46 was measured with 1M documents at half of the goodput, where the JIT compilers need cores that the requests also need. That was
+not run again, and this fix does not remove that work: `NewClusterTest.aNewClusterHasHalfOfItsLaterCapacity`, an expected failure, gets `overloaded` on 4 cores
+at up to 300 searches/s from the first second. With 100,000 documents, a load that rose from 60 to 300 requests/s over 40 to 50 s failed nothing in three runs.

@@ -10,6 +10,7 @@ import io.tidemark.client.Filter;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,12 +27,24 @@ import org.junit.jupiter.api.io.TempDir;
 class NewClusterTest {
     private static final String COLLECTION = "articles";
     private static final int DOCUMENT_COUNT = 2_400;
-    private static final int SEARCH_THREAD_COUNT = 12;
     private static final Duration REQUEST_DELAY = Duration.ofMillis(300);
 
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
     @Test
-    void theFirstSearchesAfterALoadAllSucceed(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-            throws IOException {
+    void theFirstSearchesAfterALoadAllSucceed() throws IOException {
+        checkFirstSearches(12);
+    }
+
+    /** Up to 300 searches a second, which a warm cluster on 4 cores answers. More cores may hide the failure. */
+    @Test
+    @ExpectedFailure(bug = "availability/k46_cold_capacity", message = "failed requests", intermittent = true)
+    void aNewClusterHasHalfOfItsLaterCapacity() throws IOException {
+        checkFirstSearches(90);
+    }
+
+    private void checkFirstSearches(int searchThreadCount) throws IOException {
         Random random = new Random(1);
         try (ManagedCluster cluster =
                         TestLauncher.startCluster(directory, List.of("--partitions=8", "--set=flush_interval=1s"));
@@ -45,7 +58,7 @@ class NewClusterTest {
 
             load.addThread(
                     REQUEST_DELAY, () -> client.write(COLLECTION, WriteRequest.ofUpserts(documents.subList(0, 16))));
-            for (int thread = 0; thread < SEARCH_THREAD_COUNT; thread++) {
+            for (int thread = 0; thread < searchThreadCount; thread++) {
                 SearchRequest search = SearchRequest.of(createText(random, 4))
                         .withFilter(thread % 2 == 0 ? null : new Filter.Equal("priority", thread % 5));
                 load.addThread(

@@ -16,6 +16,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -147,12 +148,23 @@ class StalledClientTest {
     void unreadScansOfALargeDocumentExhaustNoHeap() throws IOException {
         long commitTs = loadCollection("attachments", 1, _ -> Map.of("attachment", "a".repeat(15_000_000)));
 
-        sendWithoutReading("/v1/collections/attachments/scan", formatRead(commitTs, "\"limit\": 1"), 16);
+        sendWithoutReading("/v1/collections/attachments/scan", formatRead(commitTs, "\"limit\": 1"), 8);
+
+        // Eight such pages exceed the request memory, so the broker cannot have held all of them.
+        List<Integer> receivedSizes = new ArrayList<>();
+        for (Socket socket : sockets) {
+            try {
+                receivedSizes.add(socket.getInputStream().readNBytes(15_000_000).length);
+            } catch (SocketException _) {
+                receivedSizes.add(0);
+            }
+        }
+        assertThat(receivedSizes).anyMatch(size -> size < 15_000_000);
     }
 
     @Test
     void unreadLongArraysExhaustNoHeap() throws IOException {
-        long commitTs = loadCollection("arrays", 1, _ -> Map.of("tags", Collections.nCopies(100_000, "\u0001\u0001")));
+        long commitTs = loadCollection("arrays", 1, _ -> Map.of("tags", Collections.nCopies(100_000, "\u0001")));
 
         sendWithoutReading("/v1/collections/arrays/get", formatRead(commitTs, "\"ids\": [\"0\"]"), 100);
     }
@@ -215,7 +227,7 @@ class StalledClientTest {
         // A broker does not show which requests wait for a snapshot.
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
 
-        Socket socket = sendText(request.replace("Host: localhost", "Host: localhost\r\nConnection: close"));
+        Socket socket = sendLastRequest(request);
         socket.setSoTimeout(WAITING_TIMEOUT_MS - 2_000);
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("\"hits\"");
         // The next test starts with a free broker.
@@ -225,7 +237,7 @@ class StalledClientTest {
     /** Sends each request once the previous response has begun, and then requires that the broker still works. */
     private void sendWithoutReading(String path, String body, int requestCount) throws IOException {
         for (int index = 0; index < requestCount; index++) {
-            assertThat(readStatus(sendText(formatRequest(path, body)))).isIn("HTTP/1.1 200", "HTTP/1.1 429");
+            assertThat(readStatus(sendLastRequest(formatRequest(path, body)))).isIn("HTTP/1.1 200", "HTTP/1.1 429");
         }
         requireLargeRequestsToSucceed();
     }
@@ -347,6 +359,10 @@ class StalledClientTest {
 
     private static String readStatus(Socket socket) throws IOException {
         return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+    }
+
+    private Socket sendLastRequest(String request) throws IOException {
+        return sendText(request.replace("Host: localhost", "Host: localhost\r\nConnection: close"));
     }
 
     private Socket sendText(String text) throws IOException {

@@ -8,7 +8,8 @@ write had about 350 KB.
 **Fix.** It starts when the body has been read, as documented.
 
 **What remains.** The timeout is in the body, so a write whose `timeout_ms` is shorter than its parse is refused only when the parse ends.
+In one of five later runs, two writes with a `timeout_ms` of 3 were refused after 1.2 and 2.4 s.
 
 **Cost.** A write that waits long for a parser has less time to commit.
 
-**Test.** `WriteTimeoutTest`.
+**Test.** `WriteTimeoutTest`; its case for what remains is expected to fail.

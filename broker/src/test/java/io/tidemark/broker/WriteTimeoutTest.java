@@ -4,20 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.query.Deadline;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class WriteTimeoutTest extends BrokerFixture {
-    @Test
-    void waitForAParserThreadCountsTowardsTheTimeout() throws InterruptedException {
+    private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+
+    @BeforeEach
+    void occupyParserThreads() throws InterruptedException {
         sendLargeWrite(30_000).requireSuccess();
         int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
         CountDownLatch started = new CountDownLatch(threadCount);
-        CompletableFuture<Boolean> release = new CompletableFuture<>();
         for (int count = 0; count < threadCount; count++) {
             Thread.startVirtualThread(
                     () -> LargeRequestParser.parseWrite("other", 1 << 20, Deadline.startNow(30_000), () -> {
@@ -27,7 +30,18 @@ class WriteTimeoutTest extends BrokerFixture {
         }
         started.await();
         release.completeOnTimeout(true, 3, TimeUnit.SECONDS);
+    }
 
+    @Test
+    @ExpectedFailure(bug = "limits/write_timeout_shorter_than_parse", message = "the parser threads' release")
+    void timeoutEndsTheWaitForAParserThread() {
+        sendLargeWrite(200).requireError(503, "unavailable");
+
+        assertThat(release).as("the parser threads' release").isNotDone();
+    }
+
+    @Test
+    void waitForAParserThreadCountsTowardsTheTimeout() {
         assertThat(sendLargeWrite(200).requireError(503, "unavailable")).contains("timeout_ms 200 passed");
         assertThat(log.changes).hasSize(1);
     }

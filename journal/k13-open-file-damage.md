@@ -11,15 +11,18 @@ memory, so the format is unchanged. `BlockVerifier` guards every read in one of 
 | Data | Read | Detects |
 |---|---|---|
 | Text, client vectors, attributes, ids, keys, timestamps, versions, and the vector that a patch copies | From a verified copy of the block; each thread caches 256 | All damage |
-| Term dictionaries, postings, lengths, attribute indexes, and a search's vector codes and records | In place, after the block was verified in the current *epoch* | Damage from before the block's verification |
+| Term dictionaries, postings, lengths, attribute indexes, and a search's vector codes and records | In place; the block is verified after the search has used it | All damage that lasts until the search ends |
 
-A query starts a new epoch, unless the current one is younger than 4 µs, divided by the cores, for each KiB that it verified. That is
-capped at 100 ms. A mismatch refuses the query as `unavailable`, so that another replica answers, and the supervisor reloads the partition.
+`VerifiedRead` records the blocks that a search reads in place, and verifies them before the result or a failure leaves it. A batch of vector queries shares
+one verification. What searches cache for each other (filter matches, prefix rows, counts, hidden rows, open fields and blocks) is stored only after it.
+A mismatch refuses the query as `unavailable`, so that another replica answers, and the supervisor reloads the partition.
 
-**What remains.** A block of the second kind that changes after its verification is read unverified until the epoch ends: by the queries that
-start within 100 ms, and by those that are running. Damage on the disk reaches a mapping only when a page is evicted and read again, so in practice
-this takes a memory fault or a process that writes to the file. Such a read can also fill the filter cache or a segment's statistics. Those
-are discarded with the segment when the next epoch or the scrub finds the damage, but not if the bytes have changed back by then.
+A block is also verified before its use, once in an *epoch* of at most 100 ms, to keep damaged offsets from the kernels that check no bounds.
+
+**What remains.** Bytes that change and change back during one search escape it; only copies would exclude that. Damage within an epoch
+can reach those kernels, and so could crash or stall the reader before the verification.
+
+**Failed attempt.** The first fix had only the epochs, so a block that changed just after its verification was used for up to 100 ms.
 
 **Options.**
 - Verified copies for everything: the search kernels read by address, so each query would copy all that it scans. Not built.
@@ -29,8 +32,9 @@ are discarded with the segment when the next epoch or the scrub finds the damage
   found that.
 
 **Test.** `OpenFileDamageTest` flips random bits of each open file, and expects 41 queries to be right or refused. It also passed with 1,000 flips a file.
+`noQueryUsesABlockThatChangedAfterItsVerification` does so within one epoch.
 
-**Cost.** One run each on a shared machine, so the differences are rough.
+**Cost.** Of the first fix, one run each on a shared machine, so the differences are rough.
 
 | Measurement | 0.4.0 | With the fix |
 |---|---|---|
@@ -40,5 +44,12 @@ are discarded with the segment when the next epoch or the scrub finds the damage
 | The same: edit | 32.1 | 47.3 |
 | The same: keyword query on the runs of the inserts | 287 | 751 |
 | The same: keyword query on the runs of the edits | 193 | 233 |
+
+Verification after use, in three runs each of `bench partition` with 500,000 documents and one thread, on a shared machine:
+
+| Query, core-ms | Epochs only | Also after use |
+|---|---|---|
+| Keyword | 0.203, 0.222, 0.214 | 0.316, 0.184, 0.244 |
+| Vector | 0.335, 0.303, 0.353 | 0.412, 0.426, 0.477 |
 
 Checksums take native memory of 0.1% of the open text files and 0.4% of the others. Epoch numbers take up to another 0.4% of those.

@@ -24,9 +24,6 @@ final class WriteCredits {
     /** A sixteenth of a broker's connections, so that one collection's waiting writes leave them to the others. */
     static final int MAX_WAITING_COUNT_PER_FLOW = 1024;
 
-    /** A flow may have this many uncommitted writes whatever the {@link CommitLimit}. */
-    private static final int MIN_UNCOMMITTED_COUNT_PER_FLOW = 32;
-
     /** Readers report their progress no more often than this under load. */
     private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -41,9 +38,8 @@ final class WriteCredits {
     private final Map<Integer, PartitionCredits> partitions = new HashMap<>();
     private final Set<Request> waitingRequests = new LinkedHashSet<>();
     private final Multiset<WriteFlow> waitingFlows = HashMultiset.create();
-    private final Multiset<WriteFlow> uncommittedFlows = HashMultiset.create();
-    private final CommitLimit commitLimit;
     private boolean isPolling;
+    private int uncommittedCount;
     private long logProgressNanos;
 
     /** Since the queue was last empty: the requests that it took while the log committed nothing. */
@@ -54,24 +50,18 @@ final class WriteCredits {
         this.progressFactory = progressFactory;
         this.ticker = ticker;
         this.pollExecutor = pollExecutor;
-        this.commitLimit = new CommitLimit(ticker.read());
     }
 
     /** Admits or queues a write, or throws {@code overloaded}. Once it is admitted, the caller must record its outcome. */
     synchronized Request requestCredits(WriteCost cost) {
         Request request = new Request(cost);
         long nowNanos = ticker.read();
-        commitLimit.updateLimit(nowNanos);
-        boolean wouldOvertake =
-                commitLimit.getLimit() != CommitLimit.UNLIMITED && isPolling && !hasGuaranteedSlot(cost.flow());
-        if (wouldOvertake || !request.tryAdmit(nowNanos)) {
-            if (!uncommittedFlows.isEmpty() && nowNanos - logProgressNanos >= LOG_STALL_NANOS) {
+        if (!request.tryAdmit(nowNanos)) {
+            if (uncommittedCount > 0 && nowNanos - logProgressNanos >= LOG_STALL_NANOS) {
                 stalledRequestCount++;
             }
             // A failover is no flood. Its backlog may wait, and so may as many requests again while that drains.
-            if (waitingFlows.count(cost.flow())
-                    >= Math.min(MAX_WAITING_COUNT_PER_FLOW, commitLimit.getLimit() / 2) + 2L * stalledRequestCount) {
-                commitLimit.recordRefusal();
+            if (waitingFlows.count(cost.flow()) >= MAX_WAITING_COUNT_PER_FLOW + 2L * stalledRequestCount) {
                 throw request.createRefusal();
             }
             waitingRequests.add(request);
@@ -84,10 +74,6 @@ final class WriteCredits {
         return request;
     }
 
-    private boolean hasGuaranteedSlot(WriteFlow flow) {
-        return uncommittedFlows.count(flow) < MIN_UNCOMMITTED_COUNT_PER_FLOW;
-    }
-
     private void pollProgress() {
         do {
             LockSupport.parkNanos(UPDATE_INTERVAL_NANOS);
@@ -97,7 +83,6 @@ final class WriteCredits {
     /** Tries the waiting requests, oldest first, and returns true if some still wait. */
     synchronized boolean admitWaitingRequests() {
         long nowNanos = ticker.read();
-        commitLimit.updateLimit(nowNanos);
         partitions.values().forEach(credits -> credits.updateCredits(nowNanos));
         waitingRequests.removeIf(request -> request.tryAdmit(nowNanos) && waitingFlows.remove(request.cost.flow()));
         isPolling = !waitingRequests.isEmpty();
@@ -114,14 +99,12 @@ final class WriteCredits {
 
     /** The credits of one write. */
     final class Request {
-        private static final int NO_PARTITION = -1;
-
         private final WriteCost cost;
         private final CountDownLatch admission = new CountDownLatch(1);
 
         // Guarded by the enclosing instance.
         private long admissionNanos;
-        private int blockingPartition = NO_PARTITION;
+        private int blockingPartition;
 
         private Request(WriteCost cost) {
             this.cost = cost;
@@ -147,8 +130,7 @@ final class WriteCredits {
         void recordCommit(long commitTs) {
             synchronized (WriteCredits.this) {
                 long nowNanos = ticker.read();
-                uncommittedFlows.remove(cost.flow());
-                commitLimit.recordCommit(nowNanos - admissionNanos);
+                uncommittedCount--;
                 logProgressNanos = nowNanos;
                 cost.bytesByPartition()
                         .forEach((partition, bytes) -> getCredits(partition, nowNanos)
@@ -159,7 +141,7 @@ final class WriteCredits {
         void recordFailure() {
             synchronized (WriteCredits.this) {
                 long nowNanos = ticker.read();
-                uncommittedFlows.remove(cost.flow());
+                uncommittedCount--;
                 cost.bytesByPartition()
                         .forEach((partition, bytes) ->
                                 getCredits(partition, nowNanos).recordFailure(cost.flow(), bytes));
@@ -167,10 +149,6 @@ final class WriteCredits {
         }
 
         private boolean tryAdmit(long nowNanos) {
-            if (uncommittedFlows.size() >= commitLimit.getLimit() && !hasGuaranteedSlot(cost.flow())) {
-                blockingPartition = NO_PARTITION;
-                return false;
-            }
             for (Map.Entry<Integer, Long> entry : cost.bytesByPartition().entrySet()) {
                 PartitionCredits credits = getCredits(entry.getKey(), nowNanos);
                 // While requests wait, only the poll returns credits, so that a new request cannot take them first.
@@ -186,10 +164,9 @@ final class WriteCredits {
                     .forEach((partition, bytes) ->
                             getCredits(partition, nowNanos).takeCredits(cost.flow(), bytes));
             admissionNanos = nowNanos;
-            if (uncommittedFlows.isEmpty()) {
+            if (uncommittedCount++ == 0) {
                 logProgressNanos = nowNanos;
             }
-            uncommittedFlows.add(cost.flow());
             admission.countDown();
             return true;
         }
@@ -197,11 +174,8 @@ final class WriteCredits {
         private TidemarkException createRefusal() {
             return new TidemarkException(
                     ErrorCode.OVERLOADED,
-                    "This collection's writes arrive faster than "
-                            + (blockingPartition == NO_PARTITION
-                                    ? "the log commits"
-                                    : "partition " + blockingPartition + " commits and indexes")
-                            + " them; retry with fewer concurrent requests, or raise timeout_ms");
+                    "This collection's writes arrive faster than partition " + blockingPartition
+                            + " commits and indexes them; retry with fewer concurrent requests, or raise timeout_ms");
         }
     }
 }

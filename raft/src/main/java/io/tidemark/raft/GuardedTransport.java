@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -147,6 +148,11 @@ final class GuardedTransport implements RaftServerRpc {
      *     request is still running
      */
     AppendOutcome appendEntries(AppendEntriesRequestProto request, Runnable livenessListener) throws IOException {
+        // A recovering member does not ask a lost one, so a copy there must not complete a majority.
+        RaftPeerId recipientId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+        if (membership.hasState(recipientId, Set.of(GroupMember.State.LOST))) {
+            throw new IOException("Member " + recipientId + " of " + groupName + " is lost and gets no entries");
+        }
         Duration timeout = request.getEntriesCount() == 0 ? CONTROL_TIMEOUT : DATA_TIMEOUT;
         String address = getRecipient(request.getServerRequest());
         RatisMessage reply = transferRequest(appendStreams, address, request, timeout, hasProgressed -> {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,6 +157,33 @@ class MembershipChangeTest {
                 .buildMembership();
         group.nodes[1].member().updateMembership(membership);
         checkReplication(0, 1, 3);
+    }
+
+    @Test
+    void lostMemberThatRunsCompletesNoMajority() throws Exception {
+        group.moveLeadership(0);
+        checkReplication(0, 1, 2);
+        membership = replaceMember(2, 3).markLost(group.addresses.get(2)).buildMembership();
+        group.listRunningNodes().forEach(index -> group.nodes[index].member().updateMembership(membership));
+        // On a full disk, node 1 accepts no entry.
+        AtomicLong freeBytes = new AtomicLong();
+        DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 30, 64 << 20);
+        DiskLimits.registerDirectory(group.getDirectory(1), disk, new ReserveFile(root.resolve("reserve"), disk));
+
+        assertThat(group.nodes[0]
+                        .member()
+                        .proposeEntry(ByteString.copyFromUtf8(values.getLast()))
+                        .handle((_, failure) -> failure == null)
+                        .completeOnTimeout(false, 2, TimeUnit.SECONDS)
+                        .join())
+                .as("the commit of an entry whose only other copy no recovery would ask for")
+                .isFalse();
+
+        freeBytes.set(1L << 30);
+        group.startNode(3);
+        completeReplacement();
+        checkReplication(0, 1, 3);
+        waitForRemoval(2);
     }
 
     @Test

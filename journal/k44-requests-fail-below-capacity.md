@@ -15,8 +15,9 @@ Clients left a broker before its fault. **No request failed in any of these step
 |---|---|---|---:|
 | Before the last three fixes | 100 requests/s, 22,000 documents | New kinds of query. Pauses of 5 s: a reader of each lane, a broker. Kills: all four readers, 17 s apart, and the indexer. A broker's restart. | 879 ms |
 | After them | 300 requests/s, 102,000 documents; 55% of the cores without a fault | New kinds of query. Restarts of three readers with `wait-healthy`. Kills: a reader, the indexer. A broker's restart. A reader's pause of 15 s. A new reader and a drain at once. | 193 ms |
+| After them | 600 requests/s, 22,000 documents; 62% of the cores | Pauses of 65 s: the indexer, a broker. Kills: a reader of each lane. | 468 ms |
 
-Not run: 70% of a measured goodput, 32 readers, TLS, and K64's pauses of 65 s.
+Not run: 70% of a measured goodput, 32 readers, and TLS.
 
 ## Two records that break no promise
 

@@ -14,6 +14,7 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -243,6 +244,28 @@ class AcceptedLossTest extends RepairFixture {
                 .addOperations(createUpsert(1).setVersion(VERSION))
                 .build());
         cluster.waitUntilFlushed();
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "operator/restore_after_loss_ends_snapshots",
+            message = "the snapshot before the lost segment")
+    void keepsAnUnaffectedSnapshotThroughARestoreAfterALoss() throws Exception {
+        long olderTs = flushSegment(1000, createUpsert(1)).getThroughTs();
+        SegmentInfo lost = flushSegment(0, createUpsert(2));
+        Map<Path, byte[]> copy = copyStore();
+        loseObject(lost, "text");
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+
+        wipeIndexer();
+        restoreStore(copy);
+        startIndexer();
+        AWAIT.until(this::isStoreValid);
+
+        assertThat(AcceptedLosses.isSnapshotLost(controller.getManifest(0), FakeCluster.COLLECTION_ID, olderTs))
+                .as("the snapshot before the lost segment")
+                .isFalse();
     }
 
     /** Decreasing values of {@code fillerCount} keep the segments from being merged. */

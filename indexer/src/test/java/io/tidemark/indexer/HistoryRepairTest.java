@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -90,6 +91,22 @@ class HistoryRepairTest extends RepairFixture {
     }
 
     @Test
+    @ExpectedFailure(bug = "operator/restore_across_upgrade_loses_merged_history", message = "lost segments")
+    void completesACopyFromBeforeAnUpgradeAfterAMergeThatLeftOnlyHistory() throws Exception {
+        controller.isLegacy = true;
+        upsertDocuments();
+        flushLog();
+        truncateLog();
+        Map<Path, byte[]> copy = copyStore();
+        commitOperations(IntStream.range(0, HISTORY_ROW_COUNT)
+                .mapToObj(document -> createOperation(document).setIsDelete(true)));
+        flushLog();
+        controller.isLegacy = false;
+
+        verifyRestore(copy);
+    }
+
+    @Test
     void completesACopyAfterAMergeOfHistorySegments() throws Exception {
         startIndexer();
         while (listHistorySegments().size() < 32) {
@@ -165,7 +182,7 @@ class HistoryRepairTest extends RepairFixture {
     private void verifyAllSnapshots(long expectedRowCount) throws Exception {
         AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
         stopIndexer();
-        assertThat(listLostSegments()).isEmpty();
+        assertThat(listLostSegments()).as("lost segments").isEmpty();
         assertThat(controller.getManifest(0).getGcHorizonTs()).isZero();
         assertThat(countRows()).isEqualTo(expectedRowCount);
         for (int index = 1; index <= SNAPSHOT_COUNT; index++) {

@@ -17,6 +17,7 @@ import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.segment.Retention;
 import io.tidemark.indexer.fake.FakeCluster;
 import io.tidemark.query.batch.BatchScope;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,12 +89,30 @@ class LostSegmentTest extends ReaderFixture {
 
     @Test
     void servesACollectionThatWasCreatedAfterALostSegmentWithoutACollectionList() throws Exception {
+        loseSegmentWithoutCollectionList();
+        verifyEmptyCollectionIsServed(
+                cluster.controller.createCollection("later", 3).getId());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/k23_legacy_segment", message = "the read of an empty collection")
+    void servesAnEarlierCollectionThatIsNotInALostSegmentWithoutACollectionList() throws Exception {
+        var _ = cluster.controller.createCollection("first", 3);
+        long collectionId = cluster.controller.createCollection("earlier", 3).getId();
+        assertThat(collectionId).isNotEqualTo(FakeCluster.COLLECTION_ID);
+        loseSegmentWithoutCollectionList();
+        verifyEmptyCollectionIsServed(collectionId);
+    }
+
+    private void loseSegmentWithoutCollectionList() throws Exception {
         cluster.writeRecords(600);
         var _ = loseSegment(_ -> true);
         PartitionManifest.Builder manifest = cluster.controller.getManifest(0).toBuilder();
         manifest.getSegmentsBuilder(0).clearCollectionIds();
         cluster.controller.setManifest(manifest);
-        long collectionId = cluster.controller.createCollection("later", 3).getId();
+    }
+
+    private void verifyEmptyCollectionIsServed(long collectionId) throws Exception {
         ReaderConnection reader = startReader(Role.KEYWORD_READER);
 
         TestQuery count = createCountRequest(cluster.log.getLatestTs());
@@ -106,7 +125,7 @@ class LostSegmentTest extends ReaderFixture {
                         .join()
                         .getFailure()
                         .getMessage())
-                .as("the read of a later collection")
+                .as("the read of an empty collection")
                 .isEmpty();
     }
 

@@ -126,6 +126,19 @@ class DamageRecordsTest {
         assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
     }
 
+    @Test
+    @ExpectedFailure(bug = "operator/slow_store_copy_during_purge", message = "objects that a running copy has listed")
+    void keepsTheInputsOfAMergeForACopyDuringAPurge() {
+        mergeOldSegment();
+        applyEdit(ManifestEdit.newBuilder().addRemovedSegments("a1-unlisted"));
+        executeCommand(Command.newBuilder().setStartPurge("tickets").build());
+        runForMinutes(1);
+
+        assertThat(getGarbage().getObjectKeysList())
+                .as("objects that a running copy has listed")
+                .doesNotContain("a1-output.rows");
+    }
+
     private void mergeOldSegment() {
         runForMinutes(12);
         SegmentInfo listed = state.getManifest(0).getSegments(0);

@@ -14,8 +14,11 @@ import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.ScanRequest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.VectorRequest;
+import io.tidemark.index.io.BlockChecksums;
+import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.io.DamagedBlockException;
 import io.tidemark.index.io.VerificationEpoch;
+import io.tidemark.index.io.VerifiedRead;
 import io.tidemark.index.keyword.KeywordComponent;
 import io.tidemark.index.keyword.KeywordSearch;
 import io.tidemark.index.segment.CorruptSegmentException;
@@ -27,10 +30,15 @@ import io.tidemark.index.stored.StoredTextComponent;
 import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
 import io.tidemark.index.vector.VectorSearch;
+import io.tidemark.testsupport.ExpectedFailure;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -189,6 +197,29 @@ class OpenFileDamageTest {
             } catch (TidemarkException refusal) {
                 assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
             }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/k13_transient_damage", message = "A byte that changed back")
+    void readDetectsAByteThatChangesBack() {
+        try (Arena arena = Arena.ofShared()) {
+            MemorySegment content = arena.allocate(1024);
+            BlockChecksums checksums = new BlockChecksums(1024, 10, arena);
+            checksums.addChunk(ByteBuffer.allocate(1024));
+            BlockVerifier verifier = BlockVerifier.registerFile(directory.resolve("zeros"), content, checksums, arena);
+            byte value = VerifiedRead.runRead(() -> {
+                verifier.verifyRange(content, 0, 1);
+                content.set(ValueLayout.JAVA_BYTE, 0, (byte) 1);
+                byte damaged = content.get(ValueLayout.JAVA_BYTE, 0);
+                content.set(ValueLayout.JAVA_BYTE, 0, (byte) 0);
+                return damaged;
+            });
+            assertThat(value)
+                    .withFailMessage("A byte that changed back was returned")
+                    .isZero();
+        } catch (DamagedBlockException refusal) {
+            assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
         }
     }
 

@@ -16,4 +16,4 @@
 
 **What remains.** Memory and threads are finite. A request that needs over a 24th of the heap can still wait while another collection holds its share and
 the overflow. A broker with under 1 GiB of heap has one permit, so a read of a large document waits for one large response of each other collection. Long queries of
-several collections wait for each other.
+several collections wait for each other. `MemoryBudgetTest.oneCollectionLeavesMemoryForAnothersVeryLargeResponse` is an expected failure.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.query.Deadline;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,17 @@ class MemoryBudgetTest {
             assertThatCode(() -> response.reserveBytes(10 << 20, Deadline.startNow(1)))
                     .doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "limits/k50_shared_response_memory", message = "the other collection's reservation")
+    void oneCollectionLeavesMemoryForAnothersVeryLargeResponse() {
+        fillBudget("tickets");
+        openReservation("tickets").reserveBytesWithPermit(60 << 20, Deadline.startNow(1));
+
+        assertThatCode(() -> openReservation("manuals").reserveBytes(60 << 20, Deadline.startNow(1)))
+                .as("the other collection's reservation")
+                .doesNotThrowAnyException();
     }
 
     @Test

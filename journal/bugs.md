@@ -7,41 +7,43 @@ and D numbers are disagreements between documents.
 
 | Bug | Test | Journal |
 |---|---|---|
-| K13, the rest: a search index that changes within 100 ms of its verification | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
-| A copy of the store from before a second `accept-loss` | `AcceptedLossTest` | [entry](restore-after-accepted-loss.md) |
-| K8: a linked cache file | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
+| A slow copy of the store during a purge, or on a nearly low disk | `DamageRecordsTest` | [entry](slow-store-copy.md) |
+| A return to a backup with a slow wall clock; no node has evidence | `ClockFailoverTest` | [entry](cursor-and-feed-cross-restore.md) |
+| `import_older_delete_wins`, the rest; no fix is possible | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
+| A repeated import returns removed attributes; a fix needs a feature | `VersionedImportTest` | [entry](import-skipped-row-patches.md) |
+| K13, the rest: bytes that change back within one search | `OpenFileDamageTest` | [entry](k13-open-file-damage.md) |
+| K8, while the disk is low | `LocalObjectStoreTest` | [entry](k8-linked-cache-copy.md) |
+| `restore_across_upgrade_loses_history`, the rest | `HistoryRepairTest` | [entry](restore-across-upgrade-loses-history.md) |
+| K56, the rest: a restore after `accept-loss` | `AcceptedLossTest` | [entry](k56-repair-ends-pinned-snapshot.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
-| K23, the rest, and `lost_segment_refuses_later_collections`: over 128 collections | `LostSegmentTest` | [entry](k23-lost-segment-refuses-partition.md) |
-| K36: 10,000 undeletable objects hide the others | `ObjectLedgerTest` | |
-| K42: a paused log shard; the test covers the delay of writes | `LogWriterTest` | [entry](k42-paused-shard.md) |
-| `import_older_delete_wins`, the rest: a delete whose date has no fraction | `VersionedImportTest` | [entry](import-older-delete-wins.md) |
-| `import_false_refusals`: an absent deleted column; padded gzip | `InputFormatsTest` | [entry](import-false-refusals.md) |
-| `broker_cut_off_from_shard_leaders` | `SlowLinkTest` | [entry](broker-cut-off-from-shard-leaders.md) |
-| `restore_at_new_location_never_ends` | `StoreInventoryTest` | [entry](restore-at-new-location-never-ends.md) |
-| `new_reader_accepts_stale_copy` | `StoreOwnershipTest` | [entry](new-reader-accepts-stale-copy.md) |
-| `quoted_han_word_reads_all_text` | `PhraseTermsTest` | [entry](quoted-han-word-reads-all-text.md) |
-| K58: a write as the port closes; intermittent | `BrokerShutdownTest` | [entry](k58-write-as-port-closes.md) |
-| K49, K50: other collections' large requests; intermittent | `ConcurrentLargeWritesTest`, `StalledClientTest` | |
-| K57: other collections' writes end a pinned feed | `ErasuresTest` | |
-| K39, R3: a drain takes the readers' cores; intermittent | `AvailabilityTest` | [entry](k39-drain-takes-cores.md) |
-| R2, K44, K45, K46, K62, K64: failures below capacity. The tests accept none, but have not yet reproduced one. | `AvailabilityTest` | [entry](k44-requests-fail-below-capacity.md) |
-| K48: latency in overload; the test covers writes | `WriteCreditsTest` | [entry](restored-tests.md) |
-| One partition's vector recall at 1,000 partitions is 0.94, not 0.95 | `FloatVectorTest` | [entry](restored-tests.md) |
+| K23, the rest: segments of earlier releases | `LostSegmentTest` | [entry](lost-segment-refuses-later-collections.md) |
+| K42, the rest: readers wait for a paused shard | `SlowLinkTest` | [entry](k42-paused-shard.md) |
+| K57: other collections' writes end a pinned feed | `ErasuresTest` | [entry](k57-other-writes-end-pinned-feed.md) |
+| K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](r2-new-cluster.md) |
+| K48: latency in overload; the test covers writes, and a fix was reverted | `WriteCreditsTest` | [entry](k48-commit-latency-in-overload.md) |
+| K39, R3: a drain takes the readers' cores | `AvailabilityTest` | [entry](k39-drain-takes-cores.md) |
+| K51: an import delays other searches | `SearchBesideImportTest` | [entry](k51-import-delays-searches.md) |
+| K53: unequal zones | `ChainedPlacementTest` | [entry](k53-nested-runs.md) |
+| K50, the rest: very large responses | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
+| Highlights of the largest page | `HitAnnotatorTest` | [entry](large-tickets-fail-highlight.md) |
+| A write's timeout that is shorter than its parsing | `WriteTimeoutTest` | [entry](large-write-answered-after-timeout.md) |
 
 ## Open, without a test
 
 | Bug | State |
 |---|---|
-| K28, K43, K55: slow restarts and late refusals | Not measured again |
-| K40, K41, K51, K53, K54, K63, K65, K68, K69, K71: refusals and latency in large runs | Not investigated |
+| K40, K41's latency, K69, K71: refusals and latency in large runs | Not investigated |
 | K66, K67, K70: refusals near saturation | May share the cause of K47; not measured again |
-| R4: a reader's heap grew with its backlog | The `fixed_heap` gate now checks every sample; not run again |
-| K10, the rest: foreign log disks of 0.3.0 that no retained cut contradicts | From the code; [entry](k10-foreign-log-disks-confirm-each-other.md) |
-| K36, the rest: interrupted uploads on an old MinIO, or without the permission to list them | Not attempted |
-| With a lost segment, `cluster up` writes no `cluster.json` | [entry](cluster-up-kills-cluster-with-lost-segment.md) |
-| A repeated restore returns removed attributes to a document that exceeds one upsert | From the code; [entry](import-skipped-row-patches.md) |
-| Highlighting takes time in proportion to a page's text | [entry](large-tickets-fail-highlight.md) |
-| `MergerFaultTest` misses its availability bound on 4 cores, as it did on 0.4.0 | Cause unknown |
+| K10, the rest: foreign log disks of 0.3.0 that match by coincidence | No node has evidence; [entry](k10-foreign-log-disks-confirm-each-other.md) |
+| K36, the rest: earlier releases' uploads on a server that does not list them | No client can find them; [entry](k36-garbage-collection-misses-objects.md) |
+
+## Not reproduced
+
+| Bug | What was tried |
+|---|---|
+| K44, K45, K54, K64, K68 | [Kills, pauses, a drain and rolling restarts](k44-requests-fail-below-capacity.md) on 4 cores, but not near capacity. `AvailabilityTest` accepts no failure. |
+| K63, K65 | [Four trials each](k63-k65-not-reproduced.md), at a lower load |
+| With a lost segment, `cluster up` writes no `cluster.json` | `RepairModelTest` starts such a cluster |
 
 ## Fixed: bugs with a script
 
@@ -147,7 +149,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [search/contraction_matches_other_word](contraction-matches-other-word.md) | `SearchSemanticsTest` |
 | [search/exclusion_only_client_vectors](exclusion-only-client-vectors.md) | `SearchSemanticsTest` |
 | [search/highlight_drops_boundary_match](highlight-drops-boundary-match.md) | `HighlighterTest` |
-| [search/large_tickets_fail_highlight](large-tickets-fail-highlight.md) | None |
+| [search/large_tickets_fail_highlight](large-tickets-fail-highlight.md) | `TokenLocationCostTest` |
 | [search/thai_phrase_across_words](thai-phrase-across-words.md) | `SearchSemanticsTest` |
 | [search/ubiquitous_term_loses_hits](ubiquitous-term-loses-hits.md) | `DecodeKernelsTest`, `ExtremeWeightTest` |
 
@@ -155,50 +157,76 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Bug | Tests |
 |---|---|
+| [backlog_never_frees_full_disk](backlog-never-frees-full-disk.md) | `LogRetentionTest` |
+| [batched_small_responses_exhaust_broker](batched-small-responses-exhaust-broker.md) | `StalledClientTest` |
+| [broker_cut_off_from_shard_leaders](broker-cut-off-from-shard-leaders.md) | `SlowLinkTest` |
+| [chunked_searches_refuse_other_collections](chunked-searches-refuse-other-collections.md) | `StalledClientTest` |
 | [cluster_up_kills_long_migration](cluster-up-kills-long-migration.md) | `OperatorCommandsTest` |
 | [commands_exit_zero_on_failure](commands-exit-zero-on-failure.md) | `CommandOutcomeTest` |
+| [commit_limit_outlives_overload](k48-commit-latency-in-overload.md) | None; the change was reverted |
 | [connection_close_ignored](connection-close-ignored.md) | `RequestFramingTest` |
+| [console_age_freezes](console-age-freezes.md) | `states.test.js` |
+| [console_reload_changes_collection](console-reload-changes-collection.md) | `states.test.js` |
+| [cursor_and_feed_cross_restore](cursor-and-feed-cross-restore.md) | `ReturnToBackupTest` |
+| [facet_responses_exhaust_broker](facet-responses-exhaust-broker.md) | `StalledClientTest` |
 | [failed_vote_stops_candidate](failed-vote-stops-candidate.md) | `FullDiskRecoveryTest` |
 | [feed_polls_close_uploads](feed-polls-close-uploads.md) | `FeedPageBudgetTest` |
+| [full_log_node_never_rejoins](full-log-node-never-rejoins.md) | `FullDiskRecoveryTest` |
 | [full_stop_ends_log_hold](full-stop-ends-log-hold.md) | `LogRetentionTest` |
 | [hung_indexer_disk_keeps_partitions](hung-indexer-disk-keeps-partitions.md) | `FlushMonitorTest` |
+| [hung_member_blocks_replacement](hung-member-blocks-replacement.md) | `GroupCoordinatorTest` |
 | [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
 | [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |
+| [import_false_refusals](import-false-refusals.md) | `InputFormatsTest` |
 | [import_list_unescapes_text](import-list-unescapes-text.md) | `InputFormatsTest` |
+| [import_misread_cells](import-misread-cells.md) | `EscapeCheckTest` |
 | [import_mysql_output](import-mysql-output.md) | `InputFormatsTest` |
+| [import_older_delete_wins](import-older-delete-wins.md) | `VersionedImportTest` |
+| [import_refuses_valid_rows](import-refuses-valid-rows.md) | `InputFormatsTest` |
 | [import_renamed_second_header](import-renamed-second-header.md) | `InputFormatsTest` |
+| [import_repeated_header_rule](import-header-rule.md) | `InputFormatsTest` |
 | [invalid_key_line_stops_restart](invalid-key-line-stops-restart.md) | `AuthenticatorTest` |
 | [java_batch_waits_for_large_response](java-batch-waits-for-large-response.md) | `BatchTest`, `RequestBatcherTest` |
 | [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `AcceptedLossTest` |
+| [lost_segment_refuses_later_collections](lost-segment-refuses-later-collections.md) | `LostSegmentTest` |
+| [new_reader_accepts_stale_copy](new-reader-accepts-stale-copy.md) | `StoreOwnershipTest` |
 | [phrase_cursor_across_upgrade](phrase-cursor-across-upgrade.md) | `CursorCodecTest` |
 | [purge_leaves_reader_upload](purge-leaves-reader-upload.md) | `GarbageCollectorTest` |
 | [purge_skips_unused_raft_files](purge-skips-unused-raft-files.md) | `OperatorCommandsTest` |
+| [quoted_han_word_reads_all_text](quoted-han-word-reads-all-text.md) | `ConditionalSearchTest` |
 | [quoted_name_with_apostrophe](quoted-name-with-apostrophe.md) | `PhraseTermsTest` |
 | [recover_after_accepted_loss](recover-after-accepted-loss.md) | `RecoveryPointTest` |
 | [restarted_indexer_deletes_last_copy](restarted-indexer-deletes-last-copy.md) | `StoreRepairTest` |
+| [restore_across_upgrade_loses_history](restore-across-upgrade-loses-history.md) | `HistoryRepairTest` |
 | [restore_after_accepted_loss](restore-after-accepted-loss.md) | `AcceptedLossTest` |
+| [restore_at_new_location_never_ends](restore-at-new-location-never-ends.md) | `UnusableCacheTest` |
 | [restore_with_truncated_objects](restore-with-truncated-objects.md) | `StoreInventoryTest` |
+| [return_to_0_3_backup_never_confirmed](restore-without-marker-not-confirmed.md) | `RollbackGuardTest` |
 | [rolling_upgrade_cjk_phrases](rolling-upgrade-cjk-phrases.md) | `RpcNamespaceTest` |
+| [shard_added_again_after_restore](shard-added-again-after-restore.md) | `AbandonedShardsTest` |
 | [slow_broker_link_repeats_write](slow-broker-link-repeats-write.md) | `SlowLinkTest` |
 | [slow_download_disconnected](slow-download-disconnected.md) | `StalledClientTest` |
+| [slow_scans_exhaust_broker](slow-scans-exhaust-broker.md) | `StalledClientTest` |
 | [stop_not_announced_to_slow_calls](stop-not-announced-to-slow-calls.md) | `BrokerShutdownTest` |
 | [stopped_reader_deletes_last_copy](stopped-reader-deletes-last-copy.md) | `LostSegmentTest` |
 | [store_outage_blocks_other_roles](store-outage-blocks-other-roles.md) | `OperatorCommandsTest` |
 | [truncated_open_file_returns_500](truncated-open-file-returns-500.md) | `DamagedMappingTest` |
+| [two_stalled_indexers_block_third](two-stalled-indexers-block-third.md) | `PlacementPlannerTest` |
 | [unlinked_file_never_scrubbed](unlinked-file-never-scrubbed.md) | `DamagedMappingTest` |
 | [wait_healthy_ignores_low_log_disk](wait-healthy-ignores-low-log-disk.md) | `ClusterHealthTest` |
+| [waiting_filters_refuse_other_collections](waiting-filters-refuse-other-collections.md) | `StalledClientTest` |
 
 ## Fixed: others
 
 | Bug | Journal |
 |---|---|
 | K6: `recover` now fails if it restored a part of a request | [entry](recover-after-repair-omits-documents.md) |
-| K10, while a retained cut names the disk's entries | [entry](k10-foreign-log-disks-confirm-each-other.md) |
+| K10 | [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | K12 | [entry](raft-configuration-checksum.md) |
 | K15 | [entry](k15-feed-omits-accepted-loss.md) |
 | K17: excerpts and quoted single characters | [entry](cjk-phrase-punctuation.md) |
 | K20, K21, K61, and the console's twelve faults | [entry](console-false-states.md) |
-| K23, up to 128 collections | [entry](k23-lost-segment-refuses-partition.md) |
+| K23 | [entry](k23-lost-segment-refuses-partition.md) |
 | K24 | [entry](one-low-log-disk-stops-writes.md) |
 | K26 | [entry](vote-after-member-replacement.md) |
 | K29: cursors | [entry](k29-cursors-of-earlier-releases.md) |
@@ -207,6 +235,35 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | K52, shown in simulation only | [entry](k52-one-way-cut-at-merger.md) |
 | K60, without nested JSON | [entry](import-ordinary-files.md) |
 | R1; its cause is inferred | [entry](r1-resets-cut-nodes-off.md) |
+| K28; the power loss was not run again | [entry](k28-short-cache-files.md) |
+| K36 | [entry](k36-garbage-collection-misses-objects.md) |
+| K42, for writes | [entry](k42-paused-shard.md) |
+| K43; the recorded extreme was not reproduced | [entry](k43-reader-rejoin.md) |
+| K49 | [entry](k49-concurrent-large-writes.md) |
+| K55; the recorded extreme was not reproduced | [entry](k55-late-min-ts-refusal.md) |
+| K58, on Linux | [entry](k58-write-as-port-closes.md) |
+| K62; its cause is inferred | [entry](k62-warm-up-floods-a-busy-cluster.md) |
+| R2 | [entry](r2-new-cluster.md) |
+| R4; its cause is inferred | [entry](r4-reader-heap-grows.md) |
+| `MergerFaultTest` on 4 cores | [entry](searches-yield-to-compilers.md) |
+| One partition's recall at 1,000 partitions | [entry](partition-recall-at-1000-partitions.md) |
+| A copy of the store from before a second `accept-loss` | [entry](restore-after-replayed-loss.md) |
+| A slow copy of the store | [entry](slow-store-copy.md) |
+| An election raced with a vote | [entry](election-races-with-vote.md) |
+| A lost member completed a majority | [entry](lost-member-completes-majority.md) |
+| An empty bucket got the marker | [entry](empty-bucket-gets-marker.md) |
+| An idle indexer stopped garbage collection | [entry](idle-indexer-stops-garbage-collection.md) |
+| Replicas reloaded together after a repair | [entry](incomplete-replicas-reload-together.md) |
+| An unreadable object stopped all flushes | [entry](unreadable-object-stops-all-flushes.md) |
+| A spare log node kept shard files | [entry](spare-log-node-keeps-shard-files.md) |
+| A linked cache blocked a purge | [entry](symlinked-cache-blocks-purge.md) |
+| A linked log directory was not erased | [entry](linked-log-directory-not-erased.md) |
+| `wait-healthy` ignored damaged objects | [entry](wait-healthy-ignores-damaged-objects.md) |
+| A batch of large responses had no success | [entry](batch-of-large-responses-all-refused.md) |
+| A small collection was refused in overload | [entry](small-collection-refused-in-overload.md) |
+| Valid requests were refused | [entry](valid-requests-refused.md) |
+| A JSON number changed as text | [entry](import-number-spelling.md) |
+| An empty JSON vector was refused | [entry](import-empty-vector.md) |
 | Query tokens with one hash | [entry](colliding-query-tokens.md) |
 
 ## No broken promise
@@ -222,6 +279,11 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | K29, the rest; `rolling_upgrade_stops_cluster`, `rolling_upgrade_stops_old_controllers`, `java_client_refused_by_old_broker` | The changelog requires a full stop for this upgrade, and the cluster before its clients. |
 | K31, the rest; K32, K33, K34, K37 | They need quotas, revocation, key distribution or encryption; `docs/security.md` and P9 state them. |
 | K38 | A scale target, not a promise about answers; the README says that it is not shown. |
+| K41, the frozen partition | No replica is left, and P8 covers the loss of one. |
+| The `min_ts` of a write that a return to a backup gave up gets an answer | It is a lower bound for `snapshot_ts`; [entry](cursor-and-feed-cross-restore.md). |
+| Two `min_ts_not_reached` after faults had ended | They waited for their own collection's 2 MB write. |
+| `04-MAR-65` is in 2065; absolute-form URLs are refused; a future `after_ts` is echoed | The first is documented, the second is not offered, and the third skips no change. |
+| `recover` does not fall back to an older catalog | It names the damage and exits with 1. |
 | K72 | A missing check. Histories under faults were checked on one machine only. |
 
 ## Leads
@@ -240,34 +302,30 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | `assessReplica` | Fixed for an indexer's disk ([entry](hung-indexer-disk-keeps-partitions.md)) and a reader without the log ([entry](reader-without-log-not-replaced.md)). A reader's hung disk was not tried again. |
 | Truncated files, `Scrubber.run`, `EndTimestamps` | Fixed: [entry](truncated-open-file-returns-500.md), [entry](unlinked-file-never-scrubbed.md), [entry](damaged-id-outlives-delete.md) |
 | `findPreviousRuns` | Reproduced: the reader replayed its delta, and answered correctly |
-| `LARGE_MERGE` | Not tried; concurrent merges are now bounded, and one alone is not |
+| `LARGE_MERGE` | Fixed for the heap: [entry](large-merge-exhausts-heap.md) |
 | `scanDocuments` | Fixed: [entry](filter-ignores-timeout.md) |
 | `publishSources` | Not reproduced with 400,000 documents |
-| Files over 2 GiB; over 2^24 vectors | Not tried |
+| Files over 2 GiB; over 2^24 vectors | Not reproduced in process, with 17 million vectors and vector and text files of 2.3 GB or more |
 | `sendPage` | Its memory is bounded ([entry](feed-reads-exhaust-leader-heap.md)); a neighbour's refusal was not reproduced |
 | `commitWrite` on carrier threads | Fixed from 32 KiB: [entry](batched-deletes-exhaust-broker.md) |
 | `offerCall`, `listPins`, `QueryTerms` | Not reproduced with 120 long phrases, 2,000 calls and 256 KiB queries |
 | `rankHybridPage`, `unpackMatches`, `splitText` | Fixed: [entry](k16-vector-pages-omit-documents.md), [entry](highlight-drops-boundary-match.md), [entry](exclusion-hyphen-variants.md) |
 | Random Unicode texts | No bug: all 60 misses among 600 texts have no tokens |
-| `Connection: close`; a 100 MB write | Fixed: [entry](connection-close-ignored.md). The large write was not tried again. |
+| `Connection: close`; a 100 MB write | Fixed: [entry](connection-close-ignored.md). The large write gets `payload_too_large`. |
 | `/dev/full`, `finishImport` | Fixed: [entry](commands-exit-zero-on-failure.md) |
 | `_commit_lock` across `fork` | Not reproduced in 1,413 forks |
 | `runBatch` | Fixed: [entry](java-batch-waits-for-large-response.md) |
 
 New leads, not followed up:
 
-- A copy of the store that takes over a minute may miss both a merge's inputs and its output.
-- `MarkedObjectStore.restoreMarker` lets running nodes write into an empty replacement bucket.
-- A reader at an old store location may clear real damage through `reportValid`.
-- A return to a backup of 0.3.0 without a marker may never confirm the restore.
-- An idle indexer of partition 0 without the store may stop garbage collection and catalog backups.
-- All incomplete replicas reload at once after a repair.
-- A permanently unreadable object, with patches, may fill the indexer's shared buffer. A symlinked reader directory may block purges.
-- A spare log node's files of a shard that it is not a member of may survive a purge.
-- In one history, two searches got `min_ts_not_reached` after all faults had ended.
-- `import` stored `0.00000012` as the string `1.2E-7`, refused an empty JSON vector, took a `--,----` line for a document, and read `04-MAR-65` as 2065.
-- `"lt": null` is refused, and `fields` counts all attributes against the 64 MiB limit. An empty line between two requests gets 400.
+- A copy of the store under the store's own name, such as on another S3 endpoint, counts as the store.
+- A leader counts a lost member that has come back until it learns of the mark.
+- A return to a backup of 0.3.0 without any segment is not confirmed by itself.
+- `accept-loss` reloads all replicas at once.
+- Fetch responses in transit and a merger's partial results are bounded only by admission control. A merge's native memory grows with its rows.
+- A spare reader that cannot download holds up a replacement for 30 times `replica_timeout`.
+- A log node that is cut off from all controllers builds ever larger shard reports.
 
 ## Documents
 
-D1, D2, D3, D4, D10 and D11 are settled. D5 waits for K13, D6 for K44, and D7 for K49. D8 is open, and so is D9 for `accept-loss`.
+D1 to D11 are settled, D8 in the documents alone. The rests of K13 and K56 still limit D5 and D9.

@@ -18,4 +18,32 @@ benchmarks/rate-ladder --workload-directory workload --rate 1000 --warm-up 25s -
 
 The machine became faster during the series; within each pair of runs, the fixes took 17%, 39% and 27% more CPU. No query was refused, and no
 sampled answer was wrong. Most of the cost is in the readers, which points to [block verification](k13-open-file-damage.md); no run isolated it.
-Goodput was not measured.
+
+## Verification after use
+
+The same commands then compared `6016e2fa` with `d627b098`, which also [verifies each block after a search](k13-open-file-damage.md).
+
+| At 1,000 queries/s, in the order of the runs | `6016e2fa` | `d627b098` |
+|---|---|---|
+| Cores of all nodes | 3.92; 3.67; 4.64 | 4.55; 4.52; 5.93 |
+| Keyword readers | 1.19; 1.12; 1.45 | 1.29; 1.28; 1.71 |
+| Vector readers | 1.30; 1.23; 1.55 | 1.89; 1.88; 2.36 |
+| Query p99, ms | 38; 29; 46 | 43; 35; 73 |
+| Write p99, ms | 75; 72; 86 | 80; 77; 100 |
+
+That is another 16% to 28% within each pair. Nothing was refused, and no sampled answer was wrong.
+
+## Goodput and overload
+
+`benchmarks/failure overload --start-rate 3000 --seed 5101` ran in turn on the same kind of machine: 1M documents, and 16 cores for the cluster.
+`6016e2fa` precedes the verification after use, so today's goodput is probably lower still.
+
+| In the order of the runs | 0.4.0 | `6016e2fa` |
+|---|---|---|
+| Goodput, queries/s | 4,781; 3,562; 4,922 | 2,875; 3,094; 3,000 |
+| Answered a second at three times that rate | 5,370; 4,562; 5,096 | 2,864; 3,420; 3,241 |
+| p99 of answers, ms | 191; 217; 198 | 224; 197; 209 |
+| p99 of acknowledgments, ms | 159; 136; 152 | 116; 112; 118 |
+| p99 of refusals, ms | 43; 50; 43 | 51; 49; 61 |
+
+The median goodput fell by 37%. All six runs failed the gate of 150 ms for answers (K48). None had a wrong answer among its 320 samples.

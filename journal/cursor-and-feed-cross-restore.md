@@ -23,3 +23,4 @@ remains a lower bound: clients send their last `commit_ts` by themselves, and wo
 commit, a snapshot or a feed page lies there. Commit deadlines pass during a short full restart.
 
 **Not detectable.** If the restored leader's wall clock is behind the abandoned timestamps, nothing in the backup bounds them, and the later ones repeat.
+`aReturnToABackupWithASlowWallClockSkipsEveryAbandonedTimestamp` is an expected failure.

@@ -16,6 +16,7 @@ import io.tidemark.controller.proto.ServerMessage;
 import io.tidemark.controller.proto.StateSnapshot;
 import io.tidemark.controller.state.ControllerState;
 import io.tidemark.node.NodeConfig;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +112,16 @@ class ClockFailoverTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 20, 90})
     void aReturnToABackupSkipsEveryAbandonedTimestamp(int backupAgeSeconds) {
+        checkReturnToBackup(backupAgeSeconds, 0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/restore_with_slow_clock", message = "Expecting code to raise a throwable")
+    void aReturnToABackupWithASlowWallClockSkipsEveryAbandonedTimestamp() {
+        checkReturnToBackup(90, -60 * SECOND_MICROS);
+    }
+
+    private void checkReturnToBackup(int backupAgeSeconds, long wallClockOffsetMicros) {
         runTerm(5, new Member());
         StateSnapshot backup = state.buildSnapshot();
         int backupEntryCount = log.size();
@@ -120,7 +131,9 @@ class ClockFailoverTest {
 
         state = new ControllerState(backup);
         log.subList(backupEntryCount, log.size()).clear();
-        runTerm(3, new Member());
+        Member restored = new Member();
+        restored.wallClockOffsetMicros = wallClockOffsetMicros;
+        runTerm(3, restored);
 
         EpochHistory history = state.buildFullView(0).getEpochHistory();
         assertThatThrownBy(() -> Epochs.checkNotSkipped(history, "after_ts", abandonedTs))

@@ -47,6 +47,7 @@ whether that member kept its disk. Doing it inside `replace-member` would hide a
 | The vote of an empty member is ignored, and a candidate outside the voter's configuration is refused | A stall on real processes, with one member lost and a second emptied | The guard has the stronger rule, so the transport hides the voter's last entry. |
 
 A member whose log predated a replacement did not vote for the new member; that was [fixed later](vote-after-member-replacement.md).
+So was [a defect in the joint consensus of Ratis](lost-member-elects-stale-leader.md).
 
 ## Measurements
 

@@ -4,7 +4,9 @@ import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.proto.GroupMembership;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.client.impl.ClientProtoUtils;
@@ -24,7 +26,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes a leader change its Raft configuration to the active members. Ratis copies the log to a new member before it
- * votes, and then switches by joint consensus. Every leader retries, so a change needs no state of its own.
+ * votes. Every leader retries, so a change needs no state of its own.
+ *
+ * <p>Each step adds or removes one member, so that the majorities before and after it intersect. Joint consensus does not ensure
+ * that, because a new leader of Ratis drops the old members from an uncommitted joint configuration.
  */
 final class ConfigurationChanger {
     private static final Logger LOG = LoggerFactory.getLogger(ConfigurationChanger.class);
@@ -62,8 +67,9 @@ final class ConfigurationChanger {
             return;
         }
         // An outdated membership would undo a later replacement.
-        boolean knowsAllPeers = division.getRaftConf().getAllPeers().stream()
-                .allMatch(peer -> membership.findMember(peer.getId()) != null);
+        RaftConfiguration configuration = division.getRaftConf();
+        boolean knowsAllPeers =
+                configuration.getAllPeers().stream().allMatch(peer -> membership.findMember(peer.getId()) != null);
         GroupMembership target = membership.getLatest();
         if (!knowsAllPeers || !Memberships.isReplacing(target) || isConfigured(target)) {
             return;
@@ -72,6 +78,7 @@ final class ConfigurationChanger {
             // A leader can remove itself, but writes then pause for an election timeout.
             transferLeadership();
         }
+        List<RaftPeer> currentPeers = List.copyOf(configuration.getCurrentPeers());
         try {
             runningChange = division.getRaftServer()
                     .setConfigurationAsync(new SetConfigurationRequest(
@@ -79,12 +86,39 @@ final class ConfigurationChanger {
                             division.getId(),
                             division.getMemberId().getGroupId(),
                             CallId.getAndIncrement(),
-                            listActivePeers(target)))
+                            SetConfigurationRequest.Arguments.newBuilder()
+                                    .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                                    .setServersInCurrentConf(currentPeers)
+                                    .setServersInNewConf(planNextPeers(currentPeers, target))
+                                    .build()))
                     .whenComplete((reply, failure) ->
                             reportOutcome(target, failure != null ? failure : reply.getException()));
         } catch (IOException failure) {
             reportOutcome(target, failure);
         }
+    }
+
+    /** A lost member leaves first, so that no majority needs the new one. A working member leaves last. */
+    private List<RaftPeer> planNextPeers(List<RaftPeer> currentPeers, GroupMembership target) {
+        List<RaftPeer> activePeers = listActivePeers(target);
+        Optional<RaftPeer> lostPeer = currentPeers.stream()
+                .filter(peer -> !membership.hasState(peer.getId(), Memberships.ELECTABLE))
+                .findFirst();
+        Optional<RaftPeer> newPeer = activePeers.stream()
+                .filter(peer -> !currentPeers.contains(peer))
+                .findFirst();
+        List<RaftPeer> nextPeers = new ArrayList<>(currentPeers);
+        if (lostPeer.isPresent() && currentPeers.size() >= activePeers.size()) {
+            nextPeers.remove(lostPeer.get());
+        } else if (newPeer.isPresent()) {
+            nextPeers.add(newPeer.get());
+        } else {
+            currentPeers.stream()
+                    .filter(peer -> !activePeers.contains(peer))
+                    .findFirst()
+                    .ifPresent(nextPeers::remove);
+        }
+        return nextPeers;
     }
 
     private void reportOutcome(GroupMembership target, @Nullable Throwable failure) {

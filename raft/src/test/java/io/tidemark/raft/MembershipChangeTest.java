@@ -3,6 +3,7 @@ package io.tidemark.raft;
 import static io.tidemark.raft.RaftGroupFixture.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.MembershipChanges;
 import io.tidemark.api.cluster.Memberships;
@@ -16,12 +17,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test takes the controller's part: it passes committed memberships to one member. */
 class MembershipChangeTest {
@@ -184,6 +189,37 @@ class MembershipChangeTest {
         completeReplacement();
         checkReplication(0, 1, 3);
         waitForRemoval(2);
+    }
+
+    /** A new leader of Ratis drops the old half of a joint configuration, even if that is not committed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void majoritiesOfConsecutiveConfigurationsIntersect(boolean isLost) throws Exception {
+        group.moveLeadership(0);
+        group.startNode(3);
+        MembershipChanges changes = replaceMember(2, 3);
+        publishChange(isLost ? changes.markLost(group.addresses.get(2)) : changes);
+        completeReplacement();
+        checkReplication(0, 1, 3);
+        group.stopNodes();
+
+        List<Set<RaftPeerProto>> configurations = new ArrayList<>();
+        for (StoredSegment segment :
+                StoredRaftLog.listSegments(group.getDirectory(0).resolve("raft/test"))) {
+            segment.readEntries(entry -> {
+                if (entry.hasConfigurationEntry()) {
+                    configurations.add(Set.copyOf(entry.getConfigurationEntry().getPeersList()));
+                }
+            });
+        }
+        assertThat(configurations.getLast()).isNotEqualTo(configurations.getFirst());
+        for (int index = 1; index < configurations.size(); index++) {
+            Set<RaftPeerProto> before = configurations.get(index - 1);
+            Set<RaftPeerProto> after = configurations.get(index);
+            assertThat((before.size() / 2 + 1) + (after.size() / 2 + 1))
+                    .as("the members in two majorities")
+                    .isGreaterThan(Sets.union(before, after).size());
+        }
     }
 
     @Test

@@ -198,7 +198,8 @@ final class FollowerAppender extends LogAppenderBase {
         Timestamp sendTime = Timestamp.currentTime();
         follower.updateLastRpcSendTime(entries.isEmpty());
         // A slow link or fsync would otherwise make the leader step down.
-        GuardedTransport.AppendOutcome outcome = transport.appendEntries(request, follower::updateLastRpcResponseTime);
+        GuardedTransport.AppendOutcome outcome =
+                transport.appendEntries(request, follower::updateLastRpcResponseTime, this::extendStaging);
         AppendEntriesReplyProto reply = outcome.reply();
         isLeaderUnreachable = outcome.isLeaderUnreachable();
         hasDiskSpace = outcome.hasDiskSpace();
@@ -235,7 +236,7 @@ final class FollowerAppender extends LogAppenderBase {
             }
             getFollower().updateLastRpcSendTime(false);
             InstallSnapshotReplyProto reply =
-                    transport.installSnapshot(request, getFollower()::updateLastRpcResponseTime);
+                    transport.installSnapshot(request, getFollower()::updateLastRpcResponseTime, this::extendStaging);
             getFollower().updateLastRpcResponseTime();
             if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
                 rejectTerm(reply.getTerm());
@@ -246,6 +247,13 @@ final class FollowerAppender extends LogAppenderBase {
             }
         }
         getFollower().setSnapshotIndex(snapshot.getIndex());
+    }
+
+    /** Ratis gives up on a new member without a recent reply. That member learns the term only from a complete request. */
+    private void extendStaging() {
+        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+            getFollower().updateLastRpcResponseTime();
+        }
     }
 
     private void rejectTerm(long followerTerm) throws IOException {

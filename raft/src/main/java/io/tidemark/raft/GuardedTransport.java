@@ -140,14 +140,16 @@ final class GuardedTransport implements RaftServerRpc {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        return appendEntries(request, () -> {}).reply();
+        return appendEntries(request, () -> {}, () -> {}).reply();
     }
 
     /**
      * @param livenessListener called on an event loop whenever the follower proves to be in the request's term while the
      *     request is still running
+     * @param progressListener called repeatedly once a part of the request has arrived, whatever the follower's term
      */
-    AppendOutcome appendEntries(AppendEntriesRequestProto request, Runnable livenessListener) throws IOException {
+    AppendOutcome appendEntries(AppendEntriesRequestProto request, Runnable livenessListener, Runnable progressListener)
+            throws IOException {
         // A recovering member does not ask a lost one, so a copy there must not complete a majority.
         RaftPeerId recipientId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
         if (membership.hasState(recipientId, Set.of(GroupMember.State.LOST))) {
@@ -158,6 +160,7 @@ final class GuardedTransport implements RaftServerRpc {
         RatisMessage reply = transferRequest(appendStreams, address, request, timeout, hasProgressed -> {
             checkLiveness(address, request.getLeaderTerm(), livenessListener);
             if (hasProgressed) {
+                progressListener.run();
                 sendHeartbeat(address, request);
             }
         });
@@ -262,19 +265,20 @@ final class GuardedTransport implements RaftServerRpc {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return installSnapshot(request, () -> {});
+        return installSnapshot(request, () -> {}, () -> {});
     }
 
-    /** @param livenessListener as for an append */
-    InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request, Runnable livenessListener)
+    /** The listeners are those of an append. */
+    InstallSnapshotReplyProto installSnapshot(
+            InstallSnapshotRequestProto request, Runnable livenessListener, Runnable progressListener)
             throws IOException {
         String address = getRecipient(request.getServerRequest());
-        RatisMessage reply = transferRequest(
-                snapshotStreams,
-                address,
-                request,
-                DATA_TIMEOUT,
-                _ -> checkLiveness(address, request.getLeaderTerm(), livenessListener));
+        RatisMessage reply = transferRequest(snapshotStreams, address, request, DATA_TIMEOUT, hasProgressed -> {
+            checkLiveness(address, request.getLeaderTerm(), livenessListener);
+            if (hasProgressed) {
+                progressListener.run();
+            }
+        });
         return InstallSnapshotReplyProto.parseFrom(reply.getPayload().toByteArray());
     }
 

@@ -3,6 +3,9 @@ package io.tidemark.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import io.tidemark.api.cluster.MembershipChanges;
+import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.testsupport.TcpProxy;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,6 +47,23 @@ class SlowFollowerTest {
     }
 
     @Test
+    void newMemberReceivesLargeEntry() throws Exception {
+        try (RaftGroupFixture group = new RaftGroupFixture(directory)) {
+            group.appendValue("large" + " ".repeat(2 << 20));
+            GroupMembership replacement = new MembershipChanges(Memberships.createMembership(
+                            "test", Memberships.INITIAL_VERSION, group.addresses.subList(0, 3)))
+                    .replaceMember(group.addresses.get((group.waitForLeader() + 1) % 3), group.addresses.get(3))
+                    .buildMembership();
+            checkCatchUp(
+                    group,
+                    3,
+                    256 << 10,
+                    "large",
+                    () -> group.nodes[group.waitForLeader()].member().updateMembership(replacement));
+        }
+    }
+
+    @Test
     void largeEntryCommitsIfAllLinksAreSlow() throws Exception {
         try (RaftGroupFixture group = new RaftGroupFixture(directory);
                 Closer proxies = Closer.create()) {
@@ -70,6 +90,12 @@ class SlowFollowerTest {
 
     private static void checkCatchUp(RaftGroupFixture group, int follower, long bytesPerSecond, String expected)
             throws IOException {
+        checkCatchUp(group, follower, bytesPerSecond, expected, () -> {});
+    }
+
+    private static void checkCatchUp(
+            RaftGroupFixture group, int follower, long bytesPerSecond, String expected, Runnable startListener)
+            throws IOException {
         String address = group.addresses.get(follower);
         try (TcpProxy proxy = new TcpProxy(address)) {
             proxy.setBytesPerSecond(bytesPerSecond);
@@ -77,6 +103,7 @@ class SlowFollowerTest {
                 group.nodes[index].context().redirectChannel(address, proxy.getAddress());
             }
             group.startNode(follower);
+            startListener.run();
             RaftGroupFixture.AWAIT.until(
                     () -> group.nodes[follower].state().values.contains(expected));
             assertThat(group.failures).isEmpty();

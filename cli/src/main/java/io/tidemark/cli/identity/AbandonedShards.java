@@ -58,7 +58,7 @@ final class AbandonedShards {
         while (true) {
             try {
                 for (String groupName : listGroupNames()) {
-                    if (isDiskAbandoned || findShard(groupName).isEmpty()) {
+                    if (isDiskAbandoned || isAheadOfControllers(groupName)) {
                         controller.requestFreshCut().get();
                         checkShard(groupName, isDiskAbandoned);
                     }
@@ -69,6 +69,14 @@ final class AbandonedShards {
                 Thread.sleep(RETRY_INTERVAL);
             }
         }
+    }
+
+    /** A compaction is no write, so a disk that is not known as abandoned can be ahead too. */
+    private boolean isAheadOfControllers(String groupName) throws IOException {
+        Optional<LogShard> shard = findShard(groupName);
+        return shard.isEmpty()
+                || StoredRaftLog.readSnapshotIndex(raftDirectory.resolve(groupName))
+                        > shard.get().getTruncatedIndex();
     }
 
     private void checkShard(String groupName, boolean isDiskAbandoned)
@@ -88,6 +96,8 @@ final class AbandonedShards {
             }
         } else if (isDiskAbandoned) {
             checkNewerCopy(directory, shard);
+        } else if (isAheadOfControllers(groupName)) {
+            checkCompaction(directory, shard);
         }
     }
 
@@ -102,10 +112,16 @@ final class AbandonedShards {
             deleteShard(directory);
         } else if (stored.getVersion() >= current.getVersion() && !stored.equals(current)) {
             throw createRefusal(directory, "its members have changed since");
-        } else if (StoredRaftLog.readSnapshotIndex(directory) > fetchFlushedIndex(shard)) {
-            throw createRefusal(directory, "it is compacted beyond the backup's segments");
         } else {
+            checkCompaction(directory, shard);
             awaitDeadlines(directory, shard);
+        }
+    }
+
+    private void checkCompaction(Path directory, LogShard shard)
+            throws IOException, ExecutionException, InterruptedException {
+        if (StoredRaftLog.readSnapshotIndex(directory) > fetchFlushedIndex(shard)) {
+            throw createRefusal(directory, "it is compacted beyond the backup's segments");
         }
     }
 

@@ -117,6 +117,9 @@ class AbandonedShardsTest {
                 ShardReport.newBuilder().setLastIndex(5).setNextSequence(1).build());
         controller.commitCut(1, true);
         assertRefusal("compacted beyond the backup");
+        assertThatThrownBy(() -> new AbandonedShards(config, controller).checkShards(false))
+                .as("the check of a disk without a write after the backup")
+                .hasMessageContaining("compacted beyond the backup");
     }
 
     @Test

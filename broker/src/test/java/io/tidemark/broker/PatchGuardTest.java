@@ -9,10 +9,14 @@ import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.AttributeGrowth;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.broker.admission.LargeRequestParser;
+import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,27 @@ class PatchGuardTest extends BrokerFixture {
         assertThat(patch.getCheckedTs()).isEqualTo(upsertTs);
         assertThat(patch.getHeadroom()).isEqualTo(99_998);
         assertThat(log.changes.get(2).record().hasAttributeGrowth()).isFalse();
+    }
+
+    @Test
+    void patchOfALargeDocumentNeedsAPlatformThread() throws InterruptedException {
+        int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+        CountDownLatch started = new CountDownLatch(threadCount);
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        for (int count = 0; count < threadCount; count++) {
+            Thread.startVirtualThread(
+                    () -> LargeRequestParser.measurePatch("tickets", Deadline.startNow(30_000), () -> {
+                        started.countDown();
+                        return release.join();
+                    }));
+        }
+        try {
+            started.await();
+            assertThat(sendPatch("b", 1, 3_000).requireError(429, "overloaded")).contains("too many large requests");
+            assertThat(log.changes).hasSize(1);
+        } finally {
+            release.complete(true);
+        }
     }
 
     @Test

@@ -209,6 +209,17 @@ class StalledClientTest {
     }
 
     @Test
+    void waitingBatchesLeaveMemoryForAnotherCollection() throws IOException {
+        String query = "\"query\": \"refund\", \"mode\": \"keyword\"";
+
+        requireSuccessBesideWaitingRequests(
+                formatRequest(
+                        "/v1/batch", formatBatch("tickets/search", formatWaitingRead(query + " ".repeat(500_000)), 1)),
+                70,
+                formatRequest("/v1/collections/manuals/search", formatRead(0, query + " ".repeat(1_000_000))));
+    }
+
+    @Test
     void waitingSearchesLeaveConnectionsForAnotherCollection() throws IOException {
         String query = "\"query\": \"refund\", \"mode\": \"keyword\"";
 

@@ -46,6 +46,10 @@ public final class LargeRequestParser {
     private static final Executor WRITE_THREADS =
             Executors.newFixedThreadPool(THREAD_COUNT, BackgroundThreads.createLongTaskFactory("large-write-"));
 
+    /** Separate from the other permits, because a patch waits for one while it may hold a permit for large responses. */
+    private static final Striped<Semaphore> PATCH_PERMITS =
+            Striped.custom(1_024, () -> new Semaphore(THREAD_COUNT, /* fair= */ true));
+
     private LargeRequestParser() {}
 
     /** Returns the result of {@code parser}. Throws {@code overloaded} if it cannot start in half of the remaining time. */
@@ -70,6 +74,11 @@ public final class LargeRequestParser {
         return sizeBytes < MIN_PAGE_BYTES
                 ? analysis.get()
                 : runTask(PAGE_PERMITS.get(collectionName), PAGE_THREADS, collectionName, deadline, analysis);
+    }
+
+    /** As {@link #parseJson}, for the size of a large document after its patch. */
+    public static <T> T measurePatch(String collectionName, Deadline deadline, Supplier<T> measurement) {
+        return runTask(PATCH_PERMITS.get(collectionName), PAGE_THREADS, collectionName, deadline, measurement);
     }
 
     private static <T> T runParser(String collectionName, Deadline deadline, Supplier<T> parser) {

@@ -147,14 +147,23 @@ public final class MemoryBudget {
         notifyAll();
     }
 
-    private synchronized void transferBytes(Reservation reservation, String collectionName) {
-        reservedBytes.addAmount(collectionName, reservation.heldBytes);
+    private synchronized boolean tryTransferBytes(Reservation reservation, String collectionName) {
+        // The free amounts already exclude the reservation, so only bytes that change their quota are acquired.
+        long spilledBytes = smallRequestBytes.canAcquire(collectionName, 0) ? 0 : reservation.smallBytes;
+        if (reservation.heldBytes + spilledBytes > 0 && !reservedBytes.canAcquire(collectionName, spilledBytes)) {
+            hadContention = true;
+            return false;
+        }
+        reservedBytes.addAmount(collectionName, reservation.heldBytes + spilledBytes);
         reservedBytes.releaseAmount(reservation.collectionName, reservation.heldBytes);
-        smallRequestBytes.addAmount(collectionName, reservation.smallBytes);
+        smallRequestBytes.addAmount(collectionName, reservation.smallBytes - spilledBytes);
         smallRequestBytes.releaseAmount(reservation.collectionName, reservation.smallBytes);
+        reservation.heldBytes += spilledBytes;
+        reservation.smallBytes -= spilledBytes;
         if (reservation.heldBytes > 0) {
             notifyAll();
         }
+        return true;
     }
 
     /** The memory of one request. */
@@ -171,12 +180,18 @@ public final class MemoryBudget {
 
         private Reservation() {}
 
-        /** Counts this request, with what it has reserved so far, towards a collection's share. */
+        /** Counts this request towards a collection's share. Must precede its first reservation. */
         public void setCollectionName(String collectionName) {
-            if (heldBytes > 0 || smallBytes > 0) {
-                transferBytes(this, collectionName);
+            this.collectionName = collectionName;
+        }
+
+        /** Moves the reserved bytes to the share of {@code collectionName}. Returns false if that share is exhausted. */
+        public boolean tryTransferToCollection(String collectionName) {
+            if ((heldBytes > 0 || smallBytes > 0) && !tryTransferBytes(this, collectionName)) {
+                return false;
             }
             this.collectionName = collectionName;
+            return true;
         }
 
         public boolean isEmpty() {

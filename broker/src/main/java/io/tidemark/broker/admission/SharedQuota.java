@@ -21,7 +21,7 @@ public final class SharedQuota {
     }
 
     public synchronized boolean tryAcquire(@Nullable String collectionName, long amount) {
-        if (freeAmount < amount + Math.min(getHeldAmount(collectionName), capacity / 4)) {
+        if (!canAcquire(collectionName, amount)) {
             return false;
         }
         addAmount(collectionName, amount);
@@ -32,6 +32,10 @@ public final class SharedQuota {
         if (amount > 0) {
             addAmount(collectionName, -amount);
         }
+    }
+
+    synchronized boolean canAcquire(@Nullable String collectionName, long amount) {
+        return freeAmount >= amount + Math.min(getHeldAmount(collectionName), capacity / 4);
     }
 
     synchronized long getFreeAmount() {

@@ -2,6 +2,7 @@ package io.tidemark.broker.http;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.common.uri.UriQuery;
 import io.helidon.http.Header;
@@ -25,9 +26,8 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -69,24 +69,22 @@ final class BatchRunner {
         this.metrics = metrics;
     }
 
-    /** {@code bodyMemory} holds {@code items}. */
+    /** {@code bodyMemory} holds {@code items}, which must be mutable. */
     void runBatch(List<Item> items, Reservation bodyMemory, ApiKey key, long arrivalNanos, ServerResponse response) {
         BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
         Multiset<String> permitCounts = HashMultiset.create();
-        Map<String, Integer> bodyBytesByCollection = new HashMap<>();
+        List<AdmittedRequest> requests = new ArrayList<>();
         for (int index = 0; index < items.size(); index++) {
             AdmittedRequest request = admitRequest(index, items.get(index), key, outcomes);
             if (request != null) {
                 permitCounts.add(request.collectionName());
-                bodyBytesByCollection.merge(
-                        request.collectionName(), request.item().body().length, Integer::sum);
-                Thread.startVirtualThread(() -> outcomes.add(runRequest(request, key, arrivalNanos)));
+                requests.add(request);
             }
         }
-        // Otherwise one collection's waiting batches would fill the share in which all batches are uploaded.
-        bodyBytesByCollection.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .ifPresent(largest -> bodyMemory.setCollectionName(largest.getKey()));
+        transferBodyMemory(requests, items, bodyMemory, outcomes);
+        for (AdmittedRequest request : requests) {
+            Thread.startVirtualThread(() -> outcomes.add(runRequest(request, key, arrivalNanos)));
+        }
         int pendingCount = items.size();
         try {
             OutputStream output = new BufferedOutputStream(
@@ -112,6 +110,36 @@ final class BatchRunner {
                 Uninterruptibles.takeUninterruptibly(outcomes).memory().close();
             }
             permitCounts.forEachEntry(requestPermits::releaseAmount);
+        }
+    }
+
+    /**
+     * Counts the body towards the collection with the most bytes in it, or its waiting batches would fill the share in which all
+     * batches are uploaded. If that collection's share is exhausted, refuses its requests, frees their bodies and tries the next.
+     */
+    private void transferBodyMemory(
+            List<AdmittedRequest> requests, List<Item> items, Reservation bodyMemory, BlockingQueue<Outcome> outcomes) {
+        Multiset<String> bodyBytesByCollection = HashMultiset.create();
+        requests.forEach(request -> bodyBytesByCollection.add(
+                request.collectionName(), request.item().body().length));
+        for (String collectionName :
+                Multisets.copyHighestCountFirst(bodyBytesByCollection).elementSet()) {
+            if (bodyMemory.tryTransferToCollection(collectionName)) {
+                return;
+            }
+            TidemarkException refusal = new TidemarkException(
+                    ErrorCode.OVERLOADED,
+                    "Other requests of this collection hold its share of this broker's request memory; retry, or send fewer at a time");
+            for (AdmittedRequest request : requests) {
+                if (request.collectionName().equals(collectionName)) {
+                    Item item = request.item();
+                    outcomes.add(
+                            describeFailure(request.index(), request.route().operation(), refusal));
+                    items.set(request.index(), new Item(item.path(), item.maxResponseBytes(), new byte[0]));
+                    bodyMemory.releaseBytes((long) BodyReader.BODY_MEMORY_FACTOR * item.body().length);
+                }
+            }
+            requests.removeIf(request -> request.collectionName().equals(collectionName));
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.OptionalLong;
 /** Reads the body of an HTTP request within the size limit and the memory budget. */
 record BodyReader(RequestBody body, Reservation memory) {
     /** The body, its parsed form and its serialized record are on the heap together. */
-    private static final int BODY_MEMORY_FACTOR = 4;
+    static final int BODY_MEMORY_FACTOR = 4;
 
     private static final int CHUNKED_PREFIX_BYTES = 16 << 10;
     /** Few steps, because bodies that have filled the memory together can only grow one at a time. */

@@ -8,6 +8,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.log.PatchConflictException;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.StoredDocument;
+import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.search.DocumentService;
@@ -125,7 +126,10 @@ public record PatchGuard(
             memory.reserveBytes(missingBytes, deadline);
             if (PatchCheck.isLarge(attributes)) {
                 ByteString patch = Objects.requireNonNull(patchesById.get(document.getId()));
-                int resultSize = AttributePatches.measureSize(AttributePatches.applyPatch(attributes, patch));
+                int resultSize = LargeRequestParser.measurePatch(
+                        name,
+                        deadline,
+                        () -> AttributePatches.measureSize(AttributePatches.applyPatch(attributes, patch)));
                 maxResultSize = Math.max(maxResultSize, resultSize);
                 if (resultSize > AttributePatches.MAX_PATCHED_VALUE_COUNT) {
                     oversizedIds.add(document.getId());

@@ -127,11 +127,25 @@ class MemoryBudgetTest {
     void renamedReservationLeavesItsFirstShare() {
         Reservation batch = openReservation("/v1/batch");
         batch.reserveBytes(5 << 20);
-        batch.setCollectionName("tickets");
+        assertThat(batch.tryTransferToCollection("tickets")).isTrue();
         fillBudget("tickets");
 
         assertThatCode(() -> openReservation("/v1/batch").reserveBytes(10 << 20, Deadline.startNow(1)))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void transfersLeaveMemoryForAnotherCollection() {
+        for (int sizeBytes : new int[] {1 << 20, 100 << 10, 8 << 10}) {
+            Reservation batch;
+            do {
+                batch = openReservation("/v1/batch");
+                assertThat(batch.tryReserveParsedBytes(sizeBytes)).isTrue();
+            } while (batch.tryTransferToCollection("tickets"));
+            batch.close();
+        }
+
+        assertThat(openReservation("manuals").tryReserveParsedBytes(10 << 20)).isTrue();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tidemark.reader;
 
 import com.google.protobuf.ByteString;
+import io.tidemark.api.AttributeSelector;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.FetchRequest;
@@ -25,6 +26,7 @@ import io.tidemark.query.merge.RankDepth;
 import io.tidemark.reader.rpc.Call;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
@@ -168,6 +170,7 @@ public final class CallExecutor {
                     "A fetch has " + fetch.getIdsCount() + " ids but " + fetch.getPartitionsCount() + " partitions");
         }
         StoredDocuments.Builder documents = StoredDocuments.newBuilder();
+        Set<String> attributeNames = Set.copyOf(fetch.getAttributeNamesList());
         long remainingBytes = fetch.getMaxBytes() > 0 ? fetch.getMaxBytes() : Long.MAX_VALUE;
         for (int i = 0; i < fetch.getIdsCount(); i++) {
             if (!batch.partitions().get(fetch.getPartitions(i))) {
@@ -179,7 +182,13 @@ public final class CallExecutor {
             StoredDocument document = scope.getSnapshot(fetch.getPartitions(i), batch)
                     .fetchDocument(batch.collectionId(), fetch.getIds(i), fetch);
             if (document != null) {
-                documents.addDocuments(document);
+                documents.addDocuments(
+                        fetch.getSelectsAttributes()
+                                ? document.toBuilder()
+                                        .setAttributes(AttributeSelector.selectAttributes(
+                                                document.getAttributes(), attributeNames))
+                                        .build()
+                                : document);
                 remainingBytes -= document.getSerializedSize();
             }
         }

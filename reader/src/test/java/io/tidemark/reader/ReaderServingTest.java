@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Attributes;
 import io.tidemark.api.proto.Failure;
 import io.tidemark.api.proto.FetchRequest;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.indexer.fake.FakeCluster;
 import java.nio.file.Path;
@@ -109,6 +111,34 @@ class ReaderServingTest extends ReaderFixture {
 
         assertThat(response.getDocuments().getDocumentsCount()).isEqualTo(2);
         assertThat(response.getDocuments().getUnreadIdCount()).isEqualTo(3);
+    }
+
+    @Test
+    void fetchOmitsUnselectedAttributesAndCountsThemTowardsMaxBytes() throws Exception {
+        Attributes.Builder attributes = Attributes.newBuilder();
+        attributes.addEntriesBuilder().setName("status").getValueBuilder().setStringValue("open");
+        ByteString expected = attributes.build().toByteString();
+        attributes.addEntriesBuilder().setName("notes").getValueBuilder().setStringValue("x".repeat(1000));
+        WriteRecord.Builder record = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID);
+        FetchRequest.Builder fetch = FetchRequest.newBuilder()
+                .setMaxBytes(1500)
+                .setSelectsAttributes(true)
+                .addAttributeNames("status");
+        for (int i = 0; i < 5; i++) {
+            record.addOperationsBuilder()
+                    .setId(FakeCluster.getId(i))
+                    .setAttributes(attributes.build().toByteString());
+            fetch.addIds(FakeCluster.getId(i)).addPartitions(0);
+        }
+        long snapshotTs = cluster.log.commitRecord(record.build());
+
+        ReaderResponse response = startReader(Role.KEYWORD_READER)
+                .sendRequest(createRequest(snapshotTs).withFetch(fetch.build()))
+                .join();
+
+        assertThat(response.getDocuments().getDocumentsList())
+                .map(StoredDocument::getAttributes)
+                .containsExactly(expected, expected);
     }
 
     @Test

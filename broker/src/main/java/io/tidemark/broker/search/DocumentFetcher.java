@@ -33,6 +33,8 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
     private static final int MAX_ROUND_ID_COUNT = 128;
     /** Applies after a round that read all of its ids; large documents are read one round at a time. */
     private static final int MAX_CONCURRENT_ROUND_COUNT = 4;
+    /** Every round repeats the attribute names, so above this total length only the broker selects attributes. */
+    private static final int MAX_SENT_NAME_LENGTH = 4 << 10;
 
     /** The live documents among the first {@code readIdCount} ids of a round. */
     private record Batch(List<StoredDocument> documents, int readIdCount) {}
@@ -119,6 +121,10 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
                 .setMaxBytes(maxBytes)
                 .setOmitsText(!fields.hasText())
                 .setOmitsVector(!fields.hasVector());
+        if (!fields.hasAllAttributes()
+                && fields.attributeNames().stream().mapToInt(String::length).sum() <= MAX_SENT_NAME_LENGTH) {
+            request.setSelectsAttributes(true).addAllAttributeNames(fields.attributeNames());
+        }
         BitSet partitions = new BitSet();
         for (ByteString id : ids) {
             int partition = read.getPartition(id);

@@ -1,11 +1,7 @@
 package io.tidemark.broker.search;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
-import io.tidemark.api.proto.Attribute;
+import io.tidemark.api.AttributeSelector;
 import io.tidemark.api.proto.StoredDocument;
-import java.io.IOException;
 import java.util.Set;
 
 /** The stored fields that a response returns. {@code attributeNames} matters only without {@code hasAllAttributes}. */
@@ -30,39 +26,8 @@ public record FieldSelection(boolean hasText, boolean hasAllAttributes, Set<Stri
         if (!hasAttributes()) {
             trimmed.clearAttributes();
         } else if (!hasAllAttributes) {
-            trimmed.setAttributes(selectAttributes(document.getAttributes()));
+            trimmed.setAttributes(AttributeSelector.selectAttributes(document.getAttributes(), attributeNames));
         }
         return (hasVector ? trimmed : trimmed.clearVector()).build();
-    }
-
-    /** Parses only names: virtual threads are not preempted, so a batch that parsed long arrays would hold every carrier thread. */
-    private ByteString selectAttributes(ByteString attributes) {
-        try {
-            ByteString.Output selected = ByteString.newOutput();
-            CodedInputStream entries = attributes.newCodedInput();
-            for (int start = 0; entries.readTag() != 0; start = entries.getTotalBytesRead()) {
-                if (attributeNames.contains(readAttributeName(entries))) {
-                    attributes.substring(start, entries.getTotalBytesRead()).writeTo(selected);
-                }
-            }
-            return selected.toByteString();
-        } catch (IOException e) {
-            throw new IllegalStateException("A stored document has malformed attributes", e);
-        }
-    }
-
-    /** Consumes one length-delimited {@link Attribute}. */
-    private static String readAttributeName(CodedInputStream entries) throws IOException {
-        int outerLimit = entries.pushLimit(entries.readRawVarint32());
-        String name = "";
-        for (int tag = entries.readTag(); tag != 0; tag = entries.readTag()) {
-            if (WireFormat.getTagFieldNumber(tag) == Attribute.NAME_FIELD_NUMBER) {
-                name = entries.readString();
-            } else {
-                entries.skipField(tag);
-            }
-        }
-        entries.popLimit(outerLimit);
-        return name;
     }
 }

@@ -11,6 +11,7 @@ import io.tidemark.index.segment.MergeFilter;
 import io.tidemark.index.segment.MergePolicy;
 import io.tidemark.index.spi.IndexComponent;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
@@ -36,9 +37,9 @@ record LossRepeater(
         if (input == null || input.isEmpty()) {
             return input;
         }
-        LostKeys lostKeys =
-                new LostKeys(workspace, view, new DamagedSegment(partition, lost, SegmentDamage.getDefaultInstance()));
-        if (lostKeys.hasClientVersion(input.getFirst()) && !tryFindLostKeys(lostKeys)) {
+        DamagedSegment target = new DamagedSegment(partition, lost, SegmentDamage.getDefaultInstance());
+        LostKeys lostKeys = new LostKeys(workspace, view, target);
+        if (lostKeys.hasClientVersion(input.getFirst()) && !tryFindLostKeys(lostKeys, target)) {
             return null;
         }
         return lostKeys.filterSegment(input.getFirst(), components, filter.getRemovesRows());
@@ -64,7 +65,7 @@ record LossRepeater(
                 .writeOrdinarySegment(List.of(step), olderParts);
     }
 
-    private boolean tryFindLostKeys(LostKeys lostKeys) throws IOException {
+    private boolean tryFindLostKeys(LostKeys lostKeys, DamagedSegment target) throws IOException {
         LossFilter filter = record.getLossFilter();
         if (filter.getReplayedSourcesCount() > 0) {
             List<SegmentInfo> replay = repeatReplay();
@@ -79,6 +80,17 @@ record LossRepeater(
                 return false;
             }
             lostKeys.retainKeys(lostKeys.selectLiveKeys(lost));
+        } else if (filter.getReplayedSourcesCount() == 0) {
+            List<SegmentInfo> olderSegments = new ArrayList<>();
+            for (SegmentInfo older : record.getOlderSegmentsList()) {
+                List<SegmentInfo> restored =
+                        target.mayShareCollection(older) ? restoreSegment(older, List.of()) : List.of();
+                if (restored == null) {
+                    return false;
+                }
+                olderSegments.addAll(restored);
+            }
+            lostKeys.retainKeys(lostKeys.selectLiveKeys(olderSegments));
         }
         for (SegmentInfo newer : filter.getNewerSourcesList()) {
             boolean wasResolved = !RebuildPlanner.isLogRange(newer);

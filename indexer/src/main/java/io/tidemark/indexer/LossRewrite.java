@@ -71,6 +71,9 @@ final class LossRewrite {
             rewriteOlderSegments(List.of());
             addFilteredCopy(target.info(), List.of(), true);
         } else if (!target.damage().getKeepsOlderDocuments()) {
+            // A key that was already deleted loses no document, so it keeps its client version.
+            lostKeys.retainKeys(lostKeys.selectLiveKeys(
+                    olderSegments.stream().filter(target::mayShareCollection).toList()));
             rewriteOlderSegments(target.listUnresolvedSegments(manifest));
         }
     }

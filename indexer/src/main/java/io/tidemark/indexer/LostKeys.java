@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -38,10 +39,31 @@ final class LostKeys {
         this.collectionIds = lost.streamCollections(view).map(Collection::getId).collect(Collectors.toSet());
     }
 
-    /** Selects the keys with a live row in {@code segments}, of which there is at most one. */
+    /** Selects the keys with a live row at the end of {@code segments}, which are ordinary and oldest first. */
     Predicate<DocumentKey> selectLiveKeys(List<SegmentInfo> segments) throws IOException {
         List<Segment> sources = workspace.openSegments(segments, List.of());
-        return key -> sources.stream().anyMatch(source -> source.findVisibleRow(key, source.getThroughTs()) >= 0);
+        return key -> {
+            for (Segment source : sources.reversed()) {
+                boolean isLive = source.findVisibleRow(key, source.getThroughTs()) >= 0;
+                if (isLive || source.hasOperation(key)) {
+                    return isLive;
+                }
+            }
+            return false;
+        };
+    }
+
+    /** Returns the commit timestamp of the last patch of one of the keys in {@code (afterTs, throughTs]}, or 0. */
+    long findLastPatchTs(long afterTs, long throughTs) throws IOException {
+        LongAccumulator lastTs = new LongAccumulator(Math::max, 0);
+        workspace.readLog(
+                afterTs,
+                throughTs,
+                slice -> slice.mutations().stream()
+                        .filter(mutation ->
+                                mutation.operation().getIsPatch() && containsKey(ResolvedMutation.createKey(mutation)))
+                        .forEach(mutation -> lastTs.accumulate(mutation.commitTs())));
+        return lastTs.get();
     }
 
     /** Retains the keys that a log range among {@code sources} patches, and that have no live row in their {@code replay}. */

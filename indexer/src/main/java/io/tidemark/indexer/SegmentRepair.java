@@ -88,11 +88,26 @@ final class SegmentRepair {
         if (replacement != null || isCached() || (isBlocked && !target.isHistory())) {
             return replacement;
         }
-        if (target.damage().getState() == SegmentDamage.State.LOSS_ACCEPTED) {
-            return applyLoss();
+        long unlistedPatchTs = findUnlistedPatchTs();
+        if (!target.isLost() || unlistedPatchTs != 0) {
+            reportLost(unlistedPatchTs);
+            return null;
         }
-        reportLost();
-        return null;
+        return target.damage().getState() == SegmentDamage.State.LOSS_ACCEPTED ? applyLoss() : null;
+    }
+
+    /** Returns the timestamp of the last unflushed patch that the loss may discard, or 0 if the listed range has it. */
+    private long findUnlistedPatchTs() throws IOException {
+        if (target.isHistory()) {
+            return 0;
+        }
+        LostKeys lostKeys = new LostKeys(workspace, view, target);
+        if (canDecode()) {
+            lostKeys.retainKeys(lostKeys.selectLiveKeys(List.of(info)));
+        }
+        return lostKeys.findLastPatchTs(
+                Math.max(view.getManifest(target.partition()).getFlushedTs(), target.getLostThroughTs()),
+                view.getLatestCut().getTs());
     }
 
     private <T> @Nullable T trySource(IOSupplier<@Nullable T> source) throws IOException {
@@ -169,12 +184,19 @@ final class SegmentRepair {
 
     /** Ends the snapshots before an accepted loss, because the records of a loss describe only live rows. */
     private @Nullable Replacement rebuildFromAncestors() throws IOException {
+        if (MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
+            // A snapshot that is still readable ends only if an operator accepts the loss of this history segment.
+            boolean isObsolete = collectionIds.stream()
+                    .allMatch(id -> AcceptedLosses.areSnapshotsLost(
+                            manifest, id, info.getAfterTs() + 1, info.getExpiresTs() - 1));
+            return isObsolete
+                    ? new Replacement(
+                            "nothing, because an accepted loss has ended its snapshots", List.of(info), List.of())
+                    : null;
+        }
         ManifestEdit effects = ManifestEdit.newBuilder()
                 .setGcHorizonTs(manifest.getGcHorizonTs())
                 .build();
-        if (MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
-            return new Replacement("nothing, because it precedes an accepted loss", List.of(info), List.of(), effects);
-        }
         LineageRebuild rebuild = createLineageRebuild(this::checkReplay);
         List<RebuildPlanner.Step> steps = rebuild.planner().planSegment(info);
         if (steps == null) {
@@ -287,18 +309,17 @@ final class SegmentRepair {
                 .build();
     }
 
-    private void reportLost() throws IOException {
-        if (!target.isLost()) {
-            LOG.error(
-                    "Segment {} of partition {} is lost: no running node has a copy, and the log is truncated."
-                            + " Restore its objects, or run 'tidemark accept-loss'",
-                    info.getName(),
-                    target.partition());
-            context.store()
-                    .submitReport(ReportDamage.newBuilder()
-                            .setPartition(target.partition())
-                            .addLostSegments(info.getName()));
-        }
+    private void reportLost(long lastPatchTs) throws IOException {
+        LOG.error(
+                "Segment {} of partition {} is lost: no running node has a copy, and the log is truncated."
+                        + " Restore its objects, or run 'tidemark accept-loss'",
+                info.getName(),
+                target.partition());
+        context.store()
+                .submitReport(ReportDamage.newBuilder()
+                        .setPartition(target.partition())
+                        .addLostSegments(info.getName())
+                        .setLastPatchTs(lastPatchTs));
     }
 
     private List<SegmentInfo> listOlderSegments(List<SegmentInfo> segments) {

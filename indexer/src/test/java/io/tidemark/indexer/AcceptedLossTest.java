@@ -11,6 +11,7 @@ import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.WriteRecord;
 import io.tidemark.indexer.fake.FakeCluster;
@@ -266,6 +267,91 @@ class AcceptedLossTest extends RepairFixture {
         assertThat(AcceptedLosses.isSnapshotLost(controller.getManifest(0), FakeCluster.COLLECTION_ID, olderTs))
                 .as("the snapshot before the lost segment")
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "rows"})
+    void listsTheUnflushedPatchesOfLostDocuments(String extension) throws Exception {
+        loseObject(flushSegment(0, createUpsert(1)), extension);
+        stopIndexer();
+        long patchTs = commitOperations(Stream.of(createPatch(1)));
+        commitOperations(Stream.of(createUpsert(2)));
+        startIndexer();
+        waitUntilLost();
+
+        assertThat(DamagedSegment.listSegments(controller))
+                .extracting(DamagedSegment::getLostThroughTs)
+                .containsExactly(patchTs);
+    }
+
+    @Test
+    void requiresAnotherAcceptanceForAnUnlistedPatch() throws Exception {
+        SegmentInfo lost = flushSegment(0, createUpsert(1));
+        loseObject(lost, "text");
+        waitUntilLost();
+        stopIndexer();
+        long patchTs = commitOperations(Stream.of(createPatch(1)));
+        acceptLoss(lost);
+        startIndexer();
+        AWAIT.until(() -> DamagedSegment.listSegments(controller).stream()
+                .allMatch(segment -> segment.damage().getState() == SegmentDamage.State.LOST));
+        assertThat(DamagedSegment.listSegments(controller))
+                .extracting(DamagedSegment::getLostThroughTs)
+                .containsExactly(patchTs);
+
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        assertThat(readVersions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheClientVersionsOfOlderDeletes(boolean restoresCopy) throws Exception {
+        flushSegment(
+                9000,
+                createOperation(1).setIsDelete(true).setVersion(VERSION),
+                createUpsert(2).setVersion(VERSION),
+                createUpsert(3).setVersion(VERSION));
+        flushSegment(1500, createOperation(2).setIsDelete(true), createPatch(3));
+        SegmentInfo lost = flushSegment(0, createUpsert(4));
+        Map<Path, byte[]> copy = copyStore();
+        loseObject(lost, "rows");
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        if (restoresCopy) {
+            wipeIndexer();
+            restoreStore(copy);
+            startIndexer();
+            AWAIT.until(this::isStoreValid);
+        }
+
+        commitOperations(
+                Stream.of(1, 2, 3).map(document -> createUpsert(document).setVersion(3)));
+        assertThat(readVersions()).isEqualTo(Map.of(3, 3));
+    }
+
+    @Test
+    void listsALostHistorySegmentThatPrecedesAnAcceptedLoss() throws Exception {
+        long snapshotTs = commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        commitOperations(IntStream.range(0, 1100).mapToObj(RepairFixture::createUpsert));
+        flushLog();
+        SegmentInfo history = controller.getManifest(0).getSegmentsList().getLast();
+        assertThat(history.getExpiresTs()).isPositive();
+        SegmentInfo lost = flushSegment(1);
+        loseObject(lost, "text");
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+
+        loseObject(history, "text");
+        AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
+        assertThat(listLostSegments()).containsExactly(history);
+        acceptLoss(history);
+        AWAIT.until(this::isStoreValid);
+
+        PartitionManifest manifest = controller.getManifest(0);
+        long id = FakeCluster.COLLECTION_ID;
+        assertThat(AcceptedLosses.isSnapshotLost(manifest, id, snapshotTs)).isTrue();
+        assertThat(AcceptedLosses.isSnapshotLost(manifest, id + 1, snapshotTs)).isFalse();
     }
 
     /** Decreasing values of {@code fillerCount} keep the segments from being merged. */

@@ -33,10 +33,15 @@ public final class AcceptedLosses {
     }
 
     public static boolean isSnapshotLost(PartitionManifest manifest, long collectionId, long snapshotTs) {
-        return snapshotTs < manifest.getGcHorizonTs()
+        return areSnapshotsLost(manifest, collectionId, snapshotTs, snapshotTs);
+    }
+
+    /** Returns true if one loss has ended all snapshots from {@code firstTs} through {@code lastTs}. */
+    public static boolean areSnapshotsLost(PartitionManifest manifest, long collectionId, long firstTs, long lastTs) {
+        return lastTs < manifest.getGcHorizonTs()
                 && listLostSnapshots(manifest).stream()
-                        .anyMatch(lost -> lost.getAfterTs() < snapshotTs
-                                && snapshotTs < lost.getBeforeTs()
+                        .anyMatch(lost -> lost.getAfterTs() < firstTs
+                                && lastTs < lost.getBeforeTs()
                                 && (lost.getCollectionIdsCount() == 0
                                         || lost.getCollectionIdsList().contains(collectionId)));
     }

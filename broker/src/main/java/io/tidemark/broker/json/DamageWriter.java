@@ -45,7 +45,7 @@ public final class DamageWriter {
             json.writeNumberProperty("partition", segment.partition());
             writeState(json, segment);
             json.writeNumberProperty("after_ts", info.getAfterTs());
-            json.writeNumberProperty("through_ts", info.getThroughTs());
+            json.writeNumberProperty("through_ts", segment.getLostThroughTs());
             json.writeNumberProperty("row_count", info.getRowCount());
             json.writeBooleanProperty("history_only", segment.isHistory());
             json.writeNumberProperty(

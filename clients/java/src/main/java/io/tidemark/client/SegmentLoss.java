@@ -3,7 +3,7 @@ package io.tidemark.client;
 import java.util.List;
 
 /**
- * A segment that cannot be repaired, which holds one partition's writes in {@code (afterTs, throughTs]}.
+ * A segment that cannot be repaired, whose loss affects one partition's writes in {@code (afterTs, throughTs]}.
  *
  * @param historyOnly whether only past snapshots have its rows
  * @param olderRowCount an upper bound on the older rows of which it is unknown whether the segment deleted or replaced them

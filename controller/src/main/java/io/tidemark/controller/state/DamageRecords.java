@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 /**
  * The transitions of a manifest's damage records: REPAIRING to LOST by an indexer's report, LOST to LOSS_ACCEPTED by an
  * operator, and back to REPAIRING when another object is damaged, because an acceptance covers only what was listed. A
- * record is removed with its last damaged object or with its segment.
+ * later patch returns it to LOST for the same reason. A record is removed with its last damaged object or with its segment.
  */
 final class DamageRecords {
     private DamageRecords() {}
@@ -47,9 +47,11 @@ final class DamageRecords {
             if (newCount > 0) {
                 damage.clearState().clearKeepsOlderDocuments();
                 updated.setDetectedDamageCount(updated.getDetectedDamageCount() + newCount);
-            } else if (previous.getState() == SegmentDamage.State.REPAIRING
+            } else if ((previous.getState() == SegmentDamage.State.REPAIRING
+                            || report.getLastPatchTs() > previous.getLastPatchTs())
                     && report.getLostSegmentsList().contains(segment.getName())) {
-                damage.setState(SegmentDamage.State.LOST);
+                damage.setState(SegmentDamage.State.LOST)
+                        .setLastPatchTs(Math.max(previous.getLastPatchTs(), report.getLastPatchTs()));
             }
             if (!objects.isEmpty()) {
                 updated.addDamage(damage);

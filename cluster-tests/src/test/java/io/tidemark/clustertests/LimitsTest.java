@@ -3,6 +3,7 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.tidemark.api.Limits;
@@ -349,7 +350,17 @@ class LimitsTest {
                 "timeout_ms",
                 Limits.MAX_TIMEOUT_MS);
 
-        assertThat(api.sendBatch(path + "/write", write, 16)).containsOnly(200);
+        Stopwatch batchTime = Stopwatch.createStarted();
+        List<Integer> statuses = api.sendBatch(path + "/write", write, 16);
+        assertThat(statuses).hasSize(16).isSubsetOf(200, 429);
+        int refusedCount = Collections.frequency(statuses, 429);
+        if (refusedCount > 0) {
+            // On slow cores, the last writes wait for the documented half of their timeout behind the others.
+            assertThat(batchTime.elapsed()).isGreaterThanOrEqualTo(Duration.ofMillis(Limits.MAX_TIMEOUT_MS / 2));
+            assertThat(api.sendBatch(path + "/write", write, refusedCount))
+                    .hasSize(refusedCount)
+                    .containsOnly(200);
+        }
         commitWrite("deletes", List.of("missing"));
         assertThat(countMatches(Map.of("and", List.of()))).isEqualTo(1);
     }

@@ -25,6 +25,7 @@ and D numbers are disagreements between documents.
 | K51: an import delays other searches | `SearchBesideImportTest` | [entry](k51-import-delays-searches.md) |
 | K53: unequal zones | `ChainedPlacementTest` | [entry](k53-nested-runs.md) |
 | K50, the rest: very large responses | `MemoryBudgetTest` | [entry](k50-shared-response-memory.md) |
+| A burst of large gets delays other collections | `FetchBurstTest` | [entry](fetch-burst-delays-other-collections.md) |
 | Highlights of the largest page | `HitAnnotatorTest` | [entry](large-tickets-fail-highlight.md) |
 | A write's timeout that is shorter than its parsing | `WriteTimeoutTest` | [entry](large-write-answered-after-timeout.md) |
 
@@ -158,6 +159,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | Bug | Tests |
 |---|---|
 | [backlog_never_frees_full_disk](backlog-never-frees-full-disk.md) | `LogRetentionTest` |
+| [batch_bodies_bypass_collection_share](batch-bodies-bypass-collection-share.md) | `StalledClientTest` |
 | [batched_small_responses_exhaust_broker](batched-small-responses-exhaust-broker.md) | `StalledClientTest` |
 | [broker_cut_off_from_shard_leaders](broker-cut-off-from-shard-leaders.md) | `SlowLinkTest` |
 | [chunked_searches_refuse_other_collections](chunked-searches-refuse-other-collections.md) | `StalledClientTest` |
@@ -175,6 +177,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [full_stop_ends_log_hold](full-stop-ends-log-hold.md) | `LogRetentionTest` |
 | [hung_indexer_disk_keeps_partitions](hung-indexer-disk-keeps-partitions.md) | `FlushMonitorTest` |
 | [hung_member_blocks_replacement](hung-member-blocks-replacement.md) | `GroupCoordinatorTest` |
+| [idle_compaction_passes_restore_check](idle-compaction-passes-restore-check.md) | `AbandonedShardsTest` |
 | [idle_cut_off_indexer_holds_log](idle-cut-off-indexer-holds-log.md) | `StoreInventoryTest` |
 | [import_extra_empty_cell](import-extra-empty-cell.md) | `InputFormatsTest` |
 | [import_false_refusals](import-false-refusals.md) | `InputFormatsTest` |
@@ -188,6 +191,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [invalid_key_line_stops_restart](invalid-key-line-stops-restart.md) | `AuthenticatorTest` |
 | [java_batch_waits_for_large_response](java-batch-waits-for-large-response.md) | `BatchTest`, `RequestBatcherTest` |
 | [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `AcceptedLossTest` |
+| [lost_member_elects_stale_leader](lost-member-elects-stale-leader.md) | `MembershipChangeTest` |
 | [lost_segment_refuses_later_collections](lost-segment-refuses-later-collections.md) | `LostSegmentTest` |
 | [new_reader_accepts_stale_copy](new-reader-accepts-stale-copy.md) | `StoreOwnershipTest` |
 | [phrase_cursor_across_upgrade](phrase-cursor-across-upgrade.md) | `CursorCodecTest` |
@@ -203,9 +207,11 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [restore_with_truncated_objects](restore-with-truncated-objects.md) | `StoreInventoryTest` |
 | [return_to_0_3_backup_never_confirmed](restore-without-marker-not-confirmed.md) | `RollbackGuardTest` |
 | [rolling_upgrade_cjk_phrases](rolling-upgrade-cjk-phrases.md) | `RpcNamespaceTest` |
+| [selected_attributes_block_broker](selected-attributes-block-broker.md) | `FieldSelectionAllocationTest` |
 | [shard_added_again_after_restore](shard-added-again-after-restore.md) | `AbandonedShardsTest` |
 | [slow_broker_link_repeats_write](slow-broker-link-repeats-write.md) | `SlowLinkTest` |
 | [slow_download_disconnected](slow-download-disconnected.md) | `StalledClientTest` |
+| [slow_link_never_ends_replacement](slow-link-never-ends-replacement.md) | `SlowFollowerTest` |
 | [slow_scans_exhaust_broker](slow-scans-exhaust-broker.md) | `StalledClientTest` |
 | [stop_not_announced_to_slow_calls](stop-not-announced-to-slow-calls.md) | `BrokerShutdownTest` |
 | [stopped_reader_deletes_last_copy](stopped-reader-deletes-last-copy.md) | `LostSegmentTest` |
@@ -279,6 +285,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | K29, the rest; `rolling_upgrade_stops_cluster`, `rolling_upgrade_stops_old_controllers`, `java_client_refused_by_old_broker` | The changelog requires a full stop for this upgrade, and the cluster before its clients. |
 | K31, the rest; K32, K33, K34, K37 | They need quotas, revocation, key distribution or encryption; `docs/security.md` and P9 state them. |
 | K38 | A scale target, not a promise about answers; the README says that it is not shown. |
+| `returned_member_completes_no_majority` | One member is marked lost, and a second is down; [entry](lost-member-completes-majority.md). |
 | K41, the frozen partition | No replica is left, and P8 covers the loss of one. |
 | The `min_ts` of a write that a return to a backup gave up gets an answer | It is a lower bound for `snapshot_ts`; [entry](cursor-and-feed-cross-restore.md). |
 | Two `min_ts_not_reached` after faults had ended | They waited for their own collection's 2 MB write. |
@@ -321,6 +328,10 @@ New leads, not followed up:
 - A copy of the store under the store's own name, such as on another S3 endpoint, counts as the store.
 - A leader counts a lost member that has come back until it learns of the mark.
 - A return to a backup of 0.3.0 without any segment is not confirmed by itself.
+- A log node's newer disk may have compacted changes that a restored pin or `log_retention` holds.
+- `gc_horizon_ts` may lie within a skip of the timestamps, which is refused.
+- A slow copy of the store may have no catalog backup, which `recover` needs.
+- In one run of `returned_member_completes_no_majority`, the new node's RPC port stopped answering.
 - `accept-loss` reloads all replicas at once.
 - Fetch responses in transit and a merger's partial results are bounded only by admission control. A merge's native memory grows with its rows.
 - A spare reader that cannot download holds up a replacement for 30 times `replica_timeout`.

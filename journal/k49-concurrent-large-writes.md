@@ -21,4 +21,4 @@ I considered a higher weight for non-ASCII bytes and did not build it: random AS
 
 **Cost.** Each document of over 256 KiB is written as a run. A bulk load on slow cores goes through backlogs more often.
 On 3 cores, the last of `LimitsTest`'s 16 writes of 1 MB then waited half of its 30 s and was refused, as documented. The test had accepted no refusal.
-It now accepts one only after that time, and requires that one repetition commits the rest.
+It now accepts that refusal alone, after that time, for at most half of the writes, and requires that one repetition commits the rest.

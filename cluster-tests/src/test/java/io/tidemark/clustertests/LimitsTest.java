@@ -3,7 +3,6 @@ package io.tidemark.clustertests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.tidemark.api.Limits;
@@ -350,13 +349,17 @@ class LimitsTest {
                 "timeout_ms",
                 Limits.MAX_TIMEOUT_MS);
 
-        Stopwatch batchTime = Stopwatch.createStarted();
-        List<Integer> statuses = api.sendBatch(path + "/write", write, 16);
-        assertThat(statuses).hasSize(16).isSubsetOf(200, 429);
-        int refusedCount = Collections.frequency(statuses, 429);
+        List<JsonApi.BatchOutcome> outcomes = api.sendTimedBatch(path + "/write", write, 16);
+        List<JsonApi.BatchOutcome> refusals =
+                outcomes.stream().filter(outcome -> outcome.status() != 200).toList();
+        assertThat(outcomes).hasSize(16);
+        // On slow cores, the last writes wait for the documented half of their timeout behind the others.
+        assertThat(refusals).hasSizeLessThanOrEqualTo(8).allSatisfy(refusal -> {
+            assertThat(refusal.bodyStart()).contains("overloaded", "writes arrive faster than partition");
+            assertThat(refusal.latency()).isGreaterThanOrEqualTo(Duration.ofMillis(Limits.MAX_TIMEOUT_MS / 2));
+        });
+        int refusedCount = refusals.size();
         if (refusedCount > 0) {
-            // On slow cores, the last writes wait for the documented half of their timeout behind the others.
-            assertThat(batchTime.elapsed()).isGreaterThanOrEqualTo(Duration.ofMillis(Limits.MAX_TIMEOUT_MS / 2));
             assertThat(api.sendBatch(path + "/write", write, refusedCount))
                     .hasSize(refusedCount)
                     .containsOnly(200);

@@ -17,6 +17,7 @@ and D numbers are disagreements between documents.
 | K56, the rest: a restore after `accept-loss` | `AcceptedLossTest` | [entry](k56-repair-ends-pinned-snapshot.md) |
 | K35: a lost segment delays erasure | `DamageRecordsTest` | [entry](k35-lost-segment-delays-erasure.md) |
 | K23, the rest: segments of earlier releases | `LostSegmentTest` | [entry](lost-segment-refuses-later-collections.md) |
+| `leader_crash_during_removal_stops_group` | `MembershipChangeTest` | [entry](leader-crash-during-removal-stops-group.md) |
 | K42, the rest: readers wait for a paused shard | `SlowLinkTest` | [entry](k42-paused-shard.md) |
 | K57: other collections' writes end a pinned feed | `ErasuresTest` | [entry](k57-other-writes-end-pinned-feed.md) |
 | K46: a new cluster lacks its later capacity | `NewClusterTest` | [entry](r2-new-cluster.md) |
@@ -158,6 +159,8 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 
 | Bug | Tests |
 |---|---|
+| [accepted_loss_drops_unlisted_patches](accepted-loss-drops-unlisted-patches.md) | `AcceptedLossTest` |
+| [accepted_loss_revives_versioned_deletes](accepted-loss-revives-versioned-deletes.md) | `AcceptedLossTest` |
 | [backlog_never_frees_full_disk](backlog-never-frees-full-disk.md) | `LogRetentionTest` |
 | [batch_bodies_bypass_collection_share](batch-bodies-bypass-collection-share.md) | `StalledClientTest` |
 | [batched_small_responses_exhaust_broker](batched-small-responses-exhaust-broker.md) | `StalledClientTest` |
@@ -191,6 +194,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [invalid_key_line_stops_restart](invalid-key-line-stops-restart.md) | `AuthenticatorTest` |
 | [java_batch_waits_for_large_response](java-batch-waits-for-large-response.md) | `BatchTest`, `RequestBatcherTest` |
 | [lost_legacy_segment_stops_all_flushes](lost-legacy-segment-stops-all-flushes.md) | `AcceptedLossTest` |
+| [lost_member_counts_in_four](lost-member-counts-in-four.md) | `MembershipChangeTest` |
 | [lost_member_elects_stale_leader](lost-member-elects-stale-leader.md) | `MembershipChangeTest` |
 | [lost_segment_refuses_later_collections](lost-segment-refuses-later-collections.md) | `LostSegmentTest` |
 | [new_reader_accepts_stale_copy](new-reader-accepts-stale-copy.md) | `StoreOwnershipTest` |
@@ -207,6 +211,7 @@ The scripts cover K1, K2, K4, K9, K11, K13, K14, K16, K19, K25, K30, K56 and K59
 | [restore_with_truncated_objects](restore-with-truncated-objects.md) | `StoreInventoryTest` |
 | [return_to_0_3_backup_never_confirmed](restore-without-marker-not-confirmed.md) | `RollbackGuardTest` |
 | [rolling_upgrade_cjk_phrases](rolling-upgrade-cjk-phrases.md) | `RpcNamespaceTest` |
+| [second_loss_ends_other_collections_pins](second-loss-ends-other-collections-pins.md) | `AcceptedLossTest` |
 | [selected_attributes_block_broker](selected-attributes-block-broker.md) | `FieldSelectionAllocationTest` |
 | [shard_added_again_after_restore](shard-added-again-after-restore.md) | `AbandonedShardsTest` |
 | [slow_broker_link_repeats_write](slow-broker-link-repeats-write.md) | `SlowLinkTest` |

@@ -15,3 +15,4 @@ Ratis starts a change only after the previous one and an entry of its own term h
 **Test.** `MembershipChangeTest.majoritiesOfConsecutiveConfigurationsIntersect` checks the logged configurations. It does not stage the two elections.
 
 **Cost.** A replacement takes one more change, which starts within 200 ms. If a working old member and the new one both fail between the two, the group waits for one of them.
+The first version could [stop a shard for good](lost-member-counts-in-four.md) there.

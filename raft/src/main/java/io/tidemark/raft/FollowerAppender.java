@@ -115,6 +115,7 @@ final class FollowerAppender extends LogAppenderBase {
                 isReachable && (readFailure == null || readFailureTime.elapsedTimeMs() >= READ_RETRY_INTERVAL_MS);
         List<LogEntryProto> entries = shouldRead && !isCompacted ? readEntries(nextIndex) : List.of();
         try {
+            transport.checkReplicationTarget(getFollowerId(), getServer().getRaftConf());
             if (shouldRead && isCompacted && snapshot != null && verifySnapshot(snapshot)) {
                 sendSnapshot(snapshot);
             } else {

@@ -18,6 +18,8 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -110,6 +113,30 @@ final class GuardedTransport implements RaftServerRpc {
         }
     }
 
+    /** Throws unless a leader with {@code configuration} may send to the member. See journal/lost-member-counts-in-four.md. */
+    void checkReplicationTarget(RaftPeerId recipientId, RaftConfiguration configuration) throws IOException {
+        List<RaftPeerId> voterIds = configuration.getAllPeers().stream()
+                .map(RaftPeer::getId)
+                .distinct()
+                .toList();
+        List<RaftPeerId> lostIds = voterIds.stream()
+                .filter(id -> membership.hasState(id, Set.of(GroupMember.State.LOST)))
+                .sorted(Comparator.comparing(RaftPeerId::toString))
+                .toList();
+        int groupSize = Memberships.listMemberIds(membership.getLatest(), Memberships.ACTIVE)
+                .size();
+        // A recovering member does not ask a lost one. Only a majority that has an additional voter can spare one such
+        // copy.
+        int spareCopyCount = voterIds.size() > groupSize ? 1 : 0;
+        if (lostIds.indexOf(recipientId) >= spareCopyCount) {
+            throw new IOException("Member " + recipientId + " of " + groupName + " is lost and gets no entries");
+        }
+        if (!voterIds.contains(recipientId) && !lostIds.isEmpty() && voterIds.size() >= groupSize) {
+            throw new IOException(
+                    "Member " + recipientId + " of " + groupName + " joins after the removal of " + lostIds);
+        }
+    }
+
     void checkVote(RequestVoteRequestProto request) throws IOException {
         checkElectable(request.getServerRequest());
         TermIndex lastEntry = TermIndex.valueOf(
@@ -150,11 +177,6 @@ final class GuardedTransport implements RaftServerRpc {
      */
     AppendOutcome appendEntries(AppendEntriesRequestProto request, Runnable livenessListener, Runnable progressListener)
             throws IOException {
-        // A recovering member does not ask a lost one, so a copy there must not complete a majority.
-        RaftPeerId recipientId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
-        if (membership.hasState(recipientId, Set.of(GroupMember.State.LOST))) {
-            throw new IOException("Member " + recipientId + " of " + groupName + " is lost and gets no entries");
-        }
         Duration timeout = request.getEntriesCount() == 0 ? CONTROL_TIMEOUT : DATA_TIMEOUT;
         String address = getRecipient(request.getServerRequest());
         RatisMessage reply = transferRequest(appendStreams, address, request, timeout, hasProgressed -> {

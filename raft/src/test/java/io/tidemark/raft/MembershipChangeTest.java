@@ -13,14 +13,17 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.ReserveFile;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,15 +206,7 @@ class MembershipChangeTest {
         checkReplication(0, 1, 3);
         group.stopNodes();
 
-        List<Set<RaftPeerProto>> configurations = new ArrayList<>();
-        for (StoredSegment segment :
-                StoredRaftLog.listSegments(group.getDirectory(0).resolve("raft/test"))) {
-            segment.readEntries(entry -> {
-                if (entry.hasConfigurationEntry()) {
-                    configurations.add(Set.copyOf(entry.getConfigurationEntry().getPeersList()));
-                }
-            });
-        }
+        List<Set<RaftPeerProto>> configurations = readConfigurations(0);
         assertThat(configurations.getLast()).isNotEqualTo(configurations.getFirst());
         for (int index = 1; index < configurations.size(); index++) {
             Set<RaftPeerProto> before = configurations.get(index - 1);
@@ -220,6 +215,120 @@ class MembershipChangeTest {
                     .as("the members in two majorities")
                     .isGreaterThan(Sets.union(before, after).size());
         }
+    }
+
+    @Test
+    void memberThatIsLostDuringTheCopyLeavesFirst() throws Exception {
+        startReplacementOfWorkingMember();
+        publishChange(new MembershipChanges(membership).markLost(group.addresses.get(2)));
+        group.startNode(3);
+        completeReplacement();
+        group.stopNodes();
+
+        assertThat(readConfigurations(0)).allMatch(peers -> peers.size() <= 3);
+    }
+
+    @Test
+    void lostMemberCompletesAMajorityOfFour() throws Exception {
+        runWithFourVoters(() -> {
+            membership = new MembershipChanges(membership)
+                    .markLost(group.addresses.get(2))
+                    .buildMembership();
+            group.nodes[0].member().updateMembership(membership);
+            group.stopNode(3);
+
+            checkReplication(0, 1);
+        });
+    }
+
+    @Test
+    @ExpectedFailure(
+            bug = "log/leader_crash_during_removal_stops_group",
+            message = "a leader among three running members",
+            intermittent = true)
+    void leaderCrashDuringTheRemovalStopsNoWrites() throws Exception {
+        AtomicLong freeBytes = new AtomicLong();
+        DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 30, 64 << 20);
+        // With these disks full, only the old member gets the entry that removes it.
+        runWithFourVoters(() -> {
+            for (int index : List.of(1, 3)) {
+                DiskLimits.registerDirectory(
+                        group.getDirectory(index), disk, new ReserveFile(root.resolve("reserve"), disk));
+            }
+        });
+        AWAIT.alias("the removal")
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> readConfigurations(2).getLast().size() == 3);
+        group.stopNode(0);
+        freeBytes.set(1L << 30);
+        Thread.sleep(Duration.ofSeconds(5));
+
+        assertThat(group.findLeader())
+                .as("a leader among three running members")
+                .isPositive();
+    }
+
+    /** Returns once node 0 tries to copy its log to node 3, which does not run yet. */
+    private void startReplacementOfWorkingMember() throws InterruptedException {
+        group.waitForLiveMembers();
+        group.moveLeadership(0);
+        checkReplication(0, 1, 2);
+        publishChange(replaceMember(2, 3));
+        AWAIT.alias("the new member's appender")
+                .until(() -> Thread.getAllStackTraces().keySet().stream()
+                        .anyMatch(thread -> thread.getName().contains("->3-FollowerAppender")));
+    }
+
+    /** Holds the supervisors' monitors, so that no leader starts the second change before {@code action} ends. */
+    private void runWithFourVoters(CheckedRunnable<Exception> action) throws Exception {
+        startReplacementOfWorkingMember();
+        holdSupervisors(List.of(0, 1, 2), () -> {
+            group.startNode(3);
+            holdSupervisors(List.of(3), () -> {
+                AWAIT.alias("four voters")
+                        .ignoreExceptionsInstanceOf(IOException.class)
+                        .until(() -> {
+                            int leader = group.findLeader();
+                            // Repeats a first change that an election or a timeout has ended.
+                            if (leader >= 0
+                                    && readConfigurations(leader).getLast().size() == 3) {
+                                group.getRatisMember(leader)
+                                        .getConfigurationChanger()
+                                        .startChangeIfNeeded();
+                            }
+                            return readConfigurations(3).stream()
+                                            .filter(peers -> peers.size() == 4)
+                                            .count()
+                                    >= 2;
+                        });
+                checkReplication(0, 1, 2, 3);
+                action.run();
+            });
+        });
+    }
+
+    private void holdSupervisors(List<Integer> indexes, CheckedRunnable<Exception> action) throws Exception {
+        if (indexes.isEmpty()) {
+            action.run();
+            return;
+        }
+        synchronized (group.nodes[indexes.getFirst()].member()) {
+            holdSupervisors(indexes.subList(1, indexes.size()), action);
+        }
+    }
+
+    /** Returns the new half of each logged configuration. */
+    private List<Set<RaftPeerProto>> readConfigurations(int index) throws IOException {
+        List<Set<RaftPeerProto>> configurations = new ArrayList<>();
+        for (StoredSegment segment :
+                StoredRaftLog.listSegments(group.getDirectory(index).resolve("raft/test"))) {
+            segment.readEntries(entry -> {
+                if (entry.hasConfigurationEntry()) {
+                    configurations.add(Set.copyOf(entry.getConfigurationEntry().getPeersList()));
+                }
+            });
+        }
+        return configurations;
     }
 
     @Test

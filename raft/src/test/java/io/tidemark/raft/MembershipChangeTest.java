@@ -284,23 +284,22 @@ class MembershipChangeTest {
         startReplacementOfWorkingMember();
         holdSupervisors(List.of(0, 1, 2), () -> {
             group.startNode(3);
+            AWAIT.alias("four voters")
+                    .ignoreExceptionsInstanceOf(IOException.class)
+                    .until(() -> {
+                        int leader = group.findLeader();
+                        // Repeats a first change that an election or a timeout has ended.
+                        if (leader >= 0 && readConfigurations(leader).getLast().size() == 3) {
+                            group.getRatisMember(leader)
+                                    .getConfigurationChanger()
+                                    .startChangeIfNeeded();
+                        }
+                        return readConfigurations(3).stream()
+                                        .filter(peers -> peers.size() == 4)
+                                        .count()
+                                >= 2;
+                    });
             holdSupervisors(List.of(3), () -> {
-                AWAIT.alias("four voters")
-                        .ignoreExceptionsInstanceOf(IOException.class)
-                        .until(() -> {
-                            int leader = group.findLeader();
-                            // Repeats a first change that an election or a timeout has ended.
-                            if (leader >= 0
-                                    && readConfigurations(leader).getLast().size() == 3) {
-                                group.getRatisMember(leader)
-                                        .getConfigurationChanger()
-                                        .startChangeIfNeeded();
-                            }
-                            return readConfigurations(3).stream()
-                                            .filter(peers -> peers.size() == 4)
-                                            .count()
-                                    >= 2;
-                        });
                 checkReplication(0, 1, 2, 3);
                 action.run();
             });

@@ -34,7 +34,8 @@ and D numbers are disagreements between documents.
 
 | Bug | State |
 |---|---|
-| K40, K41's latency, K69, K71: refusals and latency in large runs | Not investigated |
+| K40: refusals in `pinned-cursors` | Reproduced in [one of three runs](cost-of-0.5.0.md#pinned-cursors) on 16 cores |
+| K41's latency, K69, K71: refusals and latency in large runs | Not investigated |
 | K66, K67, K70: refusals near saturation | May share the cause of K47; not measured again |
 | K10, the rest: foreign log disks of 0.3.0 that match by coincidence | No node has evidence; [entry](k10-foreign-log-disks-confirm-each-other.md) |
 | K36, the rest: earlier releases' uploads on a server that does not list them | No client can find them; [entry](k36-garbage-collection-misses-objects.md) |

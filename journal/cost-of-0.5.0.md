@@ -47,3 +47,18 @@ That is another 16% to 28% within each pair. Nothing was refused, and no sampled
 | p99 of refusals, ms | 43; 50; 43 | 51; 49; 61 |
 
 The median goodput fell by 37%. All six runs failed the gate of 150 ms for answers (K48). None had a wrong answer among its 320 samples.
+
+## Pinned cursors
+
+`benchmarks/failure pinned-cursors --goodput 3000 --seed 5102` ran in the same way, so both builds got 2,100 queries/s. That is 70% of the goodput of
+`6016e2fa` above. The goodput of `5381ad36` was not searched, so these runs may exceed the scenario's 70%.
+
+| In the order of the runs | 0.4.0 | `5381ad36` |
+|---|---|---|
+| Failed gates | 0; 0; 0 | 0; 3; 0 |
+| Refused queries | 0; 0; 0 | 0; 1,854; 0 |
+| Failed pages | 0; 0; 0 | 0; 522; 0 |
+| Query p99, ms | 39; 40; 46 | 84; 182; 144 |
+| Disk in the last third, kB a document | 5.6; 5.5; 5.5 | 6.4; 6.4; 6.4 |
+
+No page was shifted, and no sampled answer was wrong. The median run took 57% more CPU time. The cause of the refusals was not investigated (K40).

@@ -98,7 +98,10 @@ class DamagedStoreTest {
     @Test
     void rebuildsIndexFilesWithoutAnyCopy() throws IOException {
         deleteAllCopies("*.{keyword,vec}");
-        waitUntilAsserted(() -> assertThat(getDamagedObjects()).isNotEmpty());
+        // The status can list the damage for less than one poll. The indexer logs it once the report has committed.
+        waitUntilAsserted(() -> assertThat(cluster.getLogFile("indexer-0"))
+                .content()
+                .containsPattern("\\.(keyword|vec) of partition 0 is damaged"));
         waitUntilRepaired();
 
         for (String lane : List.of("keyword", "vector")) {
@@ -152,7 +155,8 @@ class DamagedStoreTest {
                 .isInstanceOfSatisfying(
                         TidemarkClientException.class,
                         e -> assertThat(e.getCode()).isEqualTo("snapshot_expired"));
-        client.write("tickets", upserts);
+        // Otherwise the flush of this write, and its merge, would replace the segment that the next test damages.
+        writeAndTruncate("tickets", upserts);
         waitUntilAsserted(() ->
                 assertThat(client.getCollection("tickets").documentCount()).isEqualTo(1100));
     }

@@ -98,10 +98,7 @@ class DamagedStoreTest {
     @Test
     void rebuildsIndexFilesWithoutAnyCopy() throws IOException {
         deleteAllCopies("*.{keyword,vec}");
-        // The status can list the damage for less than one poll. The indexer logs it once the report has committed.
-        waitUntilAsserted(() -> assertThat(cluster.getLogFile("indexer-0"))
-                .content()
-                .containsPattern("\\.(keyword|vec) of partition 0 is damaged"));
+        waitUntilAsserted(() -> assertThat(getDamagedObjects()).isNotEmpty());
         waitUntilRepaired();
 
         for (String lane : List.of("keyword", "vector")) {

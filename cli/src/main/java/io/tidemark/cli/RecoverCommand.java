@@ -61,6 +61,9 @@ public final class RecoverCommand implements Callable<Integer> {
             description = "Also recovers write requests that only some partitions have flushed, in part.")
     private boolean isLatest;
 
+    @Option(names = "--catalog", paramLabel = "KEY", description = "The catalog backup to read. Default: the newest.")
+    private String catalogKey = "";
+
     @Option(names = "--overwrite", description = "Writes into collections that exist, as after an interrupted run.")
     private boolean overwrites;
 
@@ -84,13 +87,7 @@ public final class RecoverCommand implements Callable<Integer> {
         }
         try (ObjectStore store = ObjectStore.open(location);
                 TidemarkClient client = brokers.createInteractiveClient()) {
-            CatalogBackup backup = CatalogBackups.readNewest(
-                    store, key -> printMessage("warning: " + key + " is damaged; trying an older catalog backup"));
-            if (backup == null) {
-                throw new IOException(
-                        "--object-store " + location + " has no catalog backup; pass the location that the"
-                                + " lost cluster's indexers used. Release 0.3.0 wrote none");
-            }
+            CatalogBackup backup = readBackup(store);
             List<RecoveryPoint> points = selectPoints(backup);
             if (!overwrites) {
                 points.forEach(point -> checkAbsent(client, point.collection().getName()));
@@ -99,6 +96,9 @@ public final class RecoverCommand implements Callable<Integer> {
                 copyPartition(store, manifest, points, client);
             }
             points.forEach(point -> printResult(point, backup));
+            if (!damagedPartitions.isEmpty()) {
+                printCompleteBackup(store, backup);
+            }
             List<String> partialNames = points.stream()
                     .filter(point -> !point.isSnapshot())
                     .map(point -> point.collection().getName())
@@ -111,6 +111,43 @@ public final class RecoverCommand implements Callable<Integer> {
             }
         }
         return damagedPartitions.isEmpty() && isSearchable ? 0 : 1;
+    }
+
+    private CatalogBackup readBackup(ObjectStore store) throws IOException {
+        if (!catalogKey.isEmpty()) {
+            List<String> keys = CatalogBackups.listKeys(store);
+            CatalogBackup named = keys.contains(catalogKey) ? CatalogBackups.readBackup(store, catalogKey) : null;
+            if (named == null) {
+                throw new IOException("--catalog " + catalogKey + " is missing or damaged; the store has " + keys);
+            }
+            return named;
+        }
+        CatalogBackup newest = CatalogBackups.readNewest(
+                store, key -> printMessage("warning: " + key + " is damaged; trying an older catalog backup"));
+        if (newest == null) {
+            throw new IOException("--object-store " + location + " has no catalog backup; pass the location that the"
+                    + " lost cluster's indexers used. Release 0.3.0 wrote none");
+        }
+        return newest;
+    }
+
+    /**
+     * A copy of a running cluster's store can lack segments of its newest backups. An older one has fewer writes in all
+     * partitions, so the operator chooses.
+     */
+    private void printCompleteBackup(ObjectStore store, CatalogBackup used) throws IOException {
+        Set<String> storedKeys = Set.copyOf(store.listKeys(""));
+        for (String key : CatalogBackups.listKeys(store).reversed()) {
+            CatalogBackup backup = CatalogBackups.readBackup(store, key);
+            List<String> segmentKeys = backup == null ? List.of() : CatalogBackups.listSegmentKeys(backup);
+            if (!segmentKeys.isEmpty() && storedKeys.containsAll(segmentKeys)) {
+                if (!used.equals(backup)) {
+                    printMessage("The store has all objects of another catalog backup. To recover that one instead,"
+                            + " drop the recovered collections and pass --catalog " + key);
+                }
+                return;
+            }
+        }
     }
 
     private List<RecoveryPoint> selectPoints(CatalogBackup backup) {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Bytes;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
@@ -312,6 +313,37 @@ class ClusterIdentityTest {
         assertThat(CommandResult.runCommand(broker, "recover", "--object-store=" + store)
                         .errors())
                 .contains("exists in the target cluster");
+        verifyRecoveryFromASlowCopy(store, broker);
+    }
+
+    /** The copy's newest backup names segments that it lacks. */
+    private void verifyRecoveryFromASlowCopy(Path store, URI broker) throws IOException {
+        Path copy = Files.createDirectory(directory.resolve("slow-copy"));
+        String completeKey;
+        try (ObjectStore source = ObjectStore.open(store.toString())) {
+            for (String key : source.listKeys("")) {
+                source.getObject(key, copy.resolve(key));
+            }
+            completeKey = CatalogBackups.listKeys(source).getLast();
+            CatalogBackup.Builder later = CatalogBackups.readBackup(source, completeKey).toBuilder();
+            later.getManifestsBuilderList()
+                    .forEach(manifest -> manifest.getSegmentsBuilderList()
+                            .forEach(segment -> segment.setName(segment.getName() + "-9")));
+            byte[] content = later.build().toByteArray();
+            Files.write(
+                    copy.resolve("catalog-9000000000000000"),
+                    Bytes.concat(Hashing.crc32c().hashBytes(content).asBytes(), content));
+        }
+        FOREIGN_COLLECTIONS.forEach(client::deleteCollection);
+
+        CommandResult result = CommandResult.runCommand(broker, "recover", "--object-store=" + copy);
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errors()).contains("--catalog " + completeKey);
+
+        CommandResult.runCommand(broker, "recover", "--object-store=" + copy, "--overwrite", "--catalog=" + completeKey)
+                .requireSuccess();
+        FOREIGN_COLLECTIONS.forEach(
+                name -> assertThat(readContent(client, name)).isEqualTo(foreignContents.get(name)));
     }
 
     /** Returns the output of a node that replaces {@code name} and must exit, and then restarts the original. */

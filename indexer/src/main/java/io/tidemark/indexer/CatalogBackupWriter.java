@@ -4,10 +4,11 @@ import com.google.common.collect.Iterables;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.PartitionManifest;
-import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -29,24 +30,30 @@ final class CatalogBackupWriter {
     private final ClusterView view;
     private final ObjectStore store;
     private final Path scratchDirectory;
+    private final CatalogBackupHold hold;
     private final long createdTs;
     private @Nullable CatalogBackup written;
     private long writtenTs;
 
-    CatalogBackupWriter(ClusterView view, ObjectStore store, Path scratchDirectory) {
+    CatalogBackupWriter(ClusterView view, ObjectStore store, Path scratchDirectory, Duration storeCopyHold) {
         this.view = view;
         this.store = store;
         this.scratchDirectory = scratchDirectory;
+        this.hold = new CatalogBackupHold(store, storeCopyHold);
         this.createdTs = view.getLatestCut().getTs();
     }
 
-    /** Returns those of {@code releasedKeys} that the newest backup does not need, so that a full store is still collected. */
+    /** Returns those of {@code releasedKeys} that neither the newest backup nor a held one needs. It writes nothing, so a full store is still collected. */
     List<String> selectDeletableKeys(List<String> releasedKeys) throws IOException {
         if (releasedKeys.isEmpty()) {
             return releasedKeys;
         }
         CatalogBackup newest = readNewestBackup();
-        Set<String> neededKeys = newest == null ? Set.of() : Set.copyOf(ObjectKeys.listKeys(listSegments(newest)));
+        Set<String> neededKeys =
+                new HashSet<>(hold.listSegmentKeys(view.getLatestCut().getTs()));
+        if (newest != null) {
+            neededKeys.addAll(CatalogBackups.listSegmentKeys(newest));
+        }
         return releasedKeys.stream().filter(key -> !neededKeys.contains(key)).toList();
     }
 
@@ -84,8 +91,10 @@ final class CatalogBackupWriter {
         String oldestRetainedKey = CatalogBackups.formatKey(Math.min(writtenTs, ts - RETENTION_MICROS));
         written = backup;
         writtenTs = ts;
-        List<String> expiredKeys = CatalogBackups.listKeys(store).stream()
-                .filter(key -> key.compareTo(oldestRetainedKey) < 0)
+        List<String> keys = CatalogBackups.listKeys(store);
+        Set<String> heldKeys = hold.selectBackupKeys(keys, ts);
+        List<String> expiredKeys = keys.stream()
+                .filter(key -> key.compareTo(oldestRetainedKey) < 0 && !heldKeys.contains(key))
                 .toList();
         if (!expiredKeys.isEmpty()) {
             store.deleteObjects(expiredKeys);
@@ -118,11 +127,5 @@ final class CatalogBackupWriter {
             backup.addOldestSnapshotTimestamps(CatalogBackups.getOldestSnapshotTs(source, partition));
         }
         return backup.build();
-    }
-
-    private static List<SegmentInfo> listSegments(CatalogBackup backup) {
-        return backup.getManifestsList().stream()
-                .flatMap(manifest -> manifest.getSegmentsList().stream())
-                .toList();
     }
 }

@@ -26,20 +26,35 @@ public final class CatalogBackups {
     public static @Nullable CatalogBackup readNewest(ObjectStore store, Consumer<String> damagedKeyConsumer)
             throws IOException {
         for (String key : listKeys(store).reversed()) {
-            byte[] bytes = store.readObject(key);
-            byte[] content = Arrays.copyOfRange(bytes, Math.min(bytes.length, Integer.BYTES), bytes.length);
-            if (content.length == 0 || !Arrays.equals(bytes, addChecksum(content))) {
-                damagedKeyConsumer.accept(key);
-                continue;
+            CatalogBackup backup = readBackup(store, key);
+            if (backup != null) {
+                return backup;
             }
-            CatalogBackup backup = CatalogBackup.parseFrom(content);
-            if (backup.getFormatVersion() != FORMAT_VERSION) {
-                throw new IOException(
-                        key + " has format version " + backup.getFormatVersion() + "; expected " + FORMAT_VERSION);
-            }
-            return backup;
+            damagedKeyConsumer.accept(key);
         }
         return null;
+    }
+
+    /** Returns null if the backup is damaged. */
+    public static @Nullable CatalogBackup readBackup(ObjectStore store, String key) throws IOException {
+        byte[] bytes = store.readObject(key);
+        byte[] content = Arrays.copyOfRange(bytes, Math.min(bytes.length, Integer.BYTES), bytes.length);
+        if (content.length == 0 || !Arrays.equals(bytes, addChecksum(content))) {
+            return null;
+        }
+        CatalogBackup backup = CatalogBackup.parseFrom(content);
+        if (backup.getFormatVersion() != FORMAT_VERSION) {
+            throw new IOException(
+                    key + " has format version " + backup.getFormatVersion() + "; expected " + FORMAT_VERSION);
+        }
+        return backup;
+    }
+
+    /** Returns the object keys of all segments of {@code backup}. */
+    public static List<String> listSegmentKeys(CatalogBackup backup) {
+        return backup.getManifestsList().stream()
+                .flatMap(manifest -> ObjectKeys.listKeys(manifest.getSegmentsList()).stream())
+                .toList();
     }
 
     /** Returns the oldest snapshot that the partition's segments are known to have. They always have that of their flush. */

@@ -67,7 +67,11 @@ final class GarbageCollector {
         this.controller = controller;
         this.store = store;
         this.verifiedStore = new VerifiedStore(store, controller);
-        this.backupWriter = new CatalogBackupWriter(controller.getView(), store, config.dataDirectory());
+        this.backupWriter = new CatalogBackupWriter(
+                controller.getView(),
+                store,
+                config.dataDirectory(),
+                config.settings().computeStoreCopyHold());
         this.inventory = inventory;
         this.loop = new StepLoop(
                 "indexer-gc", Comparators.min(config.settings().flushInterval(), MAX_INTERVAL), this::collectGarbage);

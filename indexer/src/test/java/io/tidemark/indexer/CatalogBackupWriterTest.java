@@ -9,11 +9,14 @@ import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.ManifestEdit;
 import io.tidemark.indexer.fake.FakeCluster;
+import io.tidemark.node.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +31,7 @@ class CatalogBackupWriterTest {
     @BeforeEach
     void writeFirstBackup() throws IOException {
         cluster = new FakeCluster(directory, 2);
-        writer = new CatalogBackupWriter(cluster.controller, cluster.store, directory.resolve("scratch"));
+        writer = createWriter();
         flushPartition(0, "first");
         writer.updateBackup();
     }
@@ -55,7 +58,7 @@ class CatalogBackupWriterTest {
         flushPartition(0);
         flushPartition(1, "second");
         cluster.controller.gcHorizonTs = cluster.writeRecords(1);
-        new CatalogBackupWriter(cluster.controller, cluster.store, directory.resolve("scratch")).updateBackup();
+        createWriter().updateBackup();
 
         assertThat(readBackup().getOldestSnapshotTimestampsList())
                 .containsExactly(0L, cluster.controller.getManifest(1).getFlushedTs());
@@ -92,11 +95,56 @@ class CatalogBackupWriterTest {
         assertThat(damagedKeys).containsExactly(newestKey);
     }
 
+    /** A copy begins at each step, and ends after {@code log_retention} less two minutes. */
+    @Test
+    void eachSlowCopyHasABackupWithItsSegments() throws IOException {
+        int copyStepCount = 24;
+        List<List<String>> listings = new ArrayList<>();
+        List<String> releasedKeys = new ArrayList<>();
+        for (int step = 0; step < copyStepCount + 10; step++) {
+            listings.add(CatalogBackups.listKeys(cluster.store));
+            cluster.controller.commitCut(TimeUnit.MINUTES.toMicros(8) / copyStepCount, true);
+            String replacedName =
+                    cluster.controller.getManifest(0).getSegments(0).getName();
+            replaceSegments(0, List.of(replacedName), "segment" + step);
+            releasedKeys.add(replacedName + ".rows");
+            if (step % 7 == 0) {
+                writer = createWriter();
+            }
+            writer.updateBackup();
+            if (listings.size() >= copyStepCount) {
+                List<String> copiedKeys = new ArrayList<>(listings.get(listings.size() - copyStepCount));
+                copiedKeys.retainAll(CatalogBackups.listKeys(cluster.store));
+                assertThat(copiedKeys).as("the copied catalog backups").isNotEmpty();
+                assertThat(writer.selectDeletableKeys(CatalogBackups.listSegmentKeys(
+                                CatalogBackups.readBackup(cluster.store, copiedKeys.getLast()))))
+                        .isEmpty();
+            }
+        }
+
+        // The hold lasts for 9 minutes, or 27 steps, and covers one backup of each minute.
+        List<String> deletableKeys = writer.selectDeletableKeys(releasedKeys);
+        assertThat(deletableKeys).containsAll(releasedKeys.subList(0, releasedKeys.size() - 27));
+        assertThat(deletableKeys).hasSizeGreaterThanOrEqualTo(releasedKeys.size() - 9);
+    }
+
+    private CatalogBackupWriter createWriter() {
+        return new CatalogBackupWriter(
+                cluster.controller,
+                cluster.store,
+                directory.resolve("scratch"),
+                Settings.parseOverrides(Map.of()).computeStoreCopyHold());
+    }
+
     private CatalogBackup readBackup() throws IOException {
         return CatalogBackups.readNewest(cluster.store, _ -> {});
     }
 
     private void flushPartition(int partition, String... segmentNames) {
+        replaceSegments(partition, List.of(), segmentNames);
+    }
+
+    private void replaceSegments(int partition, List<String> removedNames, String... segmentNames) {
         long flushedTs = cluster.writeRecords(1);
         Command begin = Command.newBuilder()
                 .setBeginAttempt(BeginAttempt.newBuilder().setNodeName("indexer"))
@@ -105,6 +153,7 @@ class CatalogBackupWriterTest {
                 .setPartition(partition)
                 .setAttemptId(cluster.controller.submitCommand(begin).join().getAttemptId())
                 .setExpectedFlushedTs(cluster.controller.getManifest(partition).getFlushedTs())
+                .addAllRemovedSegments(removedNames)
                 .setFlushedTs(flushedTs);
         for (String name : segmentNames) {
             edit.addAddedSegmentsBuilder()

@@ -11,6 +11,7 @@ import io.tidemark.node.NodeConfig;
 import io.tidemark.testsupport.FakeController;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,9 +93,9 @@ class GarbageCollectorTest {
         Path orphan = Files.createFile(directory.resolve("store/a0-p0-2.rows"));
         NodeConfig config = cluster.createConfig("indexer", Role.INDEXER);
         ClusterView view = cluster.controller.getView();
-        CatalogBackupWriter firstWriter = new CatalogBackupWriter(view, cluster.store, directory);
+        CatalogBackupWriter firstWriter = new CatalogBackupWriter(view, cluster.store, directory, Duration.ZERO);
         firstWriter.updateBackup();
-        assertThat(new CatalogBackupWriter(view, cluster.store, directory).needsTakeover())
+        assertThat(new CatalogBackupWriter(view, cluster.store, directory, Duration.ZERO).needsTakeover())
                 .isFalse();
 
         cluster.controller.commitCut(60_000_000, true);

@@ -75,7 +75,6 @@ final class StateMachineController extends FakeController {
                 Request.GetGarbage.newBuilder()
                         .setIncludeReferences(includeReferences)
                         .build(),
-                List.of(),
                 Settings.parseOverrides(Map.of()));
         return CompletableFuture.completedFuture(
                 hasLineage ? garbage : garbage.toBuilder().clearDamagedLineage().build());

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  *
  * @param snapshotRetention how long a snapshot stays readable without a pin
  * @param logRetention the least time that changes stay readable
- * @param maxErasureDelay the longest time that deleted data stays on a disk; above both retentions
+ * @param maxErasureDelay the longest time that deleted data stays on a disk; above {@link #computeErasureWait}
  * @param maxPinnedLogBytes the most log that pins keep beyond {@code logRetention}
  * @param flushInterval the longest time between flushes of a partition
  * @param scrubInterval the pause between passes over the object store
@@ -44,6 +44,11 @@ public record Settings(
         int readersPerMerger,
         int maxDeltaRowCount,
         long minFreeDiskBytes) {
+    /** The log completes a copy of the store that is at most {@code log_retention} less two of these old. */
+    public static final Duration STORE_COPY_MARGIN = Duration.ofMinutes(1);
+    /** Bounds the store's size and the controller's ledger under a {@code log_retention} of days. */
+    private static final Duration MAX_STORE_COPY_DURATION = Duration.ofHours(1);
+
     private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
     private static final Map<String, ChronoUnit> UNITS =
             Map.of("ms", ChronoUnit.MILLIS, "s", ChronoUnit.SECONDS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS);
@@ -100,21 +105,49 @@ public record Settings(
         return Duration.of(Long.parseLong(matcher.group(1)), UNITS.getOrDefault(matcher.group(2), ChronoUnit.MILLIS));
     }
 
-    /** The default is added to a retention that it does not exceed, so that long retentions need no further setting. */
+    /**
+     * Returns how long the store keeps a replaced object that a running copy needs: the duration of the longest copy, plus
+     * {@link #STORE_COPY_MARGIN} for the age of the copy's catalog backup.
+     */
+    public Duration computeStoreCopyHold() {
+        return computeStoreCopyHold(logRetention);
+    }
+
+    private static Duration computeStoreCopyHold(Duration logRetention) {
+        Duration copyDuration = Collections.min(
+                List.of(logRetention.minus(STORE_COPY_MARGIN.multipliedBy(2)), MAX_STORE_COPY_DURATION));
+        return copyDuration.isPositive() ? copyDuration.plus(STORE_COPY_MARGIN) : Duration.ZERO;
+    }
+
+    /** Returns the duration of an erasure whose merges and deletions take no time. */
+    public Duration computeErasureWait() {
+        return Collections.max(List.of(logRetention, snapshotRetention.plus(computeStoreCopyHold())));
+    }
+
+    /** A default that is too short is added to the longer retention, so that long retentions need no further setting. */
     private static Duration getMaxErasureDelay(Map<String, String> values, boolean isOverridden) {
         Duration delay = getDuration(values, "max_erasure_delay");
         String longestKey = Collections.max(
                 List.of("snapshot_retention", "log_retention"), Comparator.comparing(key -> getDuration(values, key)));
         Duration retention = getDuration(values, longestKey);
-        if (delay.compareTo(retention) > 0) {
+        Duration hold = computeStoreCopyHold(getDuration(values, "log_retention"));
+        Duration storeWait = getDuration(values, "snapshot_retention").plus(hold);
+        boolean exceedsRetentions = delay.compareTo(retention) > 0;
+        if (exceedsRetentions && delay.compareTo(storeWait) > 0) {
             return delay;
         }
-        if (isOverridden) {
-            throw new IllegalArgumentException("max_erasure_delay must exceed both retentions, but is "
-                    + values.get("max_erasure_delay") + " and " + longestKey + " is " + values.get(longestKey)
-                    + "; raise max_erasure_delay or lower " + longestKey);
+        if (!isOverridden) {
+            return retention.plus(delay);
         }
-        return retention.plus(delay);
+        if (exceedsRetentions) {
+            throw new IllegalArgumentException("max_erasure_delay must exceed " + storeWait.toSeconds() + "s, but is "
+                    + values.get("max_erasure_delay") + ": after snapshot_retention, the object store keeps replaced"
+                    + " segments for " + hold.toSeconds() + "s of log_retention, for running copies of the store;"
+                    + " raise max_erasure_delay or lower a retention");
+        }
+        throw new IllegalArgumentException("max_erasure_delay must exceed both retentions, but is "
+                + values.get("max_erasure_delay") + " and " + longestKey + " is " + values.get(longestKey)
+                + "; raise max_erasure_delay or lower " + longestKey);
     }
 
     private static Duration getDuration(Map<String, String> values, String key) {

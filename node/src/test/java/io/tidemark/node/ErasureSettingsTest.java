@@ -18,6 +18,20 @@ class ErasureSettingsTest {
     }
 
     @Test
+    void delayMustLeaveTimeForACopyOfTheStore() {
+        assertThatThrownBy(() -> Settings.parseOverrides(Map.of("max_erasure_delay", "14m")))
+                .hasMessageContaining("must exceed 840s, but is 14m");
+        assertThat(Settings.parseOverrides(Map.of("max_erasure_delay", "841s")).maxErasureDelay())
+                .hasSeconds(841);
+        assertThat(Settings.parseOverrides(Map.of("max_erasure_delay", "301s", "log_retention", "2m"))
+                        .maxErasureDelay())
+                .hasSeconds(301);
+        assertThat(Settings.parseOverrides(Map.of("snapshot_retention", "1435m"))
+                        .maxErasureDelay())
+                .hasMinutes(1435 + 24 * 60);
+    }
+
+    @Test
     void explicitDelayMustExceedBothRetentions() {
         assertThatThrownBy(() -> Settings.parseOverrides(Map.of("max_erasure_delay", "10m")))
                 .hasMessageContaining("is 10m and log_retention is 10m");

@@ -170,14 +170,13 @@ public final class ControllerState {
     }
 
     /** Safe on a stale member too: garbage and orphans never become referenced again. */
-    public Garbage listGarbage(Request.GetGarbage request, List<ClusterStatus.Node> nodes, Settings settings) {
+    public Garbage listGarbage(Request.GetGarbage request, Settings settings) {
         // A pin must not delay the erasure of what was deleted before its snapshot.
         long releasedTs = Math.max(
                 retention.getGcHorizonTs(), Math.min(retention.getUnpinnedHorizonTs(), erasures.getLatestCleanupTs()));
         long throughTs = Math.max(
                 releasedTs, retention.computeRetentionLimit(latestCut.getTs(), REPLACED_OBJECT_LIFETIME_MICROS));
-        Set<String> copiedNames =
-                new StoreCopyHold(lineage, erasures, retention, settings).listHeldSegments(latestCut.getTs(), nodes);
+        Set<String> copiedNames = new StoreCopyHold(retention, settings, latestCut.getTs()).listHeldSegments(lineage);
         Garbage.Builder garbage = Garbage.newBuilder().addAllObjectKeys(ledger.listGarbageKeys(throughTs, copiedNames));
         if (request.getIncludeReferences()) {
             ledger.writeReferences(garbage.addAllReferencedSegments(manifests.listSegmentNames()));

@@ -125,7 +125,15 @@ record ErasureBlockers(
 
     private void addReplacedFiles(Erasure erasure, List<Blocker> blockers) {
         long objectCount = ledger.countRetiredObjects(erasure.getCleanupTs());
-        if (objectCount > 0) {
+        if (objectCount > 0
+                && new StoreCopyHold(retention, settings, latestTs).computeReleasedTs() < erasure.getCleanupTs()) {
+            blockers.add(createBlocker(
+                    Kind.OBJECT_STORE,
+                    "",
+                    "The object store keeps replaced objects for "
+                            + settings.computeStoreCopyHold().toSeconds()
+                            + " s, because a running copy of the store may need them"));
+        } else if (objectCount > 0) {
             blockers.add(createBlocker(
                     Kind.OBJECT_STORE,
                     "",

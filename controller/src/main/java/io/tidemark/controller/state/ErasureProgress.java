@@ -38,26 +38,23 @@ public final class ErasureProgress {
     }
 
     /**
-     * A deletion waits for the next erasure, then for the retentions, then for the merges. The first and the last each get
-     * half of the time that the retentions leave of {@code max_erasure_delay}.
+     * A deletion waits for the next erasure, for the retentions and the {@link StoreCopyHold}, and for the merges. The
+     * first and the last each get half of the time that the others leave of {@code max_erasure_delay}.
      */
     private Duration computeScheduleInterval() {
-        Duration available = settings.maxErasureDelay().minus(getLongestRetention());
+        Duration available = settings.maxErasureDelay().minus(settings.computeErasureWait());
         Duration reserved = Comparators.min(FIXED_STEP_DURATION, available.dividedBy(2));
         return Comparators.max(MIN_SCHEDULE_INTERVAL, available.minus(reserved).dividedBy(2));
-    }
-
-    private Duration getLongestRetention() {
-        return Comparators.max(settings.snapshotRetention(), settings.logRetention());
     }
 
     /** Sets the entry's {@code erasure_decisions}, unless there is nothing to decide. */
     public void addDecisions(Entry.Builder entry) {
         ErasureDecisions.Builder decisions = ErasureDecisions.newBuilder()
                 .setStartsScheduledErasure(hasElapsed(computeScheduleInterval(), erasures.getScheduledTs()));
-        // Most pins end within this time, and a split costs another rewrite.
-        Duration splitDelay =
-                getLongestRetention().plus(computeScheduleInterval().dividedBy(4));
+        // Most pins end within this time, and a split costs another rewrite, which the hold follows.
+        Duration splitDelay = settings.computeErasureWait()
+                .minus(settings.computeStoreCopyHold())
+                .plus(computeScheduleInterval().dividedBy(4));
         boolean requiresFlush = false;
         for (Erasure erasure : erasures.listPending()) {
             // A record's log_retention counts from its flush, which must not wait for flush_interval or a pause.

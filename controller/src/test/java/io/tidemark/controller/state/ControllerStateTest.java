@@ -244,7 +244,7 @@ class ControllerStateTest {
     }
 
     private List<String> listGarbage() {
-        return state.listGarbage(Request.GetGarbage.getDefaultInstance(), List.of(), Settings.parseOverrides(Map.of()))
+        return state.listGarbage(Request.GetGarbage.getDefaultInstance(), Settings.parseOverrides(Map.of()))
                 .getObjectKeysList();
     }
 

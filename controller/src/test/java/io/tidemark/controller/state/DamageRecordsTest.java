@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AcceptLoss;
-import io.tidemark.api.proto.ClusterStatus;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.Garbage;
@@ -25,7 +24,6 @@ import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.Request;
 import io.tidemark.node.Settings;
 import io.tidemark.testsupport.ExpectedFailure;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,13 +31,11 @@ import org.junit.jupiter.api.Test;
 
 /** One record is flushed to a1-input and merged into a1-output. Every entry is applied to a restored snapshot. */
 class DamageRecordsTest {
-    private static final long LOG_RETENTION_MICROS = TimeUnit.MINUTES.toMicros(10);
-
+    private Settings settings = Settings.parseOverrides(Map.of());
     private ControllerState state = ControllerState.createCluster(
             Genesis.newBuilder().setPartitionCount(2).build());
     private long clockTs = 1_800_000_000_000_000L;
     private long nextRequestId;
-    private List<ClusterStatus.Node> nodes = List.of();
 
     @BeforeEach
     void flushAndMerge() {
@@ -99,44 +95,45 @@ class DamageRecordsTest {
     }
 
     @Test
-    void aPurgeWaitsForNoCopy() {
+    void keepsTheInputsOfAMergeForACopyWithAShortSnapshotRetention() {
+        settings = Settings.parseOverrides(Map.of("snapshot_retention", "5s"));
+        mergeOldSegment();
+        assertInputIsHeldForMinutes(3);
+    }
+
+    @Test
+    void keepsTheInputsOfAMergeForACopyWithATightErasureDelay() {
+        settings = Settings.parseOverrides(Map.of("max_erasure_delay", "15m"));
         mergeOldSegment();
         applyEdit(ManifestEdit.newBuilder().addRemovedSegments("a1-unlisted"));
         applyEntry(Entry.newBuilder()
                 .setErasureDecisions(ErasureDecisions.newBuilder().setStartsScheduledErasure(true)));
-        runForMinutes(1);
-        assertThat(getGarbage().getObjectKeysList()).doesNotContain("a1-output.rows");
-
-        executeCommand(Command.newBuilder().setStartPurge("tickets").build());
-        runForMinutes(1);
-        assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
+        assertInputIsHeldForMinutes(3);
     }
 
     @Test
-    void aStoreThatIsNearlyLowKeepsNothingForACopy() {
-        mergeOldSegment();
-        ClusterStatus.Node.Builder node = ClusterStatus.Node.newBuilder().setIsAlive(true);
-        node.getReportBuilder()
-                .addDisksBuilder()
-                .setIsObjectStore(true)
-                .setMinFreeBytes(1000)
-                .setFreeBytes(1500);
-        nodes = List.of(node.build());
-
-        assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "operator/slow_store_copy_during_purge", message = "objects that a running copy has listed")
     void keepsTheInputsOfAMergeForACopyDuringAPurge() {
         mergeOldSegment();
         applyEdit(ManifestEdit.newBuilder().addRemovedSegments("a1-unlisted"));
         executeCommand(Command.newBuilder().setStartPurge("tickets").build());
-        runForMinutes(1);
+        assertInputIsHeldForMinutes(3);
+    }
 
+    @Test
+    @ExpectedFailure(bug = "operator/store_copy_of_over_an_hour", message = "objects that a running copy has listed")
+    void keepsTheInputsOfAMergeForACopyOfOverAnHour() {
+        settings = Settings.parseOverrides(Map.of("log_retention", "2h"));
+        mergeOldSegment();
+        assertInputIsHeldForMinutes(113);
+    }
+
+    private void assertInputIsHeldForMinutes(int minuteCount) {
+        runForMinutes(minuteCount);
         assertThat(getGarbage().getObjectKeysList())
                 .as("objects that a running copy has listed")
                 .doesNotContain("a1-output.rows");
+        runForMinutes(2);
+        assertThat(getGarbage().getObjectKeysList()).contains("a1-output.rows");
     }
 
     private void mergeOldSegment() {
@@ -176,9 +173,7 @@ class DamageRecordsTest {
 
     private Garbage getGarbage() {
         return state.listGarbage(
-                Request.GetGarbage.newBuilder().setIncludeReferences(true).build(),
-                nodes,
-                Settings.parseOverrides(Map.of()));
+                Request.GetGarbage.newBuilder().setIncludeReferences(true).build(), settings);
     }
 
     private void runForMinutes(int minuteCount) {
@@ -225,7 +220,7 @@ class DamageRecordsTest {
         return state.applyEntry(
                 1,
                 entry.setClockTs(clockTs)
-                        .setLogRetentionMicros(LOG_RETENTION_MICROS)
+                        .setLogRetentionMicros(TimeUnit.MICROSECONDS.convert(settings.logRetention()))
                         .build());
     }
 }

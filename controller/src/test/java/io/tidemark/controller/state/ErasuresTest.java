@@ -167,6 +167,16 @@ class ErasuresTest {
     }
 
     @Test
+    void aTightScheduleLeavesTimeForTheHoldOfReplacedObjects() {
+        Settings settings = Settings.parseOverrides(Map.of("max_erasure_delay", "15m"));
+        // snapshot_retention and the hold take 14 minutes, and the merges get half of the rest.
+        advanceClock(Duration.ofSeconds(30));
+        Entry.Builder entry = createEntry();
+        state.assessErasures(listNodes(), settings).addDecisions(entry);
+        assertThat(entry.getErasureDecisions().getStartsScheduledErasure()).isTrue();
+    }
+
+    @Test
     void aScheduledErasureIsIncompleteWhileUploadsCannotBeAborted() {
         reader.putCleanedTs("keyword-reader", Long.MAX_VALUE);
         logNode.putGarbageCollectionFailures("unfinished_uploads", "AccessDenied");

@@ -81,7 +81,16 @@ public final class FakeCluster {
                 directory.resolve("store").toString(),
                 controller.getPartitionCount(),
                 Settings.parseOverrides(
-                        Map.of("flush_interval", "100ms", "scrub_interval", "200ms", "max_delta_row_count", "500")));
+                        // A longer log_retention would hold replaced objects for copies of the store.
+                        Map.of(
+                                "log_retention",
+                                "2m",
+                                "flush_interval",
+                                "100ms",
+                                "scrub_interval",
+                                "200ms",
+                                "max_delta_row_count",
+                                "500")));
     }
 
     public List<Integer> listPartitions() {

@@ -29,7 +29,7 @@ final class ChainPlanner {
 
     private record Overlap(int runIndex, Host host, int score) {}
 
-    private record Matching(List<ChainTemplate.Run> runs, Map<Integer, Host> ownersByRunIndex, int score) {}
+    private record Matching(List<Chain.Run> runs, Map<Integer, Host> ownersByRunIndex, int score) {}
 
     private ChainPlanner() {}
 
@@ -85,20 +85,18 @@ final class ChainPlanner {
         }
         unassigned.removeAll(Set.copyOf(best.ownersByRunIndex().values()));
         for (int index = 0; index < best.runs().size(); index++) {
-            ChainTemplate.Run run = best.runs().get(index);
+            Chain.Run run = best.runs().get(index);
             Host matched = best.ownersByRunIndex().get(index);
-            Host owner = matched != null ? matched : Objects.requireNonNull(pollHost(unassigned, run.zone()));
+            Host owner = matched != null ? matched : Objects.requireNonNull(pollHost(unassigned, run.getZone()));
             owner.run = chain.addRunsBuilder()
+                    .mergeFrom(run)
                     .setNodeName(owner.node.getName())
-                    .setZone(run.zone())
-                    .setFirstPartition(run.firstPartition())
-                    .setLength(run.length())
                     .setIsPending(true);
         }
     }
 
     /** Matches greedily, the largest overlap first. */
-    private static Matching matchRuns(List<ChainTemplate.Run> runs, ReplicaLayout layout) {
+    private static Matching matchRuns(List<Chain.Run> runs, ReplicaLayout layout) {
         List<Overlap> overlaps = new ArrayList<>();
         for (int index = 0; index < runs.size(); index++) {
             int runIndex = index;
@@ -118,11 +116,12 @@ final class ChainPlanner {
     }
 
     /** Counts each host's replicas in {@code run}; one that has loaded counts twice. */
-    private static Map<Host, Integer> scoreHosts(ChainTemplate.Run run, ReplicaLayout layout) {
+    private static Map<Host, Integer> scoreHosts(Chain.Run run, ReplicaLayout layout) {
         Map<Host, Integer> scores = new LinkedHashMap<>();
-        for (int offset = 0; offset < run.length(); offset++) {
-            for (Replica replica : layout.getReplicas((run.firstPartition() + offset) % layout.getPartitionCount())) {
-                if (replica.isStaying() && replica.host.node.getZone().equals(run.zone())) {
+        for (int partition :
+                ChainRuns.streamPartitions(run, layout.getPartitionCount()).toArray()) {
+            for (Replica replica : layout.getReplicas(partition)) {
+                if (replica.isStaying() && replica.host.node.getZone().equals(run.getZone())) {
                     scores.merge(replica.host, replica.health == ReplicaHealth.LOADING ? 1 : 2, Integer::sum);
                 }
             }

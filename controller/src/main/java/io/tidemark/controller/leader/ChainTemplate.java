@@ -1,5 +1,6 @@
 package io.tidemark.controller.leader;
 
+import io.tidemark.controller.proto.Chain.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Divides the ring of partition numbers into one run for each reader, without naming the readers. Runs overlap so that
@@ -21,9 +23,6 @@ final class ChainTemplate {
 
     private final double[] weights;
     private final List<Ring> rings = new ArrayList<>();
-
-    /** {@code length} consecutive partitions; partition 0 follows the last one. */
-    record Run(String zone, int firstPartition, int length) {}
 
     /** Readers, by zone, that together hold {@code replicaCount} replicas of every partition. */
     private record Ring(List<String> zones, int replicaCount) {}
@@ -56,6 +55,21 @@ final class ChainTemplate {
 
     /** Returns one run for each reader. The first one starts at partition {@code origin}. */
     List<Run> listRuns(int origin) {
+        if (rings.size() == 2 && rings.getLast().replicaCount() == 1) {
+            Comparator<Ring> bySize =
+                    Comparator.comparingInt(ring -> ring.zones().size());
+            Ring smaller = Collections.min(rings, bySize);
+            Ring larger = Collections.max(rings, bySize);
+            if (smaller.zones().size() > 1 && bySize.compare(smaller, larger) < 0) {
+                List<Run> peerRuns = listConsecutiveRuns(List.of(smaller), origin);
+                return Stream.concat(peerRuns.stream(), listRunsOfLargerRing(larger, peerRuns).stream())
+                        .toList();
+            }
+        }
+        return listConsecutiveRuns(rings, origin);
+    }
+
+    private List<Run> listConsecutiveRuns(List<Ring> rings, int origin) {
         List<Run> runs = new ArrayList<>();
         Set<Span> usedSpans = new HashSet<>();
         for (int ringIndex = 0; ringIndex < rings.size(); ringIndex++) {
@@ -66,12 +80,83 @@ final class ChainTemplate {
             for (int index = 0; index < readerCount; index++) {
                 int endIndex = index + ring.replicaCount();
                 int end = starts[endIndex % readerCount] + endIndex / readerCount * weights.length;
-                Run run = new Run(ring.zones().get(index), starts[index] % weights.length, end - starts[index]);
+                Run run = createRun(ring.zones().get(index), starts[index], end);
                 runs.add(run);
-                usedSpans.add(new Span(run.firstPartition(), run.length()));
+                usedSpans.add(new Span(run.getFirstPartition(), run.getLength()));
             }
         }
         return runs;
+    }
+
+    /**
+     * A run inside one of {@code peerRuns} would get all calls of its partitions when that peer is lost. So one run crosses each
+     * boundary between two peers, and the remaining readers share the gaps, which are in the middle of the peers' runs.
+     */
+    private List<Run> listRunsOfLargerRing(Ring ring, List<Run> peerRuns) {
+        int peerCount = peerRuns.size();
+        int[] gapLengths = computeGapLengths(
+                peerRuns, 1 - (double) peerCount / ring.zones().size());
+        int[] gapStarts = new int[peerCount + 1];
+        int[] gapEnds = new int[peerCount];
+        List<Integer> gapPartitions = new ArrayList<>();
+        int peerOffset = 0;
+        for (int index = 0; index < peerCount; index++) {
+            int peerLength = peerRuns.get(index).getLength();
+            int gapLength = gapLengths[index];
+            gapStarts[index] = peerRuns.getFirst().getFirstPartition() + peerOffset + (peerLength - gapLength) / 2;
+            gapEnds[index] = gapStarts[index] + gapLength;
+            IntStream.range(gapStarts[index], gapEnds[index])
+                    .forEach(position -> gapPartitions.add(position % weights.length));
+            peerOffset += peerLength;
+        }
+        gapStarts[peerCount] = gapStarts[0] + weights.length;
+        List<Run> runs = new ArrayList<>();
+        for (int index = 0; index < peerCount; index++) {
+            runs.add(createRun(ring.zones().get(index), gapEnds[index], gapStarts[index + 1]));
+        }
+        runs.addAll(
+                listScatteredRuns(ring.zones().subList(peerCount, ring.zones().size()), gapPartitions, peerCount / 2));
+        return runs;
+    }
+
+    /** Rounds in favor of the long runs, whose loss moves the most calls. */
+    private int[] computeGapLengths(List<Run> peerRuns, double gapShare) {
+        int[] gapLengths = new int[peerRuns.size()];
+        List<Integer> indexes = IntStream.range(0, gapLengths.length).boxed().toList();
+        Comparator<Integer> priority =
+                Comparator.comparingDouble(index -> peerRuns.get(index).getLength() / (gapLengths[index] + 1.0));
+        for (long count = Math.round(gapShare * weights.length); count > 0; count--) {
+            gapLengths[Collections.max(indexes, priority)]++;
+        }
+        return gapLengths;
+    }
+
+    /** Divides {@code partitions} into ranges, which keeps the mergers' ranges narrow, and assigns each round-robin to a group of readers. */
+    private static List<Run> listScatteredRuns(List<String> zones, List<Integer> partitions, int maxGroupCount) {
+        List<Run> runs = new ArrayList<>();
+        int groupCount = Math.min(maxGroupCount, zones.size());
+        for (int group = 0; group < groupCount; group++) {
+            int firstReader = group * zones.size() / groupCount;
+            int readerCount = (group + 1) * zones.size() / groupCount - firstReader;
+            int start = firstReader * partitions.size() / zones.size();
+            int end = (firstReader + readerCount) * partitions.size() / zones.size();
+            for (int reader = 0; reader < readerCount; reader++) {
+                Run.Builder run = Run.newBuilder().setZone(zones.get(firstReader + reader));
+                for (int index = start + reader; index < end; index += readerCount) {
+                    run.addScatteredPartitions(partitions.get(index));
+                }
+                runs.add(run.setLength(run.getScatteredPartitionsCount()).build());
+            }
+        }
+        return runs;
+    }
+
+    private Run createRun(String zone, int start, int end) {
+        return Run.newBuilder()
+                .setZone(zone)
+                .setFirstPartition(start % weights.length)
+                .setLength(end - start)
+                .build();
     }
 
     /** Returns the ascending starts of {@code spanCount} spans of similar weight, not reduced modulo the ring's size. */

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Starts the moves that fill the chain's pending runs and, once there is none, those that improve the zone spread or the
@@ -94,8 +93,8 @@ final class Rebalancer {
     }
 
     private List<Integer> listMissingPartitions(Host owner) {
-        return IntStream.range(0, getRun(owner).getLength())
-                .mapToObj(offset -> (getRun(owner).getFirstPartition() + offset) % layout.getPartitionCount())
+        return ChainRuns.streamPartitions(getRun(owner), layout.getPartitionCount())
+                .boxed()
                 .filter(partition -> {
                     Replica replica = owner.replicas.get(partition);
                     return replica == null || replica.isLeaving;

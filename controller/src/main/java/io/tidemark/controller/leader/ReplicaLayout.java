@@ -123,8 +123,7 @@ final class ReplicaLayout {
         if (host.run == null) {
             return weights.length;
         }
-        int offset = Math.floorMod(partition - host.run.getFirstPartition(), weights.length);
-        return Math.clamp(offset - host.run.getLength() + 1L, 0, weights.length - offset);
+        return ChainRuns.computeDistance(host.run, partition, weights.length);
     }
 
     double getWeight(int partition) {

@@ -4,10 +4,11 @@ import static io.tidemark.controller.leader.SimulatedLane.PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.proto.Assignment;
+import io.tidemark.controller.proto.Chain;
 import io.tidemark.controller.proto.Placement;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -80,14 +81,50 @@ class ChainedPlacementTest {
         assertThat(lane.peakHostReplicaCount).isLessThanOrEqualTo(10 + Rebalancer.MAX_LOADING_COUNT);
     }
 
-    /** A run of the zone with 17 readers lies inside a run of the zone with 16. */
+    /** With consecutive runs, one of the zone with 17 readers would lie inside one of the zone with 16. */
     @Test
-    @ExpectedFailure(bug = "availability/k53_nested_runs", message = "the load after the worst loss")
     void theLossOfAReaderIsSpreadBetweenZonesOfUnequalSize() {
         lane.startReaders(33, 2);
         assertThat(lane.computeLoadAfterLoss())
                 .as("the load after the worst loss")
                 .isLessThan(1.2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2, 1.26, 3", "2, 5, 1.2, 4", "16, 20, 1.2, 8", "32, 16, 1.2, 10", "110, 90, 1.3, 26"})
+    void surplusReadersOfAZoneShareFewPartitionsWithEachPeer(
+            int firstZoneCount, int secondZoneCount, double maxLoad, int maxRangeReaderCount) {
+        lane.loadSeconds = 1;
+        for (int index = 0; index < firstZoneCount + secondZoneCount; index++) {
+            lane.addReader("reader-" + index, index < firstZoneCount ? 0 : 1);
+        }
+        lane.runUntilStable();
+        assertZoneSeparation(lane, 2);
+        assertThat(lane.computeLoadAfterLoss()).isLessThan(maxLoad);
+        assertThat(lane.countReadersOfWidestRange()).isLessThanOrEqualTo(maxRangeReaderCount);
+    }
+
+    @Test
+    void templateHasEachPartitionOnceInEachZone() {
+        Random random = new Random(1);
+        for (int trial = 0; trial < 2_000; trial++) {
+            double[] weights = random.doubles(1 + random.nextInt(60))
+                    .map(value -> 4 * Math.pow(value, 3))
+                    .toArray();
+            Map<String, Integer> readerCounts = Map.of("a", 1 + random.nextInt(20), "b", 1 + random.nextInt(20));
+            List<Chain.Run> runs =
+                    new ChainTemplate(weights, readerCounts, 2).listRuns(random.nextInt(2 * weights.length));
+            readerCounts.forEach((zone, readerCount) -> {
+                List<Chain.Run> zoneRuns =
+                        runs.stream().filter(run -> run.getZone().equals(zone)).toList();
+                assertThat(zoneRuns).hasSize(readerCount);
+                assertThat(zoneRuns.stream()
+                                .flatMapToInt(run -> ChainRuns.streamPartitions(run, weights.length))
+                                .sorted()
+                                .toArray())
+                        .isEqualTo(IntStream.range(0, weights.length).toArray());
+            });
+        }
     }
 
     @Test

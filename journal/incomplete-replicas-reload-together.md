@@ -9,5 +9,7 @@ collections that had never needed it.
 
 **Test.** `LostSegmentTest.theSecondReplicaServesUntilTheFirstHasHadTimeToReload`.
 
-**Cost.** The repaired collections have fewer replicas meanwhile. Reloads of over 20 s still overlap, and an accepted loss still reloads
-all replicas at once, because each has documents that it removed.
+**Cost.** The repaired collections have fewer replicas meanwhile. Reloads of over 20 s still overlap.
+
+**After an accepted loss** all replicas still reloaded at once, because each has documents that it removed. Such a replica now counts as incomplete: it refuses
+the loss's collections, and serves the others until its turn. The test is `theSecondReplicaServesOtherCollectionsWhileTheFirstReloadsAfterAnAcceptedLoss`.

@@ -4,6 +4,7 @@ import static io.tidemark.indexer.fake.FakeCluster.AWAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.AcceptedLoss;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.DamagedObject;
 import io.tidemark.api.proto.LostSnapshots;
@@ -168,6 +169,38 @@ class LostSegmentTest extends ReaderFixture {
         verifyKeywordLane(reader, snapshotTs);
         cluster.controller.advanceTimestamp(snapshotTs + TimeUnit.MINUTES.toMicros(1));
         AWAIT.untilAsserted(() -> verifyKeywordLane(reader, snapshotTs / 2));
+    }
+
+    @Test
+    void theSecondReplicaServesOtherCollectionsWhileTheFirstReloadsAfterAnAcceptedLoss() throws Exception {
+        long snapshotTs = cluster.writeRecords(600);
+        ReaderConnection reader = startReader(Role.KEYWORD_READER);
+        Assignment own = cluster.controller.assignments.getLast();
+        cluster.controller.assignments = List.of(
+                own.toBuilder().setNode(NodeInfo.newBuilder().setName("peer")).build(), own);
+        verifyKeywordLane(reader, snapshotTs);
+
+        addLoss(FakeCluster.COLLECTION_ID + 1, snapshotTs - 1);
+        verifyKeywordLane(reader, snapshotTs);
+        addLoss(FakeCluster.COLLECTION_ID, snapshotTs);
+        AWAIT.during(Duration.ofMillis(500))
+                .untilAsserted(() -> assertThat(reader.sendRequest(createCountRequest(snapshotTs))
+                                .join()
+                                .getFailure()
+                                .getMessage())
+                        .contains("not yet reloaded"));
+
+        cluster.controller.advanceTimestamp(snapshotTs + TimeUnit.MINUTES.toMicros(1));
+        AWAIT.untilAsserted(() -> {
+            cluster.controller.advanceTimestamp(TimeUnit.SECONDS.toMicros(1));
+            verifyKeywordLane(reader, snapshotTs);
+        });
+    }
+
+    private void addLoss(long collectionId, long lossTs) {
+        cluster.controller.setManifest(cluster.controller.getManifest(0).toBuilder()
+                .setLossTs(lossTs)
+                .addLosses(AcceptedLoss.newBuilder().setTs(lossTs).addCollectionIds(collectionId)));
     }
 
     /** Flushes the log, and moves the rows file of a segment of partition 0 out of the store. */

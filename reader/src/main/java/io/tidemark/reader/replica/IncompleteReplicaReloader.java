@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes a replica once a segment that it lacks is repaired, and the supervisor loads it again. The other replicas of the lane
- * wait for the first, so that the reads that need no such segment stay available. Confined to the supervisor.
+ * Closes a replica once a segment that it lacks is repaired or a loss is accepted, and the supervisor loads it again. The other
+ * replicas of the lane wait for the first, so that unaffected reads stay available. Confined to the supervisor.
  */
 final class IncompleteReplicaReloader {
     private static final Logger LOG = LoggerFactory.getLogger(IncompleteReplicaReloader.class);
@@ -30,7 +30,7 @@ final class IncompleteReplicaReloader {
     }
 
     void reloadIfRepaired(Replica replica) {
-        if (!replica.lacksRepairedSegment()) {
+        if (!replica.needsReload()) {
             return;
         }
         long nowTs = view.getLatestCut().getTs();
@@ -39,7 +39,7 @@ final class IncompleteReplicaReloader {
                 || waitMicros >= PEER_TIMEOUT_MICROS * peers.getOwnIndex(replica)
                 || peers.hasServingPeer(replica, nowTs / STATUS_INTERVAL_MICROS)) {
             LOG.info(
-                    "Reloading partition {}, because a segment that it lacks is no longer damaged",
+                    "Reloading partition {}, because a damaged segment was repaired or its loss accepted",
                     replica.getPartition());
             replica.retire();
         }

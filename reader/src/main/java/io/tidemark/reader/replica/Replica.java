@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.cluster.SegmentObject;
 import io.tidemark.api.log.Mutation;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.BlockVerifier;
@@ -108,6 +109,17 @@ final class Replica {
                     "snapshot_ts " + snapshotTs + " of this collection needs data of partition " + partition
                             + " whose loss was accepted; use a newer snapshot");
         }
+        if (precedesLoss()
+                && AcceptedLosses.findLatestLoss(
+                                view.getManifest(partition),
+                                Collection.newBuilder().setId(collectionId).build())
+                        .filter(loss -> loss.getTs() > lossTs)
+                        .isPresent()) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE,
+                    "Cannot serve snapshot " + snapshotTs + ": partition " + partition
+                            + " is not yet reloaded after an accepted loss");
+        }
         for (DamagedSegment omitted : omittedSegments) {
             if (omitted.affectsSnapshot(snapshotTs) && omitted.mayHaveCollection(view, collectionId)) {
                 throw new TidemarkException(
@@ -126,16 +138,18 @@ final class Replica {
         }
     }
 
-    /** Returns false if the replica was loaded without some damaged segments. */
+    /** Returns false if the replica was loaded without some damaged segments, or before an accepted loss. */
     boolean isComplete() {
-        return omittedSegments.isEmpty();
+        return omittedSegments.isEmpty() && !precedesLoss();
     }
 
-    boolean lacksRepairedSegment() {
+    /** Returns true if a new replica would serve reads that this one refuses. */
+    boolean needsReload() {
         return !isComplete()
                 && !isRetired
-                && !listInfos(DamagedSegment.listSegments(view.getManifest(partition)))
-                        .containsAll(listInfos(omittedSegments));
+                && (precedesLoss()
+                        || !listInfos(DamagedSegment.listSegments(view.getManifest(partition)))
+                                .containsAll(listInfos(omittedSegments)));
     }
 
     int getPartition() {
@@ -157,11 +171,11 @@ final class Replica {
     }
 
     private boolean isLoaded() {
-        return installedVersion != NOT_LOADED && !isRetired && !precedesLoss();
+        return installedVersion != NOT_LOADED && !isRetired;
     }
 
     /** Returns true if the index may have documents that an accepted loss has removed from the partition. */
-    boolean precedesLoss() {
+    private boolean precedesLoss() {
         return view.getManifest(partition).getLossTs() != lossTs;
     }
 
@@ -212,7 +226,7 @@ final class Replica {
             return;
         }
         PartitionManifest manifest = view.getManifest(partition);
-        if (lacksRepairedSegment()) {
+        if (needsReload()) {
             return;
         }
         if (LegacySegments.hasLegacySegment(manifest)) {

@@ -43,7 +43,10 @@ final class ReplicaPeers {
             statusRequest = controller.getStatus();
             statusTurn = turn;
         }
-        long minimumTs = replica.getIndex().getMinAppliedTs() - MAX_PEER_LAG_MICROS;
+        // A report from before an accepted loss is of a replica that must reload too.
+        long minimumTs = Math.max(
+                replica.getIndex().getMinAppliedTs() - MAX_PEER_LAG_MICROS,
+                controller.getView().getManifest(replica.getPartition()).getLossTs());
         return statusRequest.state() == Future.State.SUCCESS
                 && statusRequest.resultNow().getNodesList().stream()
                         .filter(ClusterStatus.Node::getIsAlive)

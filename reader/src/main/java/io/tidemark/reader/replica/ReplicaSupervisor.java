@@ -239,7 +239,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             installActivityNanos = nowNanos;
         }
         for (Replica replica : replicas.getReplicas()) {
-            if (!assigned.get(replica.getPartition()) || replica.precedesLoss()) {
+            if (!assigned.get(replica.getPartition())) {
                 replica.retire();
             }
             incompleteReloader.reloadIfRepaired(replica);

@@ -10,8 +10,10 @@ for all collections.
 collections and the range of snapshots that it changes, and readers refuse only those. The range starts with the oldest rewritten segment, because a
 scan also returns the client versions that the loss removes there. A loss that release 0.4.0 applied still ends all earlier snapshots.
 
-**What remains.** The records of a loss describe only live rows. If the partition later needs a rebuild from merge inputs, as after a restore,
-all its snapshots before the loss get `snapshot_expired`.
+**A restore after a loss** still ended all earlier snapshots of the partition, because the planner did not know which ended rows an output of the loss has.
+They are those of its input, except in snapshots that the loss has ended, so the output now inherits its input's plan. History segments from before a loss are
+rebuilt too. Only if ended rows have no source are the live rows rebuilt alone, which ends the snapshots from that segment's start until the loss. The tests are
+`AcceptedLossTest.keepsAnUnaffectedSnapshotThroughARestoreAfterALoss` and `keepsTheSnapshotsOfAnotherCollectionThroughARestoreAfterALoss`.
 
 **Test.** `HistoryRepairTest.keepsTheHistorySegmentOfARebuiltMerge`, `AcceptedLossTest.endsOnlyTheSnapshotsThatTheLossChanges` and
 `LostSegmentTest.refusesOnlyTheSnapshotsThatAnAcceptedLossHasEnded`.

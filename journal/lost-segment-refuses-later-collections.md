@@ -12,3 +12,10 @@ a list, the catalog decides: a collection that was created after its range is no
 `LostSegmentTest.servesACollectionThatWasCreatedAfterALostSegmentWithoutACollectionList`.
 
 **Cost.** By calculation, a segment's manifest entry grows by at most 12.5 kB with 100,000 collection ids.
+
+**Segments of earlier releases** kept that risk until their next merge. The migration gives those of 0.3.0 a list, and `MergePolicy` now rewrites each of 0.4.0
+that has none, once, when no other merge is due. The test is `AcceptedLossTest.addsTheCollectionListToASegmentOfAnEarlierRelease`.
+
+**No fix is possible** if the rows file is lost before that rewrite. Take two histories that differ in whether one delete of the segment is in collection A or B.
+Only the rows file has deletes, and the log is truncated, so nothing that remains names the collection. Serving either one would return a deleted document in one
+of them. `LostSegmentTest.servesAnEarlierCollectionThatIsNotInALostSegmentWithoutACollectionList` is that case, and is an expected failure.

@@ -11,5 +11,4 @@ and its acceptance ends only its own range and collections.
 
 **Test.** `AcceptedLossTest.listsALostHistorySegmentThatPrecedesAnAcceptedLoss`.
 
-**Cost.** The operator may have one more loss to accept. Such a segment is still not rebuilt from the inputs of its merges; see
-[what remains](k56-repair-ends-pinned-snapshot.md).
+**Cost.** The operator may have one more loss to accept.

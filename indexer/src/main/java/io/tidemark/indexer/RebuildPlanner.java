@@ -123,6 +123,9 @@ final class RebuildPlanner {
                 if (local == null) {
                     return null;
                 }
+                if (hasEndedRows && !tryInheritEndedRows(step, record)) {
+                    return null;
+                }
                 step.sources.addAll(local);
                 step.ancestors.add(segment);
             } else if (record != null) {
@@ -144,6 +147,18 @@ final class RebuildPlanner {
             }
         }
         return step;
+    }
+
+    /** The output of a loss has the ended rows of its input, except those of snapshots that the loss has ended. */
+    private boolean tryInheritEndedRows(Step step, MergeRecord lossRecord) throws IOException {
+        Step input = planStep(lossRecord.getInputsList(), true);
+        if (input == null) {
+            return false;
+        }
+        step.excludedRanges.addAll(input.excludedRanges);
+        step.unrecordedRanges.addAll(input.unrecordedRanges);
+        step.historyInputs.addAll(input.historyInputs);
+        return true;
     }
 
     private static void addLogRange(List<SegmentInfo> sources, SegmentInfo range) {

@@ -182,22 +182,32 @@ final class SegmentRepair {
         }
     }
 
-    /** Ends the snapshots before an accepted loss, because the records of a loss describe only live rows. */
     private @Nullable Replacement rebuildFromAncestors() throws IOException {
-        if (MergePolicy.isExpired(info, manifest.getGcHorizonTs())) {
-            // A snapshot that is still readable ends only if an operator accepts the loss of this history segment.
-            boolean isObsolete = collectionIds.stream()
-                    .allMatch(id -> AcceptedLosses.areSnapshotsLost(
-                            manifest, id, info.getAfterTs() + 1, info.getExpiresTs() - 1));
-            return isObsolete
-                    ? new Replacement(
-                            "nothing, because an accepted loss has ended its snapshots", List.of(info), List.of())
-                    : null;
+        long lossHorizonTs = manifest.getGcHorizonTs();
+        boolean precedesLoss = MergePolicy.isExpired(info, lossHorizonTs);
+        if (precedesLoss
+                && collectionIds.stream()
+                        .allMatch(id -> AcceptedLosses.areSnapshotsLost(
+                                manifest, id, info.getAfterTs() + 1, info.getExpiresTs() - 1))) {
+            return new Replacement(
+                    "nothing, because an accepted loss has ended its snapshots", List.of(info), List.of());
         }
-        ManifestEdit effects = ManifestEdit.newBuilder()
-                .setGcHorizonTs(manifest.getGcHorizonTs())
-                .build();
-        LineageRebuild rebuild = createLineageRebuild(this::checkReplay);
+        Replacement exact = trySource(() -> rebuildSnapshotsFrom(0, ManifestEdit.getDefaultInstance()));
+        // A history segment's readable snapshots end only if an operator accepts its loss.
+        if (exact != null || isBlocked || precedesLoss || lossHorizonTs <= info.getAfterTs()) {
+            return exact;
+        }
+        // Ended rows from before an accepted loss have no source, which must not cost the current documents.
+        return rebuildSnapshotsFrom(
+                lossHorizonTs,
+                ManifestEdit.newBuilder()
+                        .setGcHorizonTs(lossHorizonTs)
+                        .setLostSnapshots(describeLostSnapshots(List.of(info), Set.of()))
+                        .build());
+    }
+
+    private @Nullable Replacement rebuildSnapshotsFrom(long horizonTs, ManifestEdit effects) throws IOException {
+        LineageRebuild rebuild = createLineageRebuild(horizonTs, this::checkReplay);
         List<RebuildPlanner.Step> steps = rebuild.planner().planSegment(info);
         if (steps == null) {
             return null;
@@ -209,18 +219,19 @@ final class SegmentRepair {
                 "the inputs of its merges and the log", List.of(info), workspace.uploadSegments(added), effects);
     }
 
-    private LineageRebuild createLineageRebuild(IOConsumer<Mutation> mutationListener) throws IOException {
+    private LineageRebuild createLineageRebuild(long horizonTs, IOConsumer<Mutation> mutationListener)
+            throws IOException {
         RebuildPlanner planner = new RebuildPlanner(
                 workspace,
                 ControllerCalls.awaitResult(context.controller().getGarbage(true))
                         .getDamagedLineageList(),
                 view.getLogTruncatedTs(),
-                Math.max(workspace.getRetention().gcHorizonTs(), manifest.getGcHorizonTs()),
+                Math.max(workspace.getRetention().gcHorizonTs(), horizonTs),
                 (self, record) -> new LossRepeater(
                                 workspace, self, record, mutation -> checkReplayBefore(record.getTs(), mutation))
                         .writeOutput(view, target.partition()));
         List<SegmentInfo> otherSegments = manifest.getSegmentsList().stream()
-                .filter(segment -> !segment.equals(info) && !MergePolicy.isExpired(segment, manifest.getGcHorizonTs()))
+                .filter(segment -> !segment.equals(info) && !MergePolicy.isExpired(segment, horizonTs))
                 .toList();
         return new LineageRebuild(workspace, planner, otherSegments, mutationListener);
     }
@@ -267,7 +278,7 @@ final class SegmentRepair {
                             .build());
         }
         Set<Long> changedIds = new TreeSet<>(collectionIds);
-        LineageRebuild replay = createLineageRebuild(mutation -> {
+        LineageRebuild replay = createLineageRebuild(manifest.getGcHorizonTs(), mutation -> {
             // An operation that had no effect may have one in the replay.
             if (ResolvedMutation.isConditional(mutation.operation())) {
                 changedIds.add(mutation.collectionId());

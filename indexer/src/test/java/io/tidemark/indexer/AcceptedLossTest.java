@@ -8,17 +8,21 @@ import io.tidemark.api.cluster.AcceptedLosses;
 import io.tidemark.api.cluster.DamagedSegment;
 import io.tidemark.api.proto.AcceptLoss;
 import io.tidemark.api.proto.BeginAttempt;
+import io.tidemark.api.proto.Collection;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentDamage;
 import io.tidemark.api.proto.SegmentInfo;
+import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.api.proto.WriteRecord;
+import io.tidemark.index.segment.Retention;
+import io.tidemark.index.segment.SegmentWriter;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -248,9 +252,6 @@ class AcceptedLossTest extends RepairFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "operator/restore_after_loss_ends_snapshots",
-            message = "the snapshot before the lost segment")
     void keepsAnUnaffectedSnapshotThroughARestoreAfterALoss() throws Exception {
         long olderTs = flushSegment(1000, createUpsert(1)).getThroughTs();
         SegmentInfo lost = flushSegment(0, createUpsert(2));
@@ -267,6 +268,88 @@ class AcceptedLossTest extends RepairFixture {
         assertThat(AcceptedLosses.isSnapshotLost(controller.getManifest(0), FakeCluster.COLLECTION_ID, olderTs))
                 .as("the snapshot before the lost segment")
                 .isFalse();
+    }
+
+    /** The loss rewrites a segment that has ended rows of both collections, and whose merges split off others. */
+    @Test
+    void keepsTheSnapshotsOfAnotherCollectionThroughARestoreAfterALoss() throws Exception {
+        commitToOtherCollection();
+        flushSegment(1100, createUpsert(1));
+        List<Long> snapshotTimestamps = new ArrayList<>(List.of(cluster.log.getLatestTs()));
+        for (int documentCount : List.of(1400, 600)) {
+            snapshotTimestamps.add(
+                    commitOperations(IntStream.range(0, documentCount).mapToObj(RepairFixture::createUpsert)));
+            flushLog();
+        }
+        assertThat(controller.getManifest(0).getSegmentsList())
+                .hasSize(2)
+                .allMatch(segment -> segment.getMinEndTs() != Long.MAX_VALUE);
+        Map<Path, byte[]> copy = copyStore();
+        commitToOtherCollection();
+        flushLog();
+        SegmentInfo lost = listSegments().getLast();
+        loseObject(lost, "rows");
+        acceptLoss(lost);
+        AWAIT.until(this::isStoreValid);
+        stopIndexer();
+        snapshotTimestamps.add(commitOperations(IntStream.range(0, 1400).mapToObj(RepairFixture::createUpsert)));
+        flushLog();
+        Map<Long, List<StoredDocument>> expected = readSnapshots(snapshotTimestamps);
+        long rowCount = countRows();
+
+        wipeIndexer();
+        restoreStore(copy);
+        startIndexer();
+        AWAIT.until(() -> isStoreValid() || !listLostSegments().isEmpty());
+        stopIndexer();
+
+        assertThat(listLostSegments()).isEmpty();
+        assertThat(snapshotTimestamps)
+                .noneMatch(
+                        ts -> AcceptedLosses.isSnapshotLost(controller.getManifest(0), FakeCluster.COLLECTION_ID, ts));
+        assertThat(readSnapshots(snapshotTimestamps)).isEqualTo(expected);
+        assertThat(countRows()).isEqualTo(rowCount);
+    }
+
+    private void commitToOtherCollection() {
+        cluster.log.commitRecord(WriteRecord.newBuilder()
+                .setCollectionId(FakeCluster.COLLECTION_ID + 1)
+                .addOperations(createUpsert(1))
+                .build());
+    }
+
+    private Map<Long, List<StoredDocument>> readSnapshots(List<Long> timestamps) throws IOException {
+        Map<Long, List<StoredDocument>> documentsByTs = new HashMap<>();
+        for (long ts : timestamps) {
+            documentsByTs.put(ts, cluster.readDocuments(0, ts));
+        }
+        return documentsByTs;
+    }
+
+    @Test
+    void addsTheCollectionListToASegmentOfAnEarlierRelease() throws Exception {
+        long flushedTs = commitOperations(IntStream.range(0, 200).mapToObj(RepairFixture::createUpsert));
+        SegmentInfo segment = new SegmentWriter(directory.resolve("store"), SegmentCache.COMPONENTS)
+                .flushMutations(
+                        "a1-p0-0", cluster.log.listMutations(0, flushedTs), 0, flushedTs, Retention.KEEP_ALL, List.of())
+                .getFirst();
+        submitCommand(
+                Command.newBuilder().setBeginAttempt(BeginAttempt.newBuilder().setNodeName("indexer")));
+        Command.Builder flush = Command.newBuilder();
+        flush.getEditManifestsBuilder()
+                .addEditsBuilder()
+                .setAttemptId(1)
+                .setFlushedTs(flushedTs)
+                .addAddedSegments(segment.toBuilder().clearCollectionIds());
+        submitCommand(flush);
+        flushLog();
+
+        loseObject(listSegments().getFirst(), "rows");
+        waitUntilLost();
+
+        assertThat(DamagedSegment.listSegments(controller).getFirst().streamCollections(controller))
+                .extracting(Collection::getId)
+                .containsExactly(FakeCluster.COLLECTION_ID);
     }
 
     @ParameterizedTest

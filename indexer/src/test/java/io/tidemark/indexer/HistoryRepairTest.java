@@ -199,12 +199,6 @@ class HistoryRepairTest extends RepairFixture {
         }
     }
 
-    private long countRows() {
-        return controller.listSegments().stream()
-                .mapToLong(SegmentInfo::getRowCount)
-                .sum();
-    }
-
     private List<SegmentInfo> listHistorySegments() {
         return controller.getManifest(0).getSegmentsList().stream()
                 .filter(segment -> segment.getExpiresTs() != 0)

@@ -154,6 +154,12 @@ abstract class RepairFixture {
         return MergePolicy.listOrdinarySegments(controller.getManifest(0).getSegmentsList());
     }
 
+    long countRows() {
+        return controller.listSegments().stream()
+                .mapToLong(SegmentInfo::getRowCount)
+                .sum();
+    }
+
     void submitCommand(Command.Builder command) {
         controller.submitCommand(command.build()).join();
     }

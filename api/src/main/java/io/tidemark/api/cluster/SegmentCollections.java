@@ -9,13 +9,14 @@ import java.util.stream.LongStream;
 
 /** The ids of the collections that have a key in a segment, which a manifest stores as a list or as a bitmap. */
 public final class SegmentCollections {
-    private static final int MIN_BITMAP_ID_COUNT = 129;
+    /** Release 0.4.0 stored no ids for a segment with more collections. */
+    public static final int MAX_LEGACY_ID_COUNT = 128;
 
     private SegmentCollections() {}
 
     /** @param ids ascending */
     public static void setIds(SegmentInfo.Builder segment, long[] ids) {
-        if (ids.length >= MIN_BITMAP_ID_COUNT && ids[ids.length - 1] / Integer.SIZE < ids.length) {
+        if (ids.length > MAX_LEGACY_ID_COUNT && ids[ids.length - 1] / Integer.SIZE < ids.length) {
             BitSet bits = new BitSet();
             Arrays.stream(ids).mapToInt(Math::toIntExact).forEach(bits::set);
             segment.setCollectionBitmap(ByteString.copyFrom(bits.toByteArray()));

@@ -1,6 +1,7 @@
 package io.tidemark.index.segment;
 
 import io.tidemark.api.cluster.ErasurePlans;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.proto.ErasurePlan;
 import io.tidemark.api.proto.PartitionManifest;
 import io.tidemark.api.proto.SegmentFile;
@@ -66,7 +67,19 @@ public final class MergePolicy {
     public static Optional<Merge> selectMerge(List<SegmentInfo> segments, Retention retention) {
         return selectTieredMerge(segments, OLDEST_SIZE_RATIO, SIZE_RATIO, SMALL_SEGMENT_SIZE)
                 .or(() -> selectHistoryMerge(segments, retention.gcHorizonTs()))
-                .or(() -> selectRewrite(segments, retention));
+                .or(() -> selectRewrite(segments, retention))
+                .or(() -> selectUnlistedSegment(segments, retention.gcHorizonTs()));
+    }
+
+    /** The loss of a segment without a list of its collections would refuse all collections. A rewrite adds the list. */
+    private static Optional<Merge> selectUnlistedSegment(List<SegmentInfo> segments, long gcHorizonTs) {
+        return segments.stream()
+                .filter(segment -> segment.getFilesCount() > 0
+                        && segment.getKeyCount() > SegmentCollections.MAX_LEGACY_ID_COUNT
+                        && !SegmentCollections.hasIds(segment)
+                        && !isExpired(segment, gcHorizonTs))
+                .findFirst()
+                .map(segment -> new Merge(List.of(segment), false));
     }
 
     /** As {@link #selectMerge}, but leaves more segments and rewrites rows less often. */

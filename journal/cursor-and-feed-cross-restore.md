@@ -22,5 +22,4 @@ remains a lower bound: clients send their last `commit_ts` by themselves, and wo
 **Cost.** A full restart looks the same, so a timestamp that a program computed, and that lies in such an outage, is refused too. No timestamp of a
 commit, a snapshot or a feed page lies there. Commit deadlines pass during a short full restart.
 
-**Not detectable.** If the restored leader's wall clock is behind the abandoned timestamps, nothing in the backup bounds them, and the later ones repeat.
-`aReturnToABackupWithASlowWallClockSkipsEveryAbandonedTimestamp` is an expected failure.
+A slow wall clock has [its own entry](restore-with-slow-clock.md).

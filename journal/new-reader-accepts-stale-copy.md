@@ -20,4 +20,4 @@ the first absent object was rejected, because real damage would then stop a read
 **Tests.** `StoreOwnershipTest`: `aReaderWithoutPartitionsRefusesAStaleCopy`, `aReaderOnACopyThatBecameStaleReportsNoMissingObject`,
 `aReaderOnACopyClearsNoDamageOfTheStore`, `aNodeAtTheOldLocationNeitherClearsDamageNorReleasesTheLog`, `aMoveFencesTheCommandsThatWerePreparedBeforeIt`.
 
-**Cost.** One GET for each report. A copy under the store's own name, on another machine or S3 endpoint, is still taken for a restore.
+**Cost.** One GET for each report. Another S3 endpoint has [its own entry](stale-copy-at-another-endpoint.md).

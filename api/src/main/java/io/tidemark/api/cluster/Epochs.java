@@ -5,9 +5,17 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
+import io.tidemark.api.proto.ObservedHistory;
+import io.tidemark.api.proto.TimestampRange;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the controllers' history from one that a rollback has abandoned. See {@code journal/k14-controller-rollback.md}. */
 public final class Epochs {
+    /** A node records its latest cut without fsync, so a power loss can leave an older one. */
+    private static final long UNRECORDED_CUT_MICROS = 60_000_000;
+
     private Epochs() {}
 
     /** Returns the id of the epoch that assigned {@code ts}, or 0 if that epoch is not recorded. */
@@ -33,15 +41,58 @@ public final class Epochs {
      * a return to a backup, after which {@code ts} names a state that they lack.
      */
     public static void checkNotSkipped(EpochHistory history, String fieldName, long ts) {
+        TimestampRange skip = findSkip(history, ts);
+        if (skip != null) {
+            throw new TidemarkException(
+                    ErrorCode.SNAPSHOT_EXPIRED,
+                    fieldName + " " + ts + " is not in the cluster's history, which skips from "
+                            + skip.getAfterTs() + " to " + skip.getBeforeTs()
+                            + " because of a restart or a return to a backup; start again from a new snapshot");
+        }
+    }
+
+    /** Returns the first timestamp at or above {@code ts} that passes {@link #checkNotSkipped}. */
+    public static long findUnskippedTs(EpochHistory history, long ts) {
+        TimestampRange skip = findSkip(history, ts);
+        return skip == null ? ts : findUnskippedTs(history, skip.getBeforeTs());
+    }
+
+    private static @Nullable TimestampRange findSkip(EpochHistory history, long ts) {
         for (Epoch epoch : history.getEpochsList()) {
             if (epoch.getAfterTs() < ts && ts < epoch.getResumedTs()) {
-                throw new TidemarkException(
-                        ErrorCode.SNAPSHOT_EXPIRED,
-                        fieldName + " " + ts + " is not in the cluster's history, which skips from "
-                                + epoch.getAfterTs() + " to " + epoch.getResumedTs()
-                                + " because of a restart or a return to a backup; start again from a new snapshot");
+                return createRange(epoch.getAfterTs(), epoch.getResumedTs());
             }
         }
+        for (TimestampRange range : history.getAbandonedRangesList()) {
+            if (range.getAfterTs() < ts && ts < range.getBeforeTs()) {
+                return range;
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Returns the timestamps of {@code observed} since it diverged from {@code history}, unless that has skipped them.
+     *
+     * @param history must be up to date
+     */
+    public static Optional<TimestampRange> findAbandonedRange(EpochHistory history, ObservedHistory observed) {
+        long latestTs = observed.getLatestTs();
+        if (findSkip(history, latestTs) != null) {
+            return Optional.empty();
+        }
+        return Stream.concat(history.getEpochsList().stream(), observed.getHistory().getEpochsList().stream())
+                .map(Epoch::getAfterTs)
+                .filter(ts -> ts < latestTs && lacksPosition(history, getPosition(observed.getHistory(), ts + 1)))
+                .min(Long::compare)
+                .map(ts -> createRange(ts, latestTs + UNRECORDED_CUT_MICROS));
+    }
+
+    private static TimestampRange createRange(long afterTs, long beforeTs) {
+        return TimestampRange.newBuilder()
+                .setAfterTs(afterTs)
+                .setBeforeTs(beforeTs)
+                .build();
     }
 
     /** Returns true if {@code history} has another epoch at the position: it has diverged, or is not up to date. */

@@ -4,6 +4,7 @@ import static io.tidemark.broker.json.JsonArrays.writeStrings;
 
 import io.tidemark.api.cluster.ClusterId;
 import io.tidemark.api.cluster.ClusterView;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Assignment;
 import io.tidemark.api.proto.ClusterStatus;
@@ -66,7 +67,8 @@ public final class StatusResponse implements JsonBody {
                 "cluster_id", ClusterId.fromCursorKey(view.getCursorKey()).text());
         json.writeNumberProperty("watermark_ts", slowestFirst.getFirst().getWatermarkTs());
         json.writeNumberProperty("latest_ts", status.getLatestTs());
-        json.writeNumberProperty("gc_horizon_ts", view.getGcHorizonTs());
+        json.writeNumberProperty(
+                "gc_horizon_ts", Epochs.findUnskippedTs(view.getEpochHistory(), view.getGcHorizonTs()));
         json.writeNumberProperty("erased_through_ts", status.getErasedThroughTs());
         Responses.writeBlockers(json, "overdue_erasure_blockers", status.getOverdueErasure());
         json.writeNumberProperty("manifest_version", status.getManifestVersion());

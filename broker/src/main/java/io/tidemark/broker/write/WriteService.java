@@ -78,6 +78,8 @@ public final class WriteService {
                     sizeBytes -> memory.reserveBytes(sizeBytes, deadline));
             // After a drop, through_ts could pass the first changes of a new collection of this name.
             if (!view.isCollectionDropped(collection.getId())) {
+                // The page may end beyond a skip that was committed during the read.
+                Epochs.checkNotSkipped(view.getEpochHistory(), "after_ts", afterTs);
                 checkNoLoss(collection, afterTs);
                 return page;
             }

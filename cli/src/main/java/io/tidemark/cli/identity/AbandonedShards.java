@@ -4,10 +4,11 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.cluster.ClusterView;
 import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.api.proto.LogShard;
-import io.tidemark.api.proto.PartitionManifest;
+import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.ShardRange;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.raft.MembershipFile;
@@ -118,11 +119,29 @@ final class AbandonedShards {
         }
     }
 
+    /** As the leader, this member would replace the entries of restored members with its snapshot. */
     private void checkCompaction(Path directory, LogShard shard)
             throws IOException, ExecutionException, InterruptedException {
-        if (StoredRaftLog.readSnapshotIndex(directory) > fetchFlushedIndex(shard)) {
+        long compactedTs = fetchCompactedTs(shard, StoredRaftLog.readSnapshotIndex(directory));
+        if (compactedTs == 0) {
+            return;
+        }
+        if (controller.fetchManifests().get().stream().anyMatch(manifest -> manifest.getFlushedTs() < compactedTs)) {
             throw createRefusal(directory, "it is compacted beyond the backup's segments");
         }
+        for (Pin pin : controller.getStatus().get().getPinsList()) {
+            if (pin.getHoldsChanges() && pin.getSnapshotTs() < compactedTs) {
+                throw createRefusal(
+                        directory,
+                        "it is compacted beyond the changes that pin " + pin.getPinId()
+                                + " holds until it is released");
+            }
+        }
+        // Feeds and repairs would otherwise wait for these entries.
+        controller
+                .submitCommand(
+                        Command.newBuilder().setReportCompactedTs(compactedTs).build())
+                .get();
     }
 
     /** The next cut covers the abandoned entries, whose records are void only after their commit deadlines. */
@@ -147,25 +166,22 @@ final class AbandonedShards {
         return deadlines;
     }
 
-    /** Returns the index above which readers and indexers need the shard's entries. */
-    private long fetchFlushedIndex(LogShard shard) throws ExecutionException, InterruptedException {
+    /** Returns the last retained cut with an entry of the shard at or below {@code snapshotIndex}, or 0. */
+    private long fetchCompactedTs(LogShard shard, long snapshotIndex) throws ExecutionException, InterruptedException {
         long latestTs = view.getLatestCut().getTs();
-        long afterTs = controller.fetchManifests().get().stream()
-                .mapToLong(PartitionManifest::getFlushedTs)
-                .min()
-                .orElseThrow();
-        while (afterTs < latestTs) {
+        long compactedTs = 0;
+        for (long afterTs = view.getLogTruncatedTs(); afterTs < latestTs; ) {
             ControllerClient.CutPage page = controller.readCuts(afterTs).get();
             for (Cut cut : page.cuts()) {
                 for (ShardRange range : cut.getRangesList()) {
-                    if (range.getShardId() == shard.getId()) {
-                        return range.getAfterIndex();
+                    if (range.getShardId() == shard.getId() && range.getAfterIndex() < snapshotIndex) {
+                        compactedTs = cut.getTs();
                     }
                 }
             }
             afterTs = page.throughTs();
         }
-        return shard.getSequencedIndex();
+        return compactedTs;
     }
 
     private static void deleteShard(Path directory) throws IOException {

@@ -114,7 +114,7 @@ final class MarkedObjectStore implements ObjectStore {
             restoreMarker(marker);
         } else {
             throw new IOException("The object store has moved from " + config.objectStore() + " to "
-                    + binding.getLocation() + "; restart this node with the new --object-store");
+                    + StoreLocations.describeLocation(binding) + "; restart this node with the new --object-store");
         }
         return binding;
     }

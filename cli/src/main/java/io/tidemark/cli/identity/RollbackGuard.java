@@ -9,6 +9,9 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.EpochHistory;
 import io.tidemark.api.proto.HistoryPosition;
+import io.tidemark.api.proto.ObservedHistory;
+import io.tidemark.api.proto.SegmentFile;
+import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.indexer.CatalogBackups;
 import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
@@ -19,6 +22,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -41,6 +45,7 @@ public final class RollbackGuard implements AutoCloseable {
     private final ClusterView view;
     private final StoreComparison comparison;
     private final LastWriteFile file;
+    private final LastCutFile cutFile;
     private final RateLimiter warningRate = RateLimiter.create(0.1);
     private final CountDownLatch firstStoreCheck = new CountDownLatch(1);
     private final Thread storeChecker =
@@ -57,6 +62,7 @@ public final class RollbackGuard implements AutoCloseable {
         view = controller.getView();
         comparison = new StoreComparison(config, controller);
         file = new LastWriteFile(config.dataDirectory(), view.getCursorKey());
+        cutFile = new LastCutFile(config.dataDirectory(), view.getCursorKey());
         recordedPosition = file.readPosition();
     }
 
@@ -69,7 +75,8 @@ public final class RollbackGuard implements AutoCloseable {
         controller.addReportContributor(report -> report.setKnowsLostWrites(isDiskAhead || isStoreAhead));
         storeChecker.start();
         var _ = firstStoreCheck.await(storeTimeout.toMillis(), TimeUnit.MILLISECONDS);
-        while (!tryClearNode()) {
+        ObservedHistory observed = cutFile.readHistory();
+        while (!tryClearNode(observed)) {
             Thread.sleep(RETRY_INTERVAL);
         }
         if (config.roles().contains(Role.LOG)) {
@@ -85,19 +92,26 @@ public final class RollbackGuard implements AutoCloseable {
         storeChecker.join();
     }
 
-    private boolean tryClearNode() throws InterruptedException {
+    private boolean tryClearNode(ObservedHistory observed) throws InterruptedException {
         boolean isStoreChecked = isStoreAhead || !storeChecker.isAlive();
         try {
-            if (lacksRecordedWrite()) {
+            if (lacksRecordedWrite()
+                    || Epochs.findAbandonedRange(view.getEpochHistory(), observed)
+                            .isPresent()) {
                 // The view may be that of a deposed leader.
                 controller.requestFreshCut().get();
+            }
+            if (!lacksRecordedWrite() && !isStoreAhead) {
+                skipAbandonedRange(observed);
+                isDiskAhead = false;
+                return true;
             }
         } catch (ExecutionException _) {
             return false;
         }
         isDiskAhead = lacksRecordedWrite();
         if (!isDiskAhead && !isStoreAhead) {
-            return true;
+            return false;
         }
         String message = isStoreAhead
                 ? comparison.describeRollback()
@@ -112,6 +126,24 @@ public final class RollbackGuard implements AutoCloseable {
             LOG.warn("Waiting: {}", message);
         }
         return false;
+    }
+
+    /** Restored controllers with a slow wall clock issue the abandoned timestamps again. */
+    private void skipAbandonedRange(ObservedHistory observed) throws ExecutionException, InterruptedException {
+        TimestampRange range =
+                Epochs.findAbandonedRange(view.getEpochHistory(), observed).orElse(null);
+        if (range != null) {
+            LOG.warn(
+                    "Skipping the timestamps from {} to {}, because {} has seen them before a return to a backup",
+                    range.getAfterTs(),
+                    range.getBeforeTs(),
+                    config.dataDirectory());
+            controller
+                    .submitCommand(
+                            Command.newBuilder().setReportAbandonedRange(range).build())
+                    .get();
+            controller.requestFreshCut().get();
+        }
     }
 
     private boolean lacksRecordedWrite() {
@@ -153,7 +185,8 @@ public final class RollbackGuard implements AutoCloseable {
                     long unixTimeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
                     controller
                             .submitCommand(Command.newBuilder()
-                                    .setConfirmRestore(unixTimeMicros)
+                                    .setConfirmRestore(Math.max(
+                                            unixTimeMicros, file.readPosition().getRestoreVersion() + 1))
                                     .build())
                             .get();
                 }
@@ -171,9 +204,13 @@ public final class RollbackGuard implements AutoCloseable {
                 .map(StoreMarker::clusterId)
                 .distinct()
                 .toList();
-        return ownerIds.isEmpty()
-                ? StoreComparison.hasReferencedFile(store, store.listKeys(""), comparison.listReferencedFiles())
-                : ownerIds.equals(List.of(ClusterId.fromCursorKey(view.getCursorKey())));
+        if (!ownerIds.isEmpty()) {
+            return ownerIds.equals(List.of(ClusterId.fromCursorKey(view.getCursorKey())));
+        }
+        Map<String, SegmentFile> referencedFiles = comparison.listReferencedFiles();
+        List<String> keys = StoreOwnership.listSegmentKeys(store);
+        return StoreOwnership.isFirstStore(view.getObjectStore(), keys, referencedFiles)
+                || StoreComparison.hasReferencedFile(store, keys, referencedFiles);
     }
 
     private void recordLastWrite() {
@@ -183,6 +220,7 @@ public final class RollbackGuard implements AutoCloseable {
                 file.writePosition(position);
                 recordedPosition = position;
             }
+            cutFile.writeHistory(view);
         } catch (IOException failure) {
             if (warningRate.tryAcquire()) {
                 LOG.warn(

@@ -215,7 +215,12 @@ public final class StoreOwnership {
         }
         if (isMarked(store, binding)) {
             checkSoleOwner(store);
-            verifiedMarker.complete(new StoreMarker(clusterId, binding.getId()));
+            StoreMarker marker = new StoreMarker(clusterId, binding.getId());
+            if (!binding.hasEndpoint() && config.objectStore().contains("://")) {
+                var _ = bindStore(marker, binding.getId());
+                return false;
+            }
+            verifiedMarker.complete(marker);
             return true;
         }
         boolean isBound = binding.getId() != 0;
@@ -224,9 +229,10 @@ public final class StoreOwnership {
         List<String> keys = listSegmentKeys(store);
         List<StoreMarker> markers = StoreMarker.listMarkers(store);
         checkMarkers(config.objectStore(), clusterId, markers);
-        boolean isFirstStore = !isBound && keys.isEmpty() && referencedFiles.isEmpty();
         // A backup from before a move has an earlier marker.
-        if (!isFirstStore && markers.isEmpty() && !StoreComparison.hasReferencedFile(store, keys, referencedFiles)) {
+        if (!isFirstStore(binding, keys, referencedFiles)
+                && markers.isEmpty()
+                && !StoreComparison.hasReferencedFile(store, keys, referencedFiles)) {
             throw createUnknownStoreFailure(describeContent(keys), binding);
         }
 
@@ -243,6 +249,12 @@ public final class StoreOwnership {
         }
         store.deleteObjects(List.of(marker.getKey()));
         return false;
+    }
+
+    /** A cluster that has neither a store nor a segment takes any store without segments. */
+    static boolean isFirstStore(
+            ObjectStoreBinding binding, List<String> segmentKeys, Map<String, SegmentFile> referencedFiles) {
+        return binding.getId() == 0 && segmentKeys.isEmpty() && referencedFiles.isEmpty();
     }
 
     private boolean isOtherLocation(ObjectStoreBinding binding) {
@@ -276,7 +288,8 @@ public final class StoreOwnership {
                 && !(isMissingDirectory(binding.getLocation()) && comparison.canRebuildFromLog(missingKeys))) {
             throw new IdentityException("--object-store " + config.objectStore() + " lacks " + missingKeys.size()
                     + " objects, such as " + missingKeys.getFirst() + ", so it is a stale copy of the store at "
-                    + binding.getLocation() + ". Correct the option, or copy all objects while the indexers are"
+                    + StoreLocations.describeLocation(binding)
+                    + ". Correct the option, or copy all objects while the indexers are"
                     + " stopped. If the store is lost and this copy replaces it, create an empty object named "
                     + replacementMarker.getKey() + " in the copy");
         }
@@ -298,7 +311,10 @@ public final class StoreOwnership {
             store.deleteObjects(List.of(marker.getKey()));
             return false;
         }
-        LOG.info("The object store has moved from {} to {}", binding.getLocation(), config.objectStore());
+        LOG.info(
+                "The object store has moved from {} to {}",
+                StoreLocations.describeLocation(binding),
+                config.objectStore());
         store.deleteObjects(List.of(
                 new StoreMarker(clusterId, binding.getId()).getKey(),
                 createReplacementMarker(binding).getKey()));
@@ -323,6 +339,7 @@ public final class StoreOwnership {
         ObjectStoreBinding.Builder binding = ObjectStoreBinding.newBuilder()
                 .setId(marker.storeId())
                 .setReplacedId(replacedId)
+                .setEndpoint(StoreLocations.getEndpoint(config))
                 .setLocation(StoreLocations.normalizeLocation(config.objectStore()));
         return controller
                 .submitCommand(Command.newBuilder().setBindObjectStore(binding).build())
@@ -349,7 +366,7 @@ public final class StoreOwnership {
         }
     }
 
-    private static List<String> listSegmentKeys(ObjectStore store) throws IOException {
+    static List<String> listSegmentKeys(ObjectStore store) throws IOException {
         return store.listKeys("").stream()
                 .filter(key -> ObjectKeys.parseAttemptId(key).isPresent())
                 .toList();
@@ -366,7 +383,7 @@ public final class StoreOwnership {
     private IdentityException createUnknownStoreFailure(String finding, ObjectStoreBinding binding) {
         return new IdentityException("--object-store " + config.objectStore() + " " + finding
                 + ", so it is not the store of cluster " + clusterId
-                + (binding.getId() == 0 ? "" : ", which was last used at " + binding.getLocation())
+                + (binding.getId() == 0 ? "" : ", which was last used at " + StoreLocations.describeLocation(binding))
                 + ". Correct the option, or mount or restore the store. If the store is lost and this location"
                 + " replaces it, create an empty object named " + new StoreMarker(clusterId, binding.getId()).getKey()
                 + " there; segments that are in no manifest are then deleted");

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Memberships;
 import io.tidemark.api.cluster.Role;
+import io.tidemark.api.proto.Command;
+import io.tidemark.api.proto.CommandResult;
 import io.tidemark.api.proto.LogShard;
+import io.tidemark.api.proto.Pin;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.log.proto.Batch;
 import io.tidemark.node.NodeConfig;
@@ -25,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +52,12 @@ class AbandonedShardsTest {
         @Override
         public List<LogShard> getLogShards() {
             return shards;
+        }
+
+        @Override
+        public synchronized CompletableFuture<CommandResult> submitCommand(Command command) {
+            truncateLog(command.getReportCompactedTs());
+            return CompletableFuture.completedFuture(CommandResult.getDefaultInstance());
         }
     };
 
@@ -120,6 +130,30 @@ class AbandonedShardsTest {
         assertThatThrownBy(() -> new AbandonedShards(config, controller).checkShards(false))
                 .as("the check of a disk without a write after the backup")
                 .hasMessageContaining("compacted beyond the backup");
+    }
+
+    @Test
+    void aCopyThatHasCompactedFlushedEntriesEndsTheirRetentionUnlessAPinHoldsThem() throws Exception {
+        Files.createFile(shardDirectory.resolve("snapshot.1_5"));
+        setShard(config.getAddress(), 5);
+        controller.reportShard(
+                ShardReport.newBuilder().setLastIndex(5).setNextSequence(1).build());
+        controller.commitCut(1, true);
+        long cutTs = controller.getLatestCut().getTs();
+        controller.setManifest(controller.getManifest(0).toBuilder().setFlushedTs(cutTs));
+        controller.pins.put(
+                "feed",
+                Pin.newBuilder()
+                        .setPinId("feed")
+                        .setSnapshotTs(1)
+                        .setHoldsChanges(true)
+                        .build());
+
+        assertRefusal("pin feed holds");
+
+        controller.pins.clear();
+        checkAbandonedDisk();
+        assertThat(controller.getLogTruncatedTs()).isEqualTo(cutTs);
     }
 
     @Test

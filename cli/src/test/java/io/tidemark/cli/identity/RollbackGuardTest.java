@@ -7,9 +7,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.cluster.ControllerClient;
+import io.tidemark.api.cluster.Epochs;
 import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.CreateCollection;
+import io.tidemark.api.proto.EpochHistory;
+import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.controller.ControllerServer;
 import io.tidemark.controller.RemoteControllerClient;
 import io.tidemark.node.NodeConfig;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -112,6 +116,61 @@ class RollbackGuardTest {
     }
 
     @Test
+    void anIndexerConfirmsTheReturnToABackupWithoutAMarkerOrASegment() throws Exception {
+        stopCluster();
+        for (String name : List.of("store", "controller")) {
+            MoreFiles.deleteDirectoryContents(directory.resolve(name), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        startController();
+        connectNode(Role.BROKER).requestFreshCut().get();
+        stopCluster();
+        copyDirectory("controller", "backup");
+        startController();
+        recordWrite(Role.INDEXER);
+        closeResources(nodeResources);
+        restoreController();
+
+        ControllerClient indexer = connectNode(Role.INDEXER);
+        startGuard(Role.INDEXER, indexer);
+
+        assertThat(indexer.getView().getEpochHistory().getRestoreVersion()).isPositive();
+    }
+
+    @Test
+    void aNodeThatKeptItsDiskMakesControllersWithASlowClockSkipTheAbandonedTimestamps() throws Exception {
+        ControllerClient broker = connectNode(Role.BROKER);
+        startGuard(Role.BROKER, broker);
+        long backupTs =
+                broker.getView().getEpochHistory().getEpochsList().getLast().getAfterTs();
+        // Puts the history that is then abandoned an hour ahead of the wall clock.
+        long startTs = broker.requestFreshCut().get();
+        broker.submitCommand(Command.newBuilder()
+                        .setReportAbandonedRange(TimestampRange.newBuilder()
+                                .setAfterTs(startTs)
+                                .setBeforeTs(startTs + TimeUnit.HOURS.toMicros(1)))
+                        .build())
+                .get();
+        long abandonedTs = broker.requestFreshCut().get();
+        LastCutFile file = new LastCutFile(
+                createConfig(Role.BROKER).dataDirectory(), broker.getView().getCursorKey());
+        AWAIT.until(() -> file.readHistory().getLatestTs() >= abandonedTs);
+        closeResources(nodeResources);
+        restoreController();
+
+        ControllerClient restarted = connectNode(Role.BROKER);
+        long repeatedTs = restarted.requestFreshCut().get();
+        assertThat(repeatedTs).isLessThan(abandonedTs);
+        startGuard(Role.BROKER, restarted);
+
+        long latestTs = restarted.getView().getLatestCut().getTs();
+        EpochHistory history = restarted.getView().getEpochHistory();
+        assertThat(latestTs).isGreaterThan(abandonedTs);
+        assertThat(List.of(backupTs, repeatedTs, abandonedTs, latestTs))
+                .filteredOn(ts -> Epochs.findUnskippedTs(history, ts) == ts)
+                .containsExactly(backupTs, latestTs);
+    }
+
+    @Test
     void aRunningNodeReportsALostWriteThatNoManifestHas() throws Exception {
         ControllerClient reader = recordWrite(Role.KEYWORD_READER);
         restoreController();
@@ -135,6 +194,7 @@ class RollbackGuardTest {
         ControllerClient indexer = connectNode(Role.INDEXER);
         startGuard(Role.INDEXER, indexer);
         assertThat(indexer.getView().findCollection("indexer")).isNotNull();
+        assertThat(indexer.getView().getEpochHistory().getAbandonedRangesList()).isEmpty();
     }
 
     @CanIgnoreReturnValue

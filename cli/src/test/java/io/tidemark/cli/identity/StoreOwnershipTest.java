@@ -15,6 +15,7 @@ import io.tidemark.api.proto.BeginAttempt;
 import io.tidemark.api.proto.Command;
 import io.tidemark.api.proto.EditManifests;
 import io.tidemark.api.proto.ManifestEdit;
+import io.tidemark.api.proto.ObjectStoreBinding;
 import io.tidemark.api.proto.Operation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.controller.ControllerServer;
@@ -180,6 +181,21 @@ class StoreOwnershipTest {
         Files.createFile(copy.resolve(refusal.getMessage().replaceFirst(".* named (\\S+) .*", "$1")));
         putObject(openForWriting(own, copy));
         assertThat(own.getView().getObjectStore().getLocation()).isEqualTo(copy.toString());
+    }
+
+    @Test
+    void aStaleCopyUnderTheSameNameAtAnotherEndpointIsRefused() throws Exception {
+        putObject(openForWriting(own, store));
+        commitSegment(own, directory.resolve("other-endpoint"), 1);
+        ObjectStoreBinding binding = own.getView().getObjectStore();
+        own.submitCommand(Command.newBuilder()
+                        .setBindObjectStore(binding.toBuilder()
+                                .setReplacedId(binding.getId())
+                                .setEndpoint("primary:9000"))
+                        .build())
+                .join();
+
+        verifyRefusals(store, "stale copy", "primary:9000");
     }
 
     @Test

@@ -247,12 +247,11 @@ public final class ControllerState {
 
     private Cut appendCut(Entry entry) {
         long clockTs = Math.max(entry.getClockTs(), latestCut.getTs());
-        long skipMicros = Math.max(0, entry.getResumeTs() - clockTs);
+        long resumeTs = Math.max(entry.getResumeTs(), epochs.computeResumeTs());
+        long skipMicros = Math.max(0, resumeTs - clockTs);
         if (skipMicros > 0) {
             retention.skipDowntime(
-                    clockTs,
-                    entry.getResumeTs(),
-                    Math.max(entry.getSnapshotRetentionMicros(), entry.getLogRetentionMicros()));
+                    clockTs, resumeTs, Math.max(entry.getSnapshotRetentionMicros(), entry.getLogRetentionMicros()));
         }
         return cutLog.appendCut(latestCut.getTs(), clockTs + skipMicros, entry.getShardReportsList()).toBuilder()
                 .setSkippedMicros(latestCut.getSkippedMicros() + (StoredFormat.isLegacy(entry) ? 0 : skipMicros))
@@ -297,6 +296,9 @@ public final class ControllerState {
             }
             case REVOKE_BATCHES -> cutLog.revokeBatches(command.getRevokeBatches());
             case CONFIRM_RESTORE -> epochs.confirmRestore(command.getConfirmRestore(), changes);
+            case REPORT_ABANDONED_RANGE -> epochs.addAbandonedRange(command.getReportAbandonedRange(), changes);
+            case REPORT_COMPACTED_TS ->
+                cutLog.truncateCuts(Math.min(command.getReportCompactedTs(), manifests.computeMinimumFlushedTs()));
             case BEGIN_ATTEMPT ->
                 result.setAttemptId(
                         ledger.beginAttempt(command.getBeginAttempt().getNodeName()));

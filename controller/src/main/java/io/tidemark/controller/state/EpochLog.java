@@ -5,12 +5,15 @@ import io.tidemark.api.cluster.Role;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.Epoch;
 import io.tidemark.api.proto.EpochHistory;
+import io.tidemark.api.proto.TimestampRange;
 import io.tidemark.controller.proto.Entry;
 import io.tidemark.controller.proto.ViewUpdate;
 
 /** The epochs and the last write, by which nodes recognize controllers that run on old copies of their disks. */
 final class EpochLog {
     private static final int MAX_EPOCH_COUNT = 1024;
+    /** The records of a cut take the timestamps directly below it. */
+    private static final long RECORD_MARGIN_MICROS = 1_000_000;
 
     private EpochHistory history;
     private long lastWriteTs;
@@ -55,6 +58,22 @@ final class EpochLog {
                 .setRestoreVersion(Math.max(unixTimeMicros, history.getRestoreVersion() + 1))
                 .build();
         changes.setEpochHistory(history);
+    }
+
+    void addAbandonedRange(TimestampRange range, ViewUpdate.Builder changes) {
+        EpochHistory.Builder extended = history.toBuilder().addAbandonedRanges(range);
+        history = (extended.getAbandonedRangesCount() > MAX_EPOCH_COUNT ? extended.removeAbandonedRanges(0) : extended)
+                .build();
+        changes.setEpochHistory(history);
+    }
+
+    /** Returns the least timestamp of a new cut, or 0. */
+    long computeResumeTs() {
+        long resumeTs = 0;
+        for (TimestampRange range : history.getAbandonedRangesList()) {
+            resumeTs = Math.max(resumeTs, range.getBeforeTs() + RECORD_MARGIN_MICROS);
+        }
+        return resumeTs;
     }
 
     EpochHistory getHistory() {

@@ -8,7 +8,11 @@ that 0.4.0 had written after the copy were lost, and with them the pinned snapsh
 **Fix.** The first entry after an upgrade gives each history segment the record of the ordinary output of its merge. The segments that preceded
 that merge, against which patches are replayed, come from a walk from the manifest through the records.
 
-**What remains.** Nothing is known about a merge of 0.4.0 that had no ordinary output, such as one of history segments. A partition that has ever had damage
-gets no records either, because a repair's record looks like a merge's but omits inputs. Those segments are still listed as lost.
+That left the merges of 0.4.0 without an ordinary output, such as those of history segments, and partitions that have ever had damage. For them, `HistoryRebuild`
+takes a catalog backup of the restored copy. Its segments and the log after it have every ended row, and those that no intact segment has replace all damaged history
+segments in one edit. Garbage collection keeps earlier backups and their segments while a history segment is `repairing`.
 
-**Test.** `HistoryRepairTest.completesACopyFromBeforeAnUpgrade`.
+**Cost.** That repair reads the whole partition. It needs the copy's `catalog-*`, and is not tried in a partition with an accepted loss.
+
+**Test.** `HistoryRepairTest.completesACopyFromBeforeAnUpgrade`, `completesACopyFromBeforeAnUpgradeAfterAMergeThatLeftOnlyHistory` and
+`completesACopyAfterAMergeOfHistorySegments`.

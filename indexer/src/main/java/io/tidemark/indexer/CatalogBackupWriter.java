@@ -51,10 +51,25 @@ final class CatalogBackupWriter {
         CatalogBackup newest = readNewestBackup();
         Set<String> neededKeys =
                 new HashSet<>(hold.listSegmentKeys(view.getLatestCut().getTs()));
+        neededKeys.addAll(listRepairSourceKeys());
         if (newest != null) {
             neededKeys.addAll(CatalogBackups.listSegmentKeys(newest));
         }
         return releasedKeys.stream().filter(key -> !neededKeys.contains(key)).toList();
+    }
+
+    /** Returns the object keys of the segments that a {@link HistoryRebuild} may need. */
+    Set<String> listRepairSourceKeys() throws IOException {
+        long holdTs = HistoryRebuild.findBackupHoldTs(view);
+        Set<String> segmentKeys = new HashSet<>();
+        for (String key : holdTs == 0 ? List.<String>of() : CatalogBackups.listKeys(store)) {
+            CatalogBackup backup =
+                    key.compareTo(CatalogBackups.formatKey(holdTs)) < 0 ? CatalogBackups.readBackup(store, key) : null;
+            if (backup != null) {
+                segmentKeys.addAll(CatalogBackups.listSegmentKeys(backup));
+            }
+        }
+        return segmentKeys;
     }
 
     /** Returns true unless another indexer has recently written the newest backup. */
@@ -93,7 +108,9 @@ final class CatalogBackupWriter {
         writtenTs = ts;
         List<String> keys = CatalogBackups.listKeys(store);
         Set<String> heldKeys = hold.selectBackupKeys(keys, ts);
+        String firstUnheldKey = CatalogBackups.formatKey(HistoryRebuild.findBackupHoldTs(view));
         List<String> expiredKeys = keys.stream()
+                .filter(key -> key.compareTo(firstUnheldKey) >= 0)
                 .filter(key -> key.compareTo(oldestRetainedKey) < 0 && !heldKeys.contains(key))
                 .toList();
         if (!expiredKeys.isEmpty()) {

@@ -157,6 +157,7 @@ final class GarbageCollector {
                 .flatMap(sources -> ObjectKeys.listKeys(sources).stream())
                 .collect(Collectors.toSet());
         hasRepairSources = storedKeys.stream().anyMatch(repairSourceKeys::contains);
+        hasRepairSources |= storedKeys.removeAll(backupWriter.listRepairSourceKeys());
         deleteObjects(
                 selectOrphans(storedKeys, garbage, key -> isTaskFinished(requestedScans, key)),
                 keys -> LOG.info("Deleted {} orphan objects", keys.size()));

@@ -84,6 +84,9 @@ final class SegmentRepair {
             return replacement;
         }
         replacement = canDecodeWithoutLoss() ? rebuildFromIntactFiles() : trySource(this::rebuildFromAncestors);
+        if (replacement == null && target.isHistory()) {
+            replacement = trySource(this::rebuildFromCatalogBackup);
+        }
         // A history segment never waits, so that no two segments wait for each other.
         if (replacement != null || isCached() || (isBlocked && !target.isHistory())) {
             return replacement;
@@ -207,7 +210,7 @@ final class SegmentRepair {
     }
 
     private @Nullable Replacement rebuildSnapshotsFrom(long horizonTs, ManifestEdit effects) throws IOException {
-        LineageRebuild rebuild = createLineageRebuild(horizonTs, this::checkReplay);
+        LineageRebuild rebuild = createLineageRebuild(List.of(info), horizonTs, this::checkReplay);
         List<RebuildPlanner.Step> steps = rebuild.planner().planSegment(info);
         if (steps == null) {
             return null;
@@ -219,8 +222,27 @@ final class SegmentRepair {
                 "the inputs of its merges and the log", List.of(info), workspace.uploadSegments(added), effects);
     }
 
-    private LineageRebuild createLineageRebuild(long horizonTs, IOConsumer<Mutation> mutationListener)
-            throws IOException {
+    /** Replaces all damaged history segments, because it is unknown which of them had a row. */
+    private @Nullable Replacement rebuildFromCatalogBackup() throws IOException {
+        List<DamagedSegment> damaged = DamagedSegment.listSegments(manifest);
+        // The rows of a damaged ordinary segment, or of an accepted loss, would count as missing history.
+        if (manifest.getGcHorizonTs() != 0 || !damaged.stream().allMatch(DamagedSegment::isHistory)) {
+            return null;
+        }
+        List<RebuildPlanner.Step> steps =
+                HistoryRebuild.planSteps(context.store().getObjectStore(), manifest, view);
+        if (steps == null) {
+            return null;
+        }
+        List<SegmentInfo> removed = damaged.stream().map(DamagedSegment::info).toList();
+        List<SegmentInfo> added =
+                createLineageRebuild(removed, 0, this::checkReplay).writeHistorySegment(steps, List.of());
+        return new Replacement(
+                "the segments of a catalog backup and the log", removed, workspace.uploadSegments(added));
+    }
+
+    private LineageRebuild createLineageRebuild(
+            List<SegmentInfo> removed, long horizonTs, IOConsumer<Mutation> mutationListener) throws IOException {
         RebuildPlanner planner = new RebuildPlanner(
                 workspace,
                 ControllerCalls.awaitResult(context.controller().getGarbage(true))
@@ -231,7 +253,7 @@ final class SegmentRepair {
                                 workspace, self, record, mutation -> checkReplayBefore(record.getTs(), mutation))
                         .writeOutput(view, target.partition()));
         List<SegmentInfo> otherSegments = manifest.getSegmentsList().stream()
-                .filter(segment -> !segment.equals(info) && !MergePolicy.isExpired(segment, horizonTs))
+                .filter(segment -> !removed.contains(segment) && !MergePolicy.isExpired(segment, horizonTs))
                 .toList();
         return new LineageRebuild(workspace, planner, otherSegments, mutationListener);
     }
@@ -278,7 +300,7 @@ final class SegmentRepair {
                             .build());
         }
         Set<Long> changedIds = new TreeSet<>(collectionIds);
-        LineageRebuild replay = createLineageRebuild(manifest.getGcHorizonTs(), mutation -> {
+        LineageRebuild replay = createLineageRebuild(List.of(info), manifest.getGcHorizonTs(), mutation -> {
             // An operation that had no effect may have one in the replay.
             if (ResolvedMutation.isConditional(mutation.operation())) {
                 changedIds.add(mutation.collectionId());

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.indexer.fake.FakeCluster;
-import io.tidemark.testsupport.ExpectedFailure;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -91,13 +92,12 @@ class HistoryRepairTest extends RepairFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "operator/restore_across_upgrade_loses_merged_history", message = "lost segments")
     void completesACopyFromBeforeAnUpgradeAfterAMergeThatLeftOnlyHistory() throws Exception {
         controller.isLegacy = true;
         upsertDocuments();
         flushLog();
         truncateLog();
-        Map<Path, byte[]> copy = copyStore();
+        Map<Path, byte[]> copy = copyStoreWithCatalog();
         commitOperations(IntStream.range(0, HISTORY_ROW_COUNT)
                 .mapToObj(document -> createOperation(document).setIsDelete(true)));
         flushLog();
@@ -106,8 +106,10 @@ class HistoryRepairTest extends RepairFixture {
         verifyRestore(copy);
     }
 
-    @Test
-    void completesACopyAfterAMergeOfHistorySegments() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completesACopyAfterAMergeOfHistorySegments(boolean precedesUpgrade) throws Exception {
+        controller.isLegacy = precedesUpgrade;
         startIndexer();
         while (listHistorySegments().size() < 32) {
             upsertDocuments();
@@ -115,12 +117,24 @@ class HistoryRepairTest extends RepairFixture {
         }
         stopIndexer();
         truncateLog();
-        Map<Path, byte[]> copy = copyStore();
+        Map<Path, byte[]> copy = precedesUpgrade ? copyStoreWithCatalog() : copyStore();
         upsertDocuments();
         flushLog();
         assertThat(listHistorySegments()).hasSizeLessThan(32);
+        controller.isLegacy = false;
 
         verifyRestore(copy);
+    }
+
+    /** The indexer may have stopped before it wrote the backup of its last flush. */
+    private Map<Path, byte[]> copyStoreWithCatalog() throws IOException {
+        new CatalogBackupWriter(controller, cluster.store, directory, Duration.ZERO).updateBackup();
+        Map<Path, byte[]> copy = copyStore();
+        Path catalog = directory
+                .resolve("store")
+                .resolve(CatalogBackups.listKeys(cluster.store).getLast());
+        copy.put(catalog, Files.readAllBytes(catalog));
+        return copy;
     }
 
     @Test

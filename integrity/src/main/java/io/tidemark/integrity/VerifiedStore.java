@@ -55,6 +55,10 @@ public final class VerifiedStore {
         this.view = controller.getView();
     }
 
+    public ObjectStore getObjectStore() {
+        return store;
+    }
+
     public ObjectCache getCache(Path directory) {
         return new ObjectCache(store, directory);
     }

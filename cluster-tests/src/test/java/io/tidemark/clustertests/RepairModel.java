@@ -18,6 +18,15 @@ final class RepairModel {
 
     private final Map<String, Row> rowsById = new HashMap<>();
     private final Map<String, Long> versionsById = new HashMap<>();
+    private final Map<String, Long> firstVersionTsById = new HashMap<>();
+
+    /** Returns the commit timestamp of the first applied operation with a version on one of {@code documents}. */
+    long findFirstVersionTs(List<Document> documents) {
+        return documents.stream()
+                .mapToLong(document -> firstVersionTsById.getOrDefault(document.id(), Long.MAX_VALUE))
+                .min()
+                .orElseThrow();
+    }
 
     void applyRequest(WriteRequest request, long commitTs) {
         for (Document document : request.upserts()) {
@@ -30,6 +39,7 @@ final class RepairModel {
                 rowsById.remove(id);
             }
         }
+        versionsById.keySet().forEach(id -> firstVersionTsById.putIfAbsent(id, commitTs));
         for (Patch patch : request.patches()) {
             rowsById.computeIfPresent(patch.id(), (id, row) -> {
                 Map<String, Object> attributes = new HashMap<>(row.document().attributes());

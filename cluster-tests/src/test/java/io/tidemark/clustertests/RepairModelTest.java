@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.tidemark.api.cluster.Partitioning;
 import io.tidemark.api.proto.CatalogBackup;
 import io.tidemark.api.proto.Collection;
+import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.Document;
 import io.tidemark.client.Patch;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.awaitility.core.ThrowingRunnable;
@@ -52,6 +54,9 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RepairModelTest {
     private static final String COLLECTION = "tickets";
+    /** Stays empty, so no loss may end one of its snapshots. */
+    private static final String OTHER_COLLECTION = "articles";
+
     private static final int PARTITION_COUNT = 2;
     /** Enough for history segments in each partition. */
     private static final int ID_COUNT = 5000;
@@ -88,6 +93,7 @@ class RepairModelTest {
     void repairsAndLossesMatchTheModel() throws IOException {
         startCluster(SHORT_LOG_RETENTION);
         client.createCollection(COLLECTION);
+        client.createCollection(OTHER_COLLECTION);
         writeOperations(ID_COUNT);
         applyEvent(Event.PIN);
         waitUntilTruncated();
@@ -163,6 +169,12 @@ class RepairModelTest {
                 .isNotEmpty()
                 .hasSameSizeAs(client.getStatusJson().get("damaged_objects")));
         List<SegmentLoss> losses = client.listLosses();
+        try (ObjectStore store = ObjectStore.open(getStore().toString())) {
+            waitUntilAsserted(() -> assertThat(CatalogBackups.readNewest(store, _ -> {})
+                            .getManifests(0)
+                            .getDamageList())
+                    .hasSameSizeAs(losses));
+        }
         copyStore();
         runCommand("accept-loss", "--all");
         waitUntilAsserted(this::assertNoDamage);
@@ -177,22 +189,38 @@ class RepairModelTest {
         assertThat(lostDocuments).isNotEmpty();
         writeOperations(0);
         verifySnapshot(commitTs, model.getContent());
-        assertThat(isExpired(heldTs)).isTrue();
-        contentByPinnedTs.keySet().removeIf(this::isExpired);
+        assertThat(isExpired(COLLECTION, heldTs)).isTrue();
+        List<Long> earlierPins = List.copyOf(contentByPinnedTs.keySet());
+        long changedAfterTs = findChangedAfterTs(losses, model.findFirstVersionTs(lostDocuments));
+        contentByPinnedTs.keySet().removeIf(ts -> ts > changedAfterTs && isExpired(COLLECTION, ts));
         verifySnapshots();
         assertThatThrownBy(() -> client.getChanges(COLLECTION, heldTs, 1)).hasMessageContaining("do not show the loss");
 
-        // The restore rebuilds the outputs of the loss, which ends the earlier snapshots.
-        contentByPinnedTs.clear();
         applyEvent(Event.PIN);
         applyEvent(Event.RESTORE_STORE);
+        waitUntilAsserted(() -> assertThat(earlierPins).noneMatch(ts -> isExpired(OTHER_COLLECTION, ts)));
+        client.deleteCollection(OTHER_COLLECTION);
         writeRequest(WriteRequest.ofUpserts(lostDocuments));
     }
 
-    private boolean isExpired(long snapshotTs) {
+    /** Returns the start of the oldest segment in the copy that is lost, or has a client version of a lost document. */
+    private long findChangedAfterTs(List<SegmentLoss> losses, long firstVersionTs) throws IOException {
+        try (ObjectStore store = ObjectStore.open(getCopy().toString())) {
+            return LongStream.concat(
+                            losses.stream().mapToLong(SegmentLoss::afterTs),
+                            CatalogBackups.readNewest(store, _ -> {}).getManifests(0).getSegmentsList().stream()
+                                    .filter(segment ->
+                                            segment.getExpiresTs() == 0 && segment.getThroughTs() >= firstVersionTs)
+                                    .mapToLong(SegmentInfo::getAfterTs))
+                    .min()
+                    .orElseThrow();
+        }
+    }
+
+    private boolean isExpired(String collection, long snapshotTs) {
         try {
             var _ = client.search(
-                    COLLECTION,
+                    collection,
                     SearchRequest.of("ticket").withMode(SearchMode.KEYWORD).withSnapshotTs(snapshotTs));
             return false;
         } catch (TidemarkClientException refusal) {

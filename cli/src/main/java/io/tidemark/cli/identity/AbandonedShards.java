@@ -122,12 +122,16 @@ final class AbandonedShards {
     /** As the leader, this member would replace the entries of restored members with its snapshot. */
     private void checkCompaction(Path directory, LogShard shard)
             throws IOException, ExecutionException, InterruptedException {
-        long compactedTs = fetchCompactedTs(shard, StoredRaftLog.readSnapshotIndex(directory));
+        long snapshotIndex = StoredRaftLog.readSnapshotIndex(directory);
+        long compactedTs = fetchCompactedTs(shard, snapshotIndex);
+        // The next cut covers the entries above the sequenced index.
+        if (snapshotIndex > shard.getSequencedIndex()
+                || controller.fetchManifests().get().stream()
+                        .anyMatch(manifest -> manifest.getFlushedTs() < compactedTs)) {
+            throw createRefusal(directory, "it is compacted beyond the backup's segments");
+        }
         if (compactedTs == 0) {
             return;
-        }
-        if (controller.fetchManifests().get().stream().anyMatch(manifest -> manifest.getFlushedTs() < compactedTs)) {
-            throw createRefusal(directory, "it is compacted beyond the backup's segments");
         }
         for (Pin pin : controller.getStatus().get().getPinsList()) {
             if (pin.getHoldsChanges() && pin.getSnapshotTs() < compactedTs) {

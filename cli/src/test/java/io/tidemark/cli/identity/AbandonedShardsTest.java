@@ -133,6 +133,13 @@ class AbandonedShardsTest {
     }
 
     @Test
+    void aCopyThatHasCompactedUnsequencedEntriesIsRefused() throws Exception {
+        Files.createFile(shardDirectory.resolve("snapshot.1_5"));
+
+        assertRefusal("compacted beyond the backup");
+    }
+
+    @Test
     void aCopyThatHasCompactedFlushedEntriesEndsTheirRetentionUnlessAPinHoldsThem() throws Exception {
         Files.createFile(shardDirectory.resolve("snapshot.1_5"));
         setShard(config.getAddress(), 5);
@@ -194,7 +201,7 @@ class AbandonedShardsTest {
         assertThat(shardDirectory).isNotEmptyDirectory();
     }
 
-    private static final class EmptyStateMachine implements ReplicatedStateMachine {
+    static final class EmptyStateMachine implements ReplicatedStateMachine {
         @Override
         public ByteString applyEntry(long term, long index, ByteString command) {
             return ByteString.EMPTY;

@@ -15,10 +15,14 @@ That first fix missed an idle cluster, which retains no cut. The controllers sti
 cuts, then equal counts. Disks that share a writer share their evidence, and their number counts for nothing. Equal counts suffice only after all members have
 replied, and none with other writers has as much.
 
-The controllers of 0.3.0 stored no random value of the log, so there is no exact proof. Foreign disks pass if their cluster wrote the same indexes in the same
-terms within the same 4 s, or if they have the same record count at the same index and no member has evidence of its own.
+Cuts can match by coincidence too, and two such disks still adopted the id against a third member with the same or better evidence. Only a related member's
+cluster id now ends the wait for all replies, and equal or better opposing evidence keeps the disks waiting.
+
+**No fix is possible** if no member has evidence of its own. Of each write, the controllers of 0.3.0 stored only the shard, index, term, count, partitions and
+time. Take two clusters whose only writes, A and B, agree in those and are unflushed, and replace all log disks of the first with the second's. That state equals the
+first cluster's had it received B, and it must then open. `ShardProvenanceTest` is that case, and is an expected failure.
 
 **Tests.** `ClusterIdentityTest.twoForeignLogDisksWithoutIdFilesDoNotConfirmEachOther`, `ForeignLogDisksTest`, `AdoptionPolicyTest`.
 
-**Cost.** A log node without an id reads its log three times, once in its life. If no member of its shards is a controller, it may wait for all of them. Its own
+**Cost.** A log node without an id reads its log three times, once in its life. If no member of its shards has an id, it waits for all of them. Its own
 disk is refused if most retained writes were void, or if it and the other members have only writes that were never sequenced; the message names the remedy.

@@ -42,9 +42,9 @@ final class AdoptionPolicy {
         hasMissingReply = true;
     }
 
-    /** Returns true if no further reply can change the decision. */
+    /** Returns true if no further reply can change the decision. Any evidence but a cluster id can be a coincidence. */
     boolean isConfirmed() {
-        return isProven() && hasRelatedMember;
+        return supportingEvidence == Evidence.CLUSTER_ID;
     }
 
     private boolean isProven() {
@@ -63,7 +63,7 @@ final class AdoptionPolicy {
             return Decision.REFUSE;
         }
         // Members of another cluster exit, and the operator replaces their disks.
-        return hasUnrelatedMember && (!hasRelatedMember || opposingEvidence == supportingEvidence)
+        return hasUnrelatedMember && (!hasRelatedMember || opposingEvidence.compareTo(supportingEvidence) >= 0)
                 ? Decision.WAIT
                 : Decision.ADOPT;
     }

@@ -24,7 +24,11 @@ class AdoptionPolicyTest {
         "RECORD_COUNT, 1, RECORD_COUNT, 2, NONE,         ADOPT",
         "RECORD_COUNT, 2, NONE,         2, NONE,         WAIT",
         "RECORD_COUNT, 0, CLUSTER_ID,   0, CLUSTER_ID,   ADOPT",
-        "CUTS,         1, PENDING,      0, PENDING,      ADOPT",
+        "CUTS,         1, PENDING,      0, PENDING,      WAIT",
+        "CUTS,         1, NONE,         0, CLUSTER_ID,   ADOPT",
+        "CUTS,         1, CUTS,         2, RECORD_COUNT, ADOPT",
+        "CUTS,         1, CUTS,         2, CUTS,         WAIT",
+        "CUTS,         1, CUTS,         2, CLUSTER_ID,   WAIT",
         "CUTS,         2, NONE,         2, NONE,         WAIT"
     })
     void decidesByEvidenceAndNotByMajority(

@@ -1,10 +1,25 @@
-# A leader's crash during a removal stops the group until it returns (open)
+# A leader's crash during a replacement stopped the group until it returned
 
 **Found by** the independent tester of member replacement, in three of three runs. No write was lost. The window is about one commit.
 
-**Cause.** The old member's vote is still needed, but Ratis shuts down a member that is not in the new half of its configuration. It is reopened with a new
-recovery guard, which waits for the dead leader. With the longest log, it also refuses every candidate, and cannot be one.
+**Cause.** The old member's vote is needed until its removal commits, but Ratis shuts down a member whose election timer expires outside the new half of its
+configuration. It was reopened with a new recovery guard, which waited for the dead leader. With the longest log, it also refused every candidate, and could
+not be one. A new member that lacked the entry of its own admission was shut down too. After a restart, Ratis lets neither of them vote until a leader calls.
 
-**Fix.** None was attempted. The member must keep its guard, and be able to lead until its removal has committed.
+**Fix.** A member outside its configuration is an ordinary follower and candidate whose own vote does not count, as in section 4.2.2 of Ongaro's thesis.
+`RatisInternals.enableElections` gives each round of its election an equivalent configuration that Ratis accepts. If it wins, it commits its log, Ratis closes it,
+and the members of the new configuration elect a leader.
 
-**Test.** `MembershipChangeTest.leaderCrashDuringTheRemovalStopsNoWrites`, an expected failure.
+## Why this is safe
+
+- The guard is unchanged. The member keeps it only because it is no longer closed, and each of its requests passes its own guard and the voter's.
+- It needs exactly the votes that its logged configuration requires. A joint configuration's halves are swapped. A stable one becomes the old half, and the new half
+  adds the candidate, so a majority of the first implies one of the second. `CandidateConfigurationTest` compares all cases of five members with Ratis's own count.
+  The shortcut of Ratis for a group of one does not apply, because it needs the candidate in the old half.
+- The substitute is never logged. The leader commits under the real configuration, in which Ratis does not count a leader that is not a member.
+- A guard asks every leaving and every new member, so it covers this leader's terms and entries. Members that know of its removal refuse it.
+
+**Tests.** In `MembershipChangeTest`: `leaderCrashDuringTheRemovalStopsNoWrites`, `restartedOldMemberPassesOnTheOnlyCopyOfItsRemoval` and
+`newMemberThatLacksItsAdmissionVotesAfterALeaderCrash`.
+
+**Cost.** If such a member wins, the failover takes a second election. More of our code depends on private members of Ratis.

@@ -31,6 +31,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -68,6 +69,7 @@ final class GuardedTransport implements RaftServerRpc {
     private final RecoveryGuard guard;
     private final StorageSync storageSync;
     private final CheckedRunnable<IOException> candidacyCheck;
+    private final Supplier<MemberStatus> ownStatus;
     private final CallStreams<RatisMessage, RatisMessage> appendStreams;
     private final CallStreams<RatisMessage, RatisMessage> snapshotStreams;
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
@@ -79,13 +81,15 @@ final class GuardedTransport implements RaftServerRpc {
             KnownMembership membership,
             RecoveryGuard guard,
             StorageSync storageSync,
-            CheckedRunnable<IOException> candidacyCheck) {
+            CheckedRunnable<IOException> candidacyCheck,
+            Supplier<MemberStatus> ownStatus) {
         this.context = context;
         this.groupName = membership.getLatest().getGroupName();
         this.membership = membership;
         this.guard = guard;
         this.storageSync = storageSync;
         this.candidacyCheck = candidacyCheck;
+        this.ownStatus = ownStatus;
         this.appendStreams = new CallStreams<>(RaftServiceGrpc.getStreamAppendsMethod(), context::getChannel);
         this.snapshotStreams = new CallStreams<>(RaftServiceGrpc.getStreamSnapshotChunksMethod(), context::getChannel);
     }
@@ -105,12 +109,22 @@ final class GuardedTransport implements RaftServerRpc {
         return appenders.values();
     }
 
-    /** A recovering member does not ask a lost or removed member, so such a member must not start a term or an entry. */
+    /**
+     * A recovering member does not wait for a lost or removed member, so such a member must not start a term or an entry. A
+     * lost one leads only to pass on the entries that it reported to this member's guard.
+     */
     void checkElectable(RaftRpcRequestProto header) throws IOException {
         RaftPeerId senderId = RaftPeerId.valueOf(header.getRequestorId());
-        if (!membership.hasState(senderId, Memberships.ELECTABLE)) {
+        if (!membership.hasState(senderId, Memberships.ELECTABLE) && !isLostAndAhead(senderId)) {
             throw new IOException("Member " + senderId + " of " + groupName + " was replaced and cannot lead");
         }
+    }
+
+    private boolean isLostAndAhead(RaftPeerId peerId) {
+        GroupMember member = membership.findMember(peerId);
+        return member != null
+                && member.getState() == GroupMember.State.LOST
+                && guard.listMembersAhead(ownStatus.get()).contains(member.getAddress());
     }
 
     /** Throws unless a leader with {@code configuration} may send to the member. See journal/lost-member-counts-in-four.md. */
@@ -125,8 +139,7 @@ final class GuardedTransport implements RaftServerRpc {
                 .toList();
         int groupSize = Memberships.listMemberIds(membership.getLatest(), Memberships.ACTIVE)
                 .size();
-        // A recovering member does not ask a lost one. Only a majority that has an additional voter can spare one such
-        // copy.
+        // No recovery waits for a lost member. Only a majority with an additional voter can spare one such copy.
         int spareCopyCount = voterIds.size() > groupSize ? 1 : 0;
         if (lostIds.indexOf(recipientId) >= spareCopyCount) {
             throw new IOException("Member " + recipientId + " of " + groupName + " is lost and gets no entries");
@@ -138,7 +151,6 @@ final class GuardedTransport implements RaftServerRpc {
     }
 
     void checkVote(RequestVoteRequestProto request) throws IOException {
-        checkElectable(request.getServerRequest());
         TermIndex lastEntry = TermIndex.valueOf(
                 request.getCandidateLastEntry().getTerm(),
                 request.getCandidateLastEntry().getIndex());
@@ -150,6 +162,10 @@ final class GuardedTransport implements RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (!membership.hasState(
+                RaftPeerId.valueOf(request.getServerRequest().getRequestorId()), Memberships.CURRENT)) {
+            throw new IOException("This member of " + groupName + " was removed and cannot lead");
+        }
         checkVote(request);
         candidacyCheck.run();
         if (!request.getPreVote()) {

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.cluster.Memberships;
+import io.tidemark.api.proto.GroupMember;
 import io.tidemark.api.proto.GroupMembership;
 import io.tidemark.node.NodeContext;
 import io.tidemark.raft.proto.MemberStatus;
@@ -53,7 +54,7 @@ final class PeerPoller implements Runnable {
         this.ownStatus = ownStatus;
         this.excludedAddresses = excludedAddresses;
         // An exclusion can arrive before this poller's thread runs.
-        guard.expectMembers(listPeers(membership.getLatest()));
+        guard.expectMembers(listPeers(membership.getLatest(), Memberships.CURRENT));
     }
 
     @Override
@@ -80,7 +81,7 @@ final class PeerPoller implements Runnable {
     private void pollPeersAgain(boolean shouldWarn) {
         GroupMembership latest = membership.getLatest();
         if (isLive.getAsBoolean()) {
-            listPeers(latest).stream()
+            listPeers(latest, Memberships.ELECTABLE).stream()
                     .filter(excludedAddresses::contains)
                     .forEach(address -> pollPeer(address, latest));
             return;
@@ -92,7 +93,7 @@ final class PeerPoller implements Runnable {
             // Ratis has closed the log, so this member is about to be closed.
             return;
         }
-        for (String address : Sets.union(peersAhead, Set.copyOf(listPeers(latest)))) {
+        for (String address : Sets.union(peersAhead, Set.copyOf(listPeers(latest, Memberships.ELECTABLE)))) {
             String failure = pollPeer(address, latest);
             if (failure != null && shouldWarn && peersAhead.contains(address)) {
                 LOG.warn(
@@ -109,14 +110,15 @@ final class PeerPoller implements Runnable {
      * entries from a member that the new membership no longer asks.
      */
     private boolean collectStatuses(GroupMembership polled) throws InterruptedException {
-        guard.expectMembers(listPeers(polled));
+        guard.expectMembers(listPeers(polled, Memberships.CURRENT));
+        Set<String> lostPeers = Set.copyOf(listPeers(polled, Set.of(GroupMember.State.LOST)));
         Stopwatch sinceWarning = Stopwatch.createStarted();
         while (true) {
             boolean shouldWarn = sinceWarning.elapsed().compareTo(WARNING_INTERVAL) >= 0;
             if (shouldWarn) {
                 sinceWarning.reset().start();
             }
-            for (String address : guard.listPendingMembers()) {
+            for (String address : Sets.difference(guard.listPendingMembers(), lostPeers)) {
                 if (membership.getLatest().getVersion() != polled.getVersion()) {
                     return false;
                 }
@@ -125,11 +127,24 @@ final class PeerPoller implements Runnable {
                     LOG.warn("{} cannot rejoin until {} {}", polled.getGroupName(), address, failure);
                 }
             }
-            if (guard.listPendingMembers().isEmpty()) {
-                return true;
+            if (lostPeers.containsAll(guard.listPendingMembers())) {
+                return pollLostPeers(lostPeers, polled);
             }
             Thread.sleep(RECOVERY_INTERVAL);
         }
+    }
+
+    /**
+     * A leader may have counted a lost member's copies before it learned of that state. Such a member is asked last, so that
+     * a failure is not due to this node's own network. Returns false if the membership changed first.
+     */
+    private boolean pollLostPeers(Set<String> lostPeers, GroupMembership polled) {
+        for (String address : lostPeers) {
+            if (requestStatus(address, polled) != null) {
+                guard.excludeMember(address);
+            }
+        }
+        return guard.listPendingMembers().isEmpty();
     }
 
     /** Returns what the peer has yet to do, or null if its status was recorded or it has a newer membership. */
@@ -163,13 +178,17 @@ final class PeerPoller implements Runnable {
                     + Memberships.listAddresses(status.getMembership(), Memberships.ACTIVE) + ", and this node has "
                     + Memberships.listAddresses(polled, Memberships.ACTIVE);
         }
-        guard.recordStatus(address, status);
+        // No leader calls a lost member, so none would ever reach the term of an election that it began in vain.
+        boolean isLost = !listPeers(polled, Memberships.ELECTABLE).contains(address);
+        guard.recordStatus(
+                address,
+                isLost ? status.toBuilder().setTerm(status.getLastEntryTerm()).build() : status);
         excludedAddresses.remove(address);
         return null;
     }
 
-    private List<String> listPeers(GroupMembership polled) {
-        return Memberships.listAddresses(polled, Memberships.ELECTABLE).stream()
+    private List<String> listPeers(GroupMembership polled, Set<GroupMember.State> states) {
+        return Memberships.listAddresses(polled, states).stream()
                 .filter(address -> !address.equals(context.getConfig().getAddress()))
                 .toList();
     }

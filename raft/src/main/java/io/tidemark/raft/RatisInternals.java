@@ -9,19 +9,27 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.metrics.Timekeeper;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ServerImplUtils;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogCache;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** Corrections that the public interface of Ratis does not allow. Each has a test that fails if Ratis changes. */
@@ -112,10 +120,31 @@ final class RatisInternals {
     }
 
     /**
-     * A candidate raises and stores its term under a monitor of its own, so it races with a vote for another member. This
-     * moves that step under the division's monitor. Call it during the pre-vote, which precedes the step.
+     * Lets a member outside its latest configuration vote and stand for election, as Raft specifies. Ratis leaves it waiting
+     * for a leader after a start, and stops it at its election timeout. See journal/leader-crash-during-removal-stops-group.md.
      */
-    static void synchronizeElection(RaftServer.Division division) {
+    static void enableElections(RaftServer.Division division) {
+        // No other code of ours runs on an election's thread before that reads the configuration.
+        Timekeeper electionTimer = () -> {
+            interceptElection(division);
+            return () -> 0;
+        };
+        writeField(readField(division, "leaderElectionMetrics"), "electionTime", electionTimer);
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+            try {
+                getMethod(division.getClass(), "startAsPeer", RaftPeerRole.class)
+                        .invoke(division, RaftPeerRole.FOLLOWER);
+            } catch (ReflectiveOperationException failure) {
+                throw new IllegalStateException("Cannot start " + division.getMemberId() + " as a follower", failure);
+            }
+        }
+    }
+
+    /**
+     * A candidate raises and stores its term under a monitor of its own, so it races with a vote for another member. This
+     * moves that step under the division's monitor, and applies {@link #includeCandidate}. Call it before the pre-vote ends.
+     */
+    static void interceptElection(RaftServer.Division division) {
         Object election = findElection(division);
         if (election == null) {
             return;
@@ -132,11 +161,34 @@ final class RatisInternals {
                 if (!election.equals(findElection(division))) {
                     throw new IOException("The member is no longer a candidate");
                 }
-                return invokeMethod(server, method, arguments);
+                Object round = Objects.requireNonNull(invokeMethod(server, method, arguments));
+                writeField(
+                        round,
+                        "conf",
+                        includeCandidate((RaftConfiguration) readField(round, "conf"), division.getPeer()));
+                return round;
             }
         };
         Class<?> type = server.getClass();
         writeField(election, "server", Proxy.newProxyInstance(type.getClassLoader(), type.getInterfaces(), handler));
+    }
+
+    /**
+     * Returns a configuration that needs the same votes as {@code configuration}, but has {@code candidate} in its new half. It
+     * serves only to count the votes of one round.
+     */
+    static RaftConfiguration includeCandidate(RaftConfiguration configuration, RaftPeer candidate) {
+        List<RaftPeer> currentPeers = List.copyOf(configuration.getCurrentPeers());
+        List<RaftPeer> previousPeers = List.copyOf(configuration.getPreviousPeers());
+        // Any majority of currentPeers is, with the candidate, a majority of the larger set.
+        List<RaftPeer> newHalf = previousPeers.isEmpty()
+                ? Stream.concat(currentPeers.stream(), Stream.of(candidate)).toList()
+                : previousPeers;
+        if (currentPeers.contains(candidate) || !newHalf.contains(candidate)) {
+            return configuration;
+        }
+        return ServerImplUtils.newRaftConfiguration(
+                newHalf, List.of(), configuration.getLogEntryIndex(), currentPeers, List.of());
     }
 
     private static @Nullable Object findElection(RaftServer.Division division) {

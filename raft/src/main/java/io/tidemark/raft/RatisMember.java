@@ -119,7 +119,8 @@ final class RatisMember implements AutoCloseable {
         StorageRepair.repairFiles(logDirectory);
         storageSync = new StorageSync(logDirectory);
         ConfigurationFile configurationFile = new ConfigurationFile(logDirectory);
-        transport = new GuardedTransport(context, membership, guard, storageSync, this::checkCandidacy);
+        transport =
+                new GuardedTransport(context, membership, guard, storageSync, this::checkCandidacy, this::getStatus);
         stateMachine = new StateMachineAdapter(
                 delegate,
                 storageSync,
@@ -154,6 +155,7 @@ final class RatisMember implements AutoCloseable {
             division = server.getDivision(groupId);
             RatisInternals.allowCacheEviction(division.getRaftLog(), StoredRaftLog.listSegments(logDirectory));
             storageSync.syncAfterStart(context.getConfig().dataDirectory());
+            RatisInternals.enableElections(division);
         } catch (IOException | RuntimeException failure) {
             server.close();
             throw failure;
@@ -174,8 +176,8 @@ final class RatisMember implements AutoCloseable {
     }
 
     /**
-     * Ratis stops a member whose election timer expires outside its latest configuration. That also strikes a new member
-     * that has not yet received its own admission, and an old one whose removal may never commit.
+     * Ratis stops a leader that has committed a configuration without itself, and a candidate that is in neither half of a
+     * joint one. Either may be a new member that has not yet received its own admission.
      */
     private void handleStop(Consumer<Throwable> failureHandler) {
         if (!isRunning) {
@@ -251,7 +253,7 @@ final class RatisMember implements AutoCloseable {
     }
 
     private void checkCandidacy() throws IOException {
-        RatisInternals.synchronizeElection(division);
+        RatisInternals.interceptElection(division);
         if (division.getRaftConf().getLogEntryIndex() < snapshotInstaller.getMinConfigurationIndex()
                 && getStatus().getLastEntryIndex() >= 0) {
             throw new IOException("A member of " + groupName + " without a configuration cannot count votes");
@@ -281,6 +283,7 @@ final class RatisMember implements AutoCloseable {
 
     RequestVoteReplyProto handleVote(RequestVoteRequestProto request) throws IOException {
         checkRecipient(request.getServerRequest());
+        transport.checkElectable(request.getServerRequest());
         transport.checkVote(request);
         // A member that cannot store its vote must be opened again, and then needs a reply from every other member.
         DiskLimits.claimSmallFiles(directory);

@@ -18,7 +18,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * members bound what was lost. The member takes part in nothing until it knows those bounds. It then behaves as if it
  * still had that term, had voted in it, and held that entry.
  *
- * <p>During a replacement, the other members include both the new and the old one, unless the old one is lost.
+ * <p>During a replacement, the other members include both the new and the old one. A lost one is asked only once.
  */
 final class RecoveryGuard {
     private final Set<String> pendingMembers = new HashSet<>();

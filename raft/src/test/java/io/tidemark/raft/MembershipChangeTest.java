@@ -13,17 +13,18 @@ import io.tidemark.api.proto.NodeReport;
 import io.tidemark.platform.DiskLimits;
 import io.tidemark.platform.DiskSpace;
 import io.tidemark.platform.ReserveFile;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.function.CheckedRunnable;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,8 +126,7 @@ class MembershipChangeTest {
         checkReplication(0, 1, 2);
         // On a full disk, node 1 answers every request but accepts no entry.
         AtomicLong freeBytes = new AtomicLong();
-        DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 30, 64 << 20);
-        DiskLimits.registerDirectory(group.getDirectory(1), disk, new ReserveFile(root.resolve("reserve"), disk));
+        limitDisks(freeBytes::get, 1);
         group.startNode(3);
         publishChange(replaceMember(2, 3));
         AWAIT.alias("the new configuration").until(() -> buildReport(3).getIsConfigured());
@@ -175,8 +175,7 @@ class MembershipChangeTest {
         group.listRunningNodes().forEach(index -> group.nodes[index].member().updateMembership(membership));
         // On a full disk, node 1 accepts no entry.
         AtomicLong freeBytes = new AtomicLong();
-        DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 30, 64 << 20);
-        DiskLimits.registerDirectory(group.getDirectory(1), disk, new ReserveFile(root.resolve("reserve"), disk));
+        limitDisks(freeBytes::get, 1);
 
         assertThat(group.nodes[0]
                         .member()
@@ -242,30 +241,101 @@ class MembershipChangeTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "log/leader_crash_during_removal_stops_group",
-            message = "a leader among three running members",
-            intermittent = true)
     void leaderCrashDuringTheRemovalStopsNoWrites() throws Exception {
+        AtomicLong freeBytes = stopLeaderDuringRemoval();
+        waitForElectionTimeout(2);
+        freeBytes.set(1L << 30);
+
+        checkReplication(1, 3);
+    }
+
+    @Test
+    void restartedOldMemberPassesOnTheOnlyCopyOfItsRemoval() throws Exception {
+        AtomicLong freeBytes = stopLeaderDuringRemoval();
+        restartNode(2);
+        group.deleteDisk(0);
+        group.startNode(0);
+        freeBytes.set(1L << 30);
+
+        checkReplication(0, 1, 3);
+    }
+
+    /** Only node 2 gets the entry that removes it. Returns the free space of nodes 1 and 3, which is 0. */
+    private AtomicLong stopLeaderDuringRemoval() throws Exception {
         AtomicLong freeBytes = new AtomicLong();
-        DiskSpace disk = new DiskSpace(freeBytes::get, 1L << 30, 64 << 20);
-        // With these disks full, only the old member gets the entry that removes it.
         runWithFourVoters(() -> {
-            for (int index : List.of(1, 3)) {
-                DiskLimits.registerDirectory(
-                        group.getDirectory(index), disk, new ReserveFile(root.resolve("reserve"), disk));
-            }
+            group.moveLeadership(0);
+            checkReplication(0, 1, 2, 3);
+            limitDisks(freeBytes::get, 1, 3);
         });
         AWAIT.alias("the removal")
                 .ignoreExceptionsInstanceOf(IOException.class)
                 .until(() -> readConfigurations(2).getLast().size() == 3);
         group.stopNode(0);
-        freeBytes.set(1L << 30);
-        Thread.sleep(Duration.ofSeconds(5));
+        return freeBytes;
+    }
 
-        assertThat(group.findLeader())
-                .as("a leader among three running members")
-                .isPositive();
+    @Test
+    void newMemberThatLacksItsAdmissionVotesAfterALeaderCrash() throws Exception {
+        group.waitForLiveMembers();
+        group.moveLeadership(0);
+        checkReplication(0, 1, 2);
+        AtomicLong freeBytes = new AtomicLong();
+        RaftServer.Division leader =
+                FieldSupport.EXTRACTION.fieldValue("division", RaftServer.Division.class, group.getRatisMember(0));
+        limitDisks(
+                () -> leader.getRaftConf().getAllPeers().contains(KnownMembership.toPeer(3))
+                        ? freeBytes.get()
+                        : 1L << 30,
+                3);
+        group.startNode(3);
+        publishChange(replaceMember(2, 3));
+        AWAIT.alias("the new configuration")
+                .until(
+                        () -> buildReport(1),
+                        report -> report.getMembership().equals(membership) && report.getIsConfigured());
+        limitDisks(freeBytes::get, 1);
+        group.stopNode(0);
+        waitForElectionTimeout(3);
+        freeBytes.set(1L << 30);
+
+        checkReplication(1, 3);
+    }
+
+    /** A member without free space answers every request, but accepts no entry and does not stand for election. */
+    private void limitDisks(LongSupplier freeBytes, int... nodeIndexes) throws IOException {
+        DiskSpace disk = new DiskSpace(freeBytes, 1L << 30, 64 << 20);
+        for (int index : nodeIndexes) {
+            DiskLimits.registerDirectory(
+                    group.getDirectory(index), disk, new ReserveFile(root.resolve("reserve"), disk));
+        }
+    }
+
+    private void waitForElectionTimeout(int index) {
+        RatisMember member = group.getRatisMember(index);
+        AWAIT.alias("the election timeout of node " + index).until(() -> member.findLeader() == null);
+    }
+
+    @Test
+    void entryOnlyOnALostMemberSurvivesTheLossOfTheLeadersDisk() throws Exception {
+        group.waitForLiveMembers();
+        group.moveLeadership(0);
+        checkReplication(0, 1, 2);
+        // The controller has committed this version, but no member has received it.
+        membership = replaceMember(2, 3).markLost(group.addresses.get(2)).buildMembership();
+        AtomicLong freeBytes = new AtomicLong();
+        limitDisks(freeBytes::get, 1);
+        checkReplication(0, 2);
+        group.stopNode(0);
+        group.deleteDisk(0);
+
+        group.startNode(3);
+        group.listRunningNodes().forEach(index -> group.nodes[index].member().updateMembership(membership));
+        freeBytes.set(1L << 30);
+        group.startNode(0);
+        completeReplacement();
+        group.stopNode(2);
+        group.checkReplication(values);
     }
 
     /** Returns once node 0 tries to copy its log to node 3, which does not run yet. */

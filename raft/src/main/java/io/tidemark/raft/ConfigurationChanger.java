@@ -57,7 +57,7 @@ final class ConfigurationChanger {
                 && Set.copyOf(configuration.getCurrentPeers()).equals(Set.copyOf(listActivePeers(target)));
     }
 
-    boolean isVoter() {
+    static boolean isVoter(RaftServer.Division division) {
         return division.getRaftConf().getCurrentPeers().stream()
                 .anyMatch(peer -> peer.getId().equals(division.getId()));
     }
@@ -75,10 +75,15 @@ final class ConfigurationChanger {
             return;
         }
         if (!membership.hasState(division.getId(), Memberships.ACTIVE)) {
-            // A leader can remove itself, but writes then pause for an election timeout.
             transferLeadership();
         }
         List<RaftPeer> currentPeers = List.copyOf(configuration.getCurrentPeers());
+        List<RaftPeer> nextPeers = planNextPeers(currentPeers, target);
+        if (!nextPeers.contains(division.getPeer())) {
+            // Ratis can deadlock when it closes a leader that has removed itself, so the next call repeats the
+            // transfer.
+            return;
+        }
         try {
             runningChange = division.getRaftServer()
                     .setConfigurationAsync(new SetConfigurationRequest(
@@ -89,7 +94,7 @@ final class ConfigurationChanger {
                             SetConfigurationRequest.Arguments.newBuilder()
                                     .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
                                     .setServersInCurrentConf(currentPeers)
-                                    .setServersInNewConf(planNextPeers(currentPeers, target))
+                                    .setServersInNewConf(nextPeers)
                                     .build()))
                     .whenComplete((reply, failure) ->
                             reportOutcome(target, failure != null ? failure : reply.getException()));

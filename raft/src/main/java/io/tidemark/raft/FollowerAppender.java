@@ -38,6 +38,9 @@ final class FollowerAppender extends LogAppenderBase {
     private static final long READ_RETRY_INTERVAL_MS = 1_000;
 
     private final GuardedTransport transport;
+    /** Any other leader must commit nothing: Ratis would then close it under the server's monitor, which can deadlock. */
+    private final boolean isLeaderVoter;
+
     private final BlockingQueue<Boolean> signals = new ArrayBlockingQueue<>(1);
     private volatile long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private long sentCommitIndex = RaftLog.INVALID_LOG_INDEX;
@@ -51,6 +54,7 @@ final class FollowerAppender extends LogAppenderBase {
             GuardedTransport transport, RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
         super(division, leaderState, follower);
         this.transport = transport;
+        this.isLeaderVoter = ConfigurationChanger.isVoter(division);
         // Ratis admits a new member only after this call. This appender sends a snapshot whenever one is needed.
         follower.setAttemptedToInstallSnapshot();
     }
@@ -209,7 +213,9 @@ final class FollowerAppender extends LogAppenderBase {
         switch (reply.getResult()) {
             case SUCCESS -> {
                 if (!entries.isEmpty()) {
-                    follower.updateMatchIndex(entries.getLast().getIndex());
+                    if (isLeaderVoter) {
+                        follower.updateMatchIndex(entries.getLast().getIndex());
+                    }
                     follower.increaseNextIndex(entries.getLast().getIndex() + 1);
                     getLeaderState().onFollowerSuccessAppendEntries(follower);
                 } else if (previous != null && getLeaderState().isFollowerBootstrapping(follower)) {

@@ -138,7 +138,8 @@ final class LeadershipMonitor implements Runnable {
             nextCandidacyNanos = System.nanoTime() + CANDIDACY_DELAY.toNanos();
             Optional<FollowerInfo> successor = streamVoterAppenders()
                     .map(FollowerAppender::getFollower)
-                    .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
+                    .max(Comparator.comparingLong(FollowerInfo::getMatchIndex)
+                            .thenComparingLong(FollowerInfo::getNextIndex));
             configurationChanger.stepDown();
             successor.ifPresent(follower -> requestElection(follower, term));
             // Last, because the process's output may be on the stalled disk.
@@ -181,6 +182,11 @@ final class LeadershipMonitor implements Runnable {
         }
         if (applyStall.countChecks(appliedIndex) > MAX_STALLED_APPLY_CHECK_COUNT) {
             return "entry " + (appliedIndex + 1) + " is replicated but not applied";
+        }
+        if (!ConfigurationChanger.isVoter(division)
+                && hasMajority(appender -> appender.getFollower().getNextIndex()
+                        == division.getRaftLog().getNextIndex())) {
+            return "it is outside the configuration, whose members now have its log";
         }
         if (hasMajority(FollowerAppender::isLeaderUnreachable)) {
             return "the followers' calls do not reach this node's RPC port";

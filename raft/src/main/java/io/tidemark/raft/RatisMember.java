@@ -176,14 +176,14 @@ final class RatisMember implements AutoCloseable {
     }
 
     /**
-     * Ratis stops a leader that has committed a configuration without itself, and a candidate that is in neither half of a
-     * joint one. Either may be a new member that has not yet received its own admission.
+     * Ratis stops a candidate that is in neither half of a joint configuration. That strikes a new member whose copy of the
+     * log has just reached an earlier change.
      */
     private void handleStop(Consumer<Throwable> failureHandler) {
         if (!isRunning) {
             return;
         }
-        if (configurationChanger.isVoter()) {
+        if (ConfigurationChanger.isVoter(division)) {
             failureHandler.accept(new IOException("Ratis stopped the state machine"));
         } else {
             hasLeftConfiguration = true;
@@ -265,7 +265,7 @@ final class RatisMember implements AutoCloseable {
     }
 
     private boolean isLive() {
-        return configurationChanger.isVoter() && (isLeader() || livenessExpiryNanos - System.nanoTime() > 0);
+        return ConfigurationChanger.isVoter(division) && (isLeader() || livenessExpiryNanos - System.nanoTime() > 0);
     }
 
     MemberStatus getStatus() {

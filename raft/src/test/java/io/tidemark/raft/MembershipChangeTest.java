@@ -243,10 +243,26 @@ class MembershipChangeTest {
     @Test
     void leaderCrashDuringTheRemovalStopsNoWrites() throws Exception {
         AtomicLong freeBytes = stopLeaderDuringRemoval();
+        RatisMember oldMember = group.getRatisMember(2);
         waitForElectionTimeout(2);
         freeBytes.set(1L << 30);
 
         checkReplication(1, 3);
+        assertThat(oldMember.hasLeftConfiguration()).isFalse();
+    }
+
+    @Test
+    void leaderWhoseTransferFailsDoesNotRemoveItself() throws Exception {
+        runWithFourVoters(() -> {
+            group.moveLeadership(2);
+            AtomicLong freeBytes = new AtomicLong();
+            limitDisks(freeBytes::get, 0, 1, 3);
+            group.getRatisMember(2).getConfigurationChanger().startChangeIfNeeded();
+            freeBytes.set(1L << 30);
+
+            checkReplication(0, 1, 3);
+            assertThat(readConfigurations(0).getLast()).hasSize(4);
+        });
     }
 
     @Test

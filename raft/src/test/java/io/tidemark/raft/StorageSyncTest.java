@@ -30,6 +30,7 @@ class StorageSyncTest {
         recording.start();
         group = new RaftGroupFixture(root);
         group.appendValue("first");
+        group.waitForLiveMembers();
     }
 
     @AfterEach

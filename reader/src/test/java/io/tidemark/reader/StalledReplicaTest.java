@@ -29,6 +29,24 @@ class StalledReplicaTest extends ReaderFixture {
         startIndexer();
         startReader(Role.KEYWORD_READER);
         cluster.store.isDownloadFailing = true;
+        checkReportUntilDownloadsSucceed();
+    }
+
+    @Test
+    void reportsThePartitionsThatItCannotLoad() throws Exception {
+        startIndexer();
+        AWAIT.until(() -> {
+            cluster.writeRecords(10);
+            return cluster.listPartitions().stream()
+                    .allMatch(partition ->
+                            cluster.controller.getManifest(partition).getSegmentsCount() > 0);
+        });
+        cluster.store.isDownloadFailing = true;
+        startLoadingReader(Role.KEYWORD_READER, cluster.listPartitions());
+        checkReportUntilDownloadsSucceed();
+    }
+
+    private void checkReportUntilDownloadsSucceed() {
         AWAIT.pollInterval(Duration.ofMillis(500)).untilAsserted(() -> {
             cluster.writeRecords(10);
             assertThat(cluster.controller.buildReport().getStalledPartitionsList())

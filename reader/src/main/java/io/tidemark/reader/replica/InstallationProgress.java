@@ -9,7 +9,9 @@ final class InstallationProgress {
     private long startNanos;
     private long startVersion;
     private OptionalLong firstFailureNanos = OptionalLong.empty();
+    private long lastFailureNanos;
     private boolean isStalled;
+    private boolean isStallOngoing;
 
     synchronized void recordStart(long manifestVersion, long nowNanos) {
         if (!isPending) {
@@ -20,6 +22,7 @@ final class InstallationProgress {
     }
 
     synchronized void recordFailure(long nowNanos) {
+        lastFailureNanos = nowNanos;
         if (firstFailureNanos.isEmpty()) {
             firstFailureNanos = OptionalLong.of(nowNanos);
         }
@@ -39,6 +42,13 @@ final class InstallationProgress {
     synchronized void detectStall(long activityNanos, long expiryNanos) {
         boolean isBlocked = startNanos - expiryNanos < 0 && activityNanos - expiryNanos < 0;
         isStalled |= isPending && (isBlocked || firstFailureNanos.orElse(expiryNanos) - expiryNanos < 0);
+        isStallOngoing =
+                isStalled && (isBlocked || (firstFailureNanos.isPresent() && lastFailureNanos - expiryNanos >= 0));
+    }
+
+    /** Returns false for a long download that has resumed after a failure. */
+    synchronized boolean isStallOngoing() {
+        return isStallOngoing;
     }
 
     /** A newer manifest shows that the store works for others. A full delta refuses the writes that would cause one. */

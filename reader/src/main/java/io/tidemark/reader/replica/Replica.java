@@ -296,9 +296,9 @@ final class Replica {
         return installation;
     }
 
-    /** Returns true if the replica serves from outdated segments and a growing delta, and another reader could do better. */
+    /** Returns true if the replica cannot load, or serves from outdated segments, and another reader could do better. */
     boolean needsReplacement(boolean isDeltaFull) {
-        return isServing()
+        return (isServing() || installation.isStallOngoing())
                 && installation.needsReplacement(view.getManifest(partition).getVersion(), isDeltaFull);
     }
 

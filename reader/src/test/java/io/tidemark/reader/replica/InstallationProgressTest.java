@@ -20,6 +20,19 @@ class InstallationProgressTest {
     }
 
     @Test
+    void stallEndsWhileADownloadRunsWithoutFurtherFailures() {
+        progress.recordStart(1, 0);
+        progress.recordFailure(1);
+        progress.recordFailure(95);
+        progress.detectStall(100, 90);
+        assertThat(progress.isStallOngoing()).isTrue();
+        progress.detectStall(110, 100);
+        assertThat(progress.isStallOngoing()).isFalse();
+        progress.detectStall(110, 111);
+        assertThat(progress.isStallOngoing()).isTrue();
+    }
+
+    @Test
     void failuresNeedAReplacementOnlyIfTheStoreWorksForOthersOrTheDeltaIsFull() {
         progress.recordStart(1, 0);
         progress.recordFailure(1);

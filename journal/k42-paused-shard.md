@@ -35,4 +35,13 @@ The only fix is to sequence an entry after it has a copy outside its shard. I re
 makes every write depend on the slowest reader, which is the first scale failure. Writing each batch to two shards doubles the log's cost,
 and gains nothing where the shards share three machines, as they do by default.
 
+**Why no protocol avoids it.** Let W be an acknowledged write, H the nodes that hold its content, and R a reader of its partition outside H. Such an R can
+exist, because P8 requires writes to succeed while one reader is cut off. Now pause H, and send R's broker a search 2 s later. P4 requires a snapshot with W, and W1
+requires W's content in it. But two runs that differ only in W's text look the same to every running node, so no answer is right in both. Only a refusal is left,
+which P4 allows. Voiding W instead would break P1. More copies enlarge H and leave the argument as it is.
+
+H includes a majority of the shard, so the pause of a minority costs one election at most. The argument covers only reads of W's collection. Today a reader's whole
+subscription waits, with its other collections. Sparing those would need cuts that name collections and an applied timestamp for each of them in every delta and
+flush; that was not built.
+
 **Test.** `SlowLinkTest.subscriberPassesAShardThatStopsAfterItsReport` is expected to fail.

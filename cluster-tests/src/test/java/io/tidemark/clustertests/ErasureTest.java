@@ -67,6 +67,34 @@ class ErasureTest {
     }
 
     @Test
+    void pinnedFeedPassesTheTruncatedWritesOfAnotherCollection() throws IOException {
+        startCluster("flush_interval=500ms", "max_pinned_log_mib=1");
+        client.createCollection("other", SETTINGS);
+        writeMarker("tickets", "before");
+        long pinnedTs = client.createPinHoldingChanges(TIMEOUT.multipliedBy(3)).snapshotTs();
+        Document large = new Document("large", "refund" + " ".repeat(700_000));
+        for (int count = 0; count < 2; count++) {
+            client.write("other", WriteRequest.ofUpserts(List.of(large)).withTimeoutMs(30_000));
+        }
+        waitForExpiredFeed("other", pinnedTs);
+
+        assertThat(client.getChanges("tickets", pinnedTs, 10).changes()).isEmpty();
+        // Without a flush, the log keeps the next write.
+        cluster.killNode("indexer-0");
+        writeMarker("tickets", "after");
+        assertThat(client.getChanges("tickets", pinnedTs, 10).changes()).hasSize(1);
+
+        cluster.restartNode("indexer-0");
+        waitForExpiredFeed("tickets", pinnedTs);
+    }
+
+    private void waitForExpiredFeed(String collection, long afterTs) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(() -> client.getChanges(collection, afterTs, 1))
+                        .hasMessageContaining("snapshot_expired"));
+    }
+
+    @Test
     void scheduledErasureKeepsOnlyWhatAPinHolds() throws IOException {
         startCluster("flush_interval=1h", "max_erasure_delay=10s");
         client.setIndexingPaused(true);

@@ -110,6 +110,16 @@ public final class RemoteControllerClient implements ControllerClient, AutoClose
     }
 
     @Override
+    public CompletableFuture<Long> findIdleThroughTs(long collectionId, long afterTs) {
+        return sendRequest(
+                Request.newBuilder()
+                        .setFindIdleThroughTs(Request.FindIdleThroughTs.newBuilder()
+                                .setCollectionId(collectionId)
+                                .setAfterTs(afterTs)),
+                Reply::getIdleThroughTs);
+    }
+
+    @Override
     public CompletableFuture<Long> requestFreshCut() {
         return sendRequest(
                 Request.newBuilder().setFreshCut(Request.FreshCut.newBuilder().setIsUrgent(true)), Reply::getFreshTs);

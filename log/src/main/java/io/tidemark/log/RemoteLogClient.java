@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -81,10 +82,40 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     /** Reads through the view's latest cut, unless the page fills or time runs out first. */
     @Override
     public ChangePage readChanges(long collectionId, long afterTs, int limit, LongConsumer memoryReserver) {
+        memoryReserver.accept(SMALL_READ_BYTES);
+        try {
+            return scanChanges(collectionId, afterTs, limit, memoryReserver);
+        } catch (TidemarkException failure) {
+            if (failure.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+                throw failure;
+            }
+            // The truncated part of the range may have held only other collections' records.
+            long idleThroughTs = findIdleThroughTs(collectionId, afterTs);
+            if (idleThroughTs <= afterTs || idleThroughTs < controller.getView().getLogTruncatedTs()) {
+                throw failure;
+            }
+            return scanChanges(collectionId, idleThroughTs, limit, memoryReserver);
+        }
+    }
+
+    /** Stays within the view, in which the caller looks for drops and accepted losses. */
+    private long findIdleThroughTs(long collectionId, long afterTs) {
+        try {
+            long idleThroughTs = controller
+                    .findIdleThroughTs(collectionId, afterTs)
+                    .orTimeout(CHANGE_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
+            return Math.min(idleThroughTs, controller.getView().getLatestCut().getTs());
+        } catch (CompletionException failure) {
+            throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE, "Cannot find the first change after " + afterTs + ": " + failure.getCause());
+        }
+    }
+
+    private ChangePage scanChanges(long collectionId, long afterTs, int limit, LongConsumer memoryReserver) {
         // The view is updated before the cut listeners run, and the caller may have seen it.
         history.addCut(controller.getView().getLatestCut());
         long targetTs = history.getLatestTs();
-        memoryReserver.accept(SMALL_READ_BYTES);
         Deadline deadline = Deadline.after(CHANGE_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         ChangeCollector collector = new ChangeCollector(limit, memoryReserver);
         try (LogScanner scanner = new LogScanner(

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardState {
     static final long DEDUPLICATION_WINDOW_MICROS = 60_000_000;
+    /** A member that receives no cuts would otherwise report all entries since the last one, after each entry. */
+    private static final int MAX_REPORT_ENTRY_COUNT = 1024;
 
     /**
      * One applied entry.
@@ -179,22 +181,28 @@ final class ShardState {
         return List.copyOf(entries.subList(start, start + Math.min(limit, entries.size() - start)));
     }
 
-    /** Returns the applied position, or null if it is not above {@code sequencedIndex}. */
+    /** Reports the first applied entries above {@code sequencedIndex}, or returns null if there is none. */
     synchronized @Nullable ShardReport buildReport(int shardId, long sequencedIndex) {
         if (entries.isEmpty() || entries.getLast().index() <= sequencedIndex) {
             return null;
         }
         BitSet partitions = new BitSet();
         ShardReport.Builder report = ShardReport.newBuilder();
-        for (EntrySummary entry : entries.subList(countEntriesThrough(sequencedIndex), entries.size())) {
+        int start = countEntriesThrough(sequencedIndex);
+        List<EntrySummary> reported = entries.subList(start, Math.min(entries.size(), start + MAX_REPORT_ENTRY_COUNT));
+        EntrySummary last = reported.getLast();
+        for (EntrySummary entry : reported) {
             partitions.or(entry.partitions());
             report.addEntrySizes(entry.sizeBytes());
+            for (long collectionId : entry.collectionIds()) {
+                report.putNextSequenceByCollection(collectionId, entry.getNextSequence());
+            }
         }
         return report.setShardId(shardId)
-                .addAllAttributeGrowths(growths.listGrowths(sequencedIndex))
-                .setLastIndex(entries.getLast().index())
-                .setLastTerm(entries.getLast().term())
-                .setNextSequence(nextSequence)
+                .addAllAttributeGrowths(growths.listGrowths(sequencedIndex, last.index()))
+                .setLastIndex(last.index())
+                .setLastTerm(last.term())
+                .setNextSequence(last.getNextSequence())
                 .setAfterIndex(Math.max(sequencedIndex, base.index()))
                 .setPartitions(LogFormat.encodePartitions(partitions))
                 .build();

@@ -25,8 +25,8 @@ final class UnsequencedGrowths {
         }
     }
 
-    List<AttributeGrowth> listGrowths(long afterIndex) {
-        return growthsByIndex.tailMap(afterIndex, false).values().stream()
+    List<AttributeGrowth> listGrowths(long afterIndex, long throughIndex) {
+        return growthsByIndex.subMap(afterIndex, false, throughIndex, true).values().stream()
                 .flatMap(List::stream)
                 .toList();
     }

@@ -76,6 +76,35 @@ class ShardStateTest {
     }
 
     @Test
+    void reportDoesNotGrowWhileNoCutArrives() {
+        ShardState state = new ShardState();
+        List<ShardReport> reports = new ArrayList<>();
+        for (int index = 0; index < 4_000; index++) {
+            // Each batch of an earlier release has one attribute growth.
+            state.applyBatch(
+                    1,
+                    index,
+                    buildBatch(index, 10, 0).toBuilder()
+                            .clearListsAttributeGrowths()
+                            .build());
+            if (index % 2_000 == 1_999) {
+                reports.add(state.buildReport(0, -1));
+            }
+        }
+        assertThat(reports.getLast().getSerializedSize())
+                .isEqualTo(reports.getFirst().getSerializedSize());
+
+        long recordCount = 0;
+        for (ShardReport report = reports.getLast();
+                report != null;
+                report = state.buildReport(0, report.getLastIndex())) {
+            recordCount += report.getAttributeGrowthsCount();
+            assertThat(report.getNextSequence()).isEqualTo(recordCount).isEqualTo(report.getLastIndex() + 1);
+        }
+        assertThat(recordCount).isEqualTo(4_000);
+    }
+
+    @Test
     void refusesReadsOfCompactedEntries() {
         ShardState state = new ShardState();
         state.applyBatch(1, 1, buildBatch(1, 10, 3));

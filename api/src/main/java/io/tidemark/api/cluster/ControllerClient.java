@@ -33,6 +33,14 @@ public interface ControllerClient {
      */
     CompletableFuture<CutPage> readCuts(long afterTs);
 
+    /**
+     * Returns a timestamp through which the collection has no record above {@code afterTs}, even in the truncated log. It is
+     * {@code afterTs} itself if none is known, or if no pin covers {@code afterTs}.
+     */
+    default CompletableFuture<Long> findIdleThroughTs(long collectionId, long afterTs) {
+        return CompletableFuture.completedFuture(afterTs);
+    }
+
     /** Returns the timestamp of a cut that was proposed after this call began, once the view includes it. */
     CompletableFuture<Long> requestFreshCut();
 

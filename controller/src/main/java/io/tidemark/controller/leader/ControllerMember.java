@@ -371,6 +371,8 @@ public final class ControllerMember {
                 case COMMAND -> pending.addCommand(session, groups.prepareCommand(committed, request));
                 case READ_CUTS ->
                     reply.setCuts(committed.readCuts(request.getReadCuts().getAfterTs()));
+                case FIND_IDLE_THROUGH_TS ->
+                    reply.setIdleThroughTs(committed.findIdleThroughTs(request.getFindIdleThroughTs()));
                 case GET_STATUS ->
                     reply.setStatus(groups.completeStatus(
                             committed,

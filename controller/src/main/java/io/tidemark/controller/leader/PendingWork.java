@@ -87,6 +87,8 @@ final class PendingWork {
         partitions.or(BitSet.valueOf(second.getPartitions().toByteArray()));
         return second.toBuilder()
                 .setAfterIndex(first.getAfterIndex())
+                .putAllNextSequenceByCollection(first.getNextSequenceByCollectionMap())
+                .putAllNextSequenceByCollection(second.getNextSequenceByCollectionMap())
                 .setPartitions(ByteString.copyFrom(partitions.toByteArray()))
                 .build();
     }

@@ -51,13 +51,7 @@ final class AttributeGrowthHistory {
     Cut markConflicts(Cut cut, List<ShardReport> reports) {
         Cut.Builder marked = cut.toBuilder();
         for (ShardRange.Builder range : marked.getRangesBuilderList()) {
-            reports.stream()
-                    .filter(report ->
-                            report.getShardId() == range.getShardId() && report.getLastIndex() == range.getLastIndex())
-                    .findFirst()
-                    .orElseThrow()
-                    .getAttributeGrowthsList()
-                    .forEach(growth -> sequenceGrowth(growth, range));
+            CutLog.getReport(range, reports).getAttributeGrowthsList().forEach(growth -> sequenceGrowth(growth, range));
         }
         while (!growths.isEmpty()
                 && (retainedWeight > MAX_RETAINED_WEIGHT

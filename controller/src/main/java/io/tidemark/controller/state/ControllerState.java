@@ -49,6 +49,7 @@ public final class ControllerState {
     private final CommandOutcomes outcomes;
     private final EpochLog epochs;
     private final AttributeGrowthHistory growthHistory;
+    private final CollectionWriteRanges writeRanges;
     private long term;
     private Cut latestCut;
     private Placement placement;
@@ -72,6 +73,7 @@ public final class ControllerState {
         outcomes = new CommandOutcomes(snapshot);
         epochs = new EpochLog(view);
         growthHistory = new AttributeGrowthHistory(snapshot);
+        writeRanges = new CollectionWriteRanges(snapshot);
         term = view.getTerm();
         latestCut = view.getCut();
         placement = view.getPlacement();
@@ -125,6 +127,7 @@ public final class ControllerState {
         term = entryTerm;
         latestCut = cut.toBuilder().setManifestVersion(manifests.getVersion()).build();
         cutLog.retainCut(latestCut);
+        writeRanges.recordCut(cut, entry.getShardReportsList(), changes, cutLog.getTruncatedTs());
         List<LogShard> shards = cutLog.listShards();
         if (!shards.equals(previousShards)) {
             changes.addAllLogShards(shards);
@@ -162,7 +165,16 @@ public final class ControllerState {
         erasures.writeSnapshot(snapshot);
         outcomes.writeSnapshot(snapshot);
         growthHistory.writeSnapshot(snapshot);
+        writeRanges.writeSnapshot(snapshot);
         return snapshot.build();
+    }
+
+    /** Only a pin extends a feed beyond the log. */
+    public long findIdleThroughTs(Request.FindIdleThroughTs request) {
+        long afterTs = request.getAfterTs();
+        return retention.listPins().stream().anyMatch(pin -> pin.getSnapshotTs() <= afterTs)
+                ? writeRanges.findIdleThroughTs(request.getCollectionId(), afterTs, latestCut.getTs())
+                : afterTs;
     }
 
     public Reply.Cuts readCuts(long afterTs) {

@@ -7,6 +7,7 @@ import io.tidemark.api.proto.BatchRevocation;
 import io.tidemark.api.proto.Cut;
 import io.tidemark.api.proto.LogShard;
 import io.tidemark.api.proto.ShardRange;
+import io.tidemark.api.proto.ShardRangeOrBuilder;
 import io.tidemark.api.proto.ShardReport;
 import io.tidemark.controller.proto.Reply;
 import io.tidemark.controller.proto.StateSnapshot;
@@ -117,6 +118,15 @@ final class CutLog {
         }
         revocations.removeIf(revocation -> revocation.getCommitDeadlineTs() <= ts);
         return cut.build();
+    }
+
+    /** Returns the element of {@code reports} from which {@link #appendCut} made {@code range}. */
+    static ShardReport getReport(ShardRangeOrBuilder range, List<ShardReport> reports) {
+        return reports.stream()
+                .filter(report ->
+                        report.getShardId() == range.getShardId() && report.getLastIndex() == range.getLastIndex())
+                .findFirst()
+                .orElseThrow();
     }
 
     private long measureUnsequencedBytes(ShardReport report) {

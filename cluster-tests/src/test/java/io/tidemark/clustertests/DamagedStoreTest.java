@@ -26,12 +26,19 @@ import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The manual's procedure for a damaged object store, on segments that have left the log. */
+/**
+ * The manual's procedure for a damaged object store, on segments that have left the log. Only the last case writes. The others
+ * therefore find one segment, which no merge can replace while it is damaged.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DamagedStoreTest {
     private static final String COLLECTION = "articles";
     private static final SearchRequest SEARCH = SearchRequest.of("refund w3")
@@ -78,6 +85,7 @@ class DamagedStoreTest {
     }
 
     @Test
+    @Order(2)
     void aStoppedAndDrainedReaderRepairsFromTheLastCopy() throws IOException {
         String reader = "keyword-reader-0";
         waitUntilAsserted(() -> assertThat(listFiles(getReaderCache(reader), "*.text"))
@@ -96,9 +104,22 @@ class DamagedStoreTest {
     }
 
     @Test
+    @Order(1)
     void rebuildsIndexFilesWithoutAnyCopy() throws IOException {
-        deleteAllCopies("*.{keyword,vec}");
+        // A download that ended after the deletion would leave a copy.
+        waitUntilAsserted(() -> {
+            assertThat(listFiles(getReaderCache("keyword-reader-0"), "a*.keyword"))
+                    .hasSize(1);
+            assertThat(listFiles(getReaderCache("vector-reader-0"), "a*.vec")).hasSize(1);
+        });
+        // With a file in place of its directory, the repair cannot end between two polls of the status.
+        Files.move(getIndexerCache(), directory.resolve("hidden-cache"));
+        Files.createFile(getIndexerCache());
+        deleteFiles(
+                List.of(getReaderCache("keyword-reader-0"), getReaderCache("vector-reader-0"), getStore()),
+                "*.{keyword,vec}");
         waitUntilAsserted(() -> assertThat(getDamagedObjects()).isNotEmpty());
+        Files.delete(getIndexerCache());
         waitUntilRepaired();
 
         for (String lane : List.of("keyword", "vector")) {
@@ -116,6 +137,7 @@ class DamagedStoreTest {
     }
 
     @Test
+    @Order(3)
     void anAcceptedLossRevivesNoDocumentAndSparesOtherCollections() throws IOException {
         // Enough rows that MergePolicy keeps their segment apart from that of the delete below.
         WriteRequest upserts = WriteRequest.ofUpserts(IntStream.range(0, 1100)
@@ -152,7 +174,6 @@ class DamagedStoreTest {
                 .isInstanceOfSatisfying(
                         TidemarkClientException.class,
                         e -> assertThat(e.getCode()).isEqualTo("snapshot_expired"));
-        // Otherwise the flush of this write, and its merge, would replace the segment that the next test damages.
         writeAndTruncate("tickets", upserts);
         waitUntilAsserted(() ->
                 assertThat(client.getCollection("tickets").documentCount()).isEqualTo(1100));

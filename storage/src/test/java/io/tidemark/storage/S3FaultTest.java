@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -174,6 +175,20 @@ class S3FaultTest {
                     .hasMessageContaining("s3:ListBucketMultipartUploads");
         }
         assertThat(abortedUploads).containsExactly("/bucket/prefix/large?uploadId=7");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/k36_unlisted_upload_of_earlier_release", message = "the aborted uploads")
+    void anotherProcessAbortsAnUnlistedUploadOfAnEarlierRelease() throws IOException {
+        isUploadListingDenied = false;
+        openStoreWithFailedUpload().close();
+        // Releases before 0.5.0 wrote no record of an upload.
+        assertThat(contentsByKey.keySet().removeIf(key -> key.startsWith("prefix/.upload-")))
+                .isTrue();
+        try (ObjectStore store = server.openStore(STATIC_KEYS)) {
+            store.abortUploads(_ -> true);
+        }
+        assertThat(abortedUploads).as("the aborted uploads").containsExactly("/bucket/prefix/large?uploadId=7");
     }
 
     private ObjectStore openStoreWithFailedUpload() throws IOException {

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * Stores each object as a file of one directory. Files are copied, so that a damaged cache file does not damage the
- * object. Only a copy that would leave the disk low is a hard link instead, so that merges can still free space.
- * {@link #breakHardLink} makes the copy later.
+ * object. A copy that does not fit is a hard link instead, so that a reader can still load its partition. {@link
+ * #breakHardLink} makes the copy later.
  */
 final class LocalObjectStore implements ObjectStore {
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
@@ -35,8 +35,10 @@ final class LocalObjectStore implements ObjectStore {
     private static final int MIN_WRITE_BACK_BYTES = 256 << 10;
 
     private final Path directory;
+    private final boolean areCopiesTemporary;
 
-    LocalObjectStore(Path directory) throws IOException {
+    LocalObjectStore(Path directory, boolean areCopiesTemporary) throws IOException {
+        this.areCopiesTemporary = areCopiesTemporary;
         this.directory = Files.createDirectories(directory).toRealPath();
         Path parent = this.directory.getParent();
         if (parent != null) {
@@ -133,10 +135,10 @@ final class LocalObjectStore implements ObjectStore {
         }
     }
 
-    private static void copyOrLink(Path source, Path target) throws IOException {
+    private void copyOrLink(Path source, Path target) throws IOException {
         long sizeBytes = Files.size(source);
         DiskSpace disk = DiskLimits.getDisk(target);
-        if (disk.isLowAfter(sizeBytes)) {
+        if (areCopiesTemporary ? disk.isLowAfter(sizeBytes) : !disk.hasUnreservedSpace(sizeBytes)) {
             try {
                 Files.deleteIfExists(target);
                 Files.createLink(target, source);

@@ -13,6 +13,14 @@ import java.util.function.Predicate;
 public interface ObjectStore extends AutoCloseable {
     /** Opens the store at {@code location}, {@code s3://BUCKET/PREFIX} or a local directory that is created if it is missing. */
     static ObjectStore open(String location) throws IOException {
+        return open(location, false);
+    }
+
+    /**
+     * @param areCopiesTemporary whether the caller keeps no cache on a low disk. A local store then links the files whose copy
+     *     would leave the disk low, so that a merge needs space only for its output.
+     */
+    static ObjectStore open(String location, boolean areCopiesTemporary) throws IOException {
         if (location.startsWith("s3://")) {
             return new S3ObjectStore(URI.create(location), System.getenv(), S3ObjectStore.IDLE_TIMEOUT);
         }
@@ -20,7 +28,7 @@ public interface ObjectStore extends AutoCloseable {
             throw new IllegalArgumentException(
                     "The object store must be s3://BUCKET/PREFIX or a local directory, but is '" + location + "'");
         }
-        return new LocalObjectStore(Path.of(location));
+        return new LocalObjectStore(Path.of(location), areCopiesTemporary);
     }
 
     /** Throws if this location is not the cluster's store. Call it between observing the store and reporting the result. */

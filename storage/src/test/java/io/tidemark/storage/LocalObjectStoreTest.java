@@ -101,10 +101,29 @@ class LocalObjectStoreTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "operator/k8_linked_cache_copy", message = "the cached copy of a damaged object")
-    void aCopyFromALowDiskOutlastsDamageToItsObject() throws IOException {
+    void temporaryCopiesTakeNoSpaceOnALowDisk() throws IOException {
+        DiskLimits.registerDirectory(directory, new DiskSpace(() -> 1 << 19, 1 << 30, 1 << 20), null);
+        store = ObjectStore.open(directory.resolve("store").toString(), true);
+        Path target = directory.resolve("target");
         store.putObjects(Map.of("a1-0.rows", source));
-        DiskLimits.registerDirectory(directory, new DiskSpace(() -> 0, 1 << 30, 1 << 20), null);
+        store.getObject("a1-0.rows", target);
+        assertThat(Files.isSameFile(source, target)).isTrue();
+    }
+
+    @Test
+    void aCopyFromALowDiskOutlastsDamageToItsObject() throws IOException {
+        assertCopyOutlastsDamage((1 << 18) + Files.size(source));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator/k8_linked_cache_copy", message = "the cached copy of a damaged object")
+    void aCopyFromAFullDiskOutlastsDamageToItsObject() throws IOException {
+        assertCopyOutlastsDamage(0);
+    }
+
+    private void assertCopyOutlastsDamage(long freeBytes) throws IOException {
+        store.putObjects(Map.of("a1-0.rows", source));
+        DiskLimits.registerDirectory(directory, new DiskSpace(() -> freeBytes, 1 << 30, 1 << 20), null);
         Path target = directory.resolve("target");
         store.getObject("a1-0.rows", target);
 

@@ -106,7 +106,7 @@ public final class StoreOwnership {
 
     /** Blocks until the store is marked as this cluster's. The result refuses changes while the marker is absent. */
     public ObjectStore openForWriting() throws IOException, InterruptedException {
-        ObjectStore store = openStore();
+        ObjectStore store = openStore(/* areCopiesTemporary= */ true);
         repeatAttempt(() -> tryWithBinding(binding -> tryMarkStore(store, binding)));
         repeatAttempt(() -> {
             checkNotRolledBack(store);
@@ -129,7 +129,7 @@ public final class StoreOwnership {
      */
     public ObjectStore openForReading(Duration timeout, Consumer<Throwable> refusalHandler)
             throws IOException, InterruptedException {
-        ObjectStore store = openStore();
+        ObjectStore store = openStore(/* areCopiesTemporary= */ false);
         CountDownLatch firstCheck = new CountDownLatch(1);
         Thread.ofPlatform().name("store-ownership").daemon().start(() -> {
             try {
@@ -153,7 +153,7 @@ public final class StoreOwnership {
     }
 
     /** Opening creates a missing directory, which only a new cluster may do. */
-    private ObjectStore openStore() throws IOException, InterruptedException {
+    private ObjectStore openStore(boolean areCopiesTemporary) throws IOException, InterruptedException {
         repeatAttempt(() -> {
             if (isMissingDirectory(config.objectStore())) {
                 ClusterStatus status = controller.getStatus().get();
@@ -165,7 +165,7 @@ public final class StoreOwnership {
             }
             return true;
         });
-        return ObjectStore.open(config.objectStore());
+        return ObjectStore.open(config.objectStore(), areCopiesTemporary);
     }
 
     /** A refusal does not count if another indexer has replaced the binding and its marker meanwhile. */

@@ -13,4 +13,7 @@ needs a log that is truncated for each partition, or a copy of the held records 
 Such a copy was considered and not built. It would be the only one of acknowledged writes, in a store that has just lost an object. Readers,
 flushes and repairs would have to read it in place of the log, and inventories, restores and erasures would have to cover it.
 
+**Extent.** On real processes with a lost segment and `max_erasure_delay=30s`, text that was deleted in another partition was only in the three log
+nodes' files 35 s later. A Raft log file mixes all partitions, so a hold for each partition in the controller alone would erase nothing.
+
 **Test.** `DamageRecordsTest.aLostSegmentHoldsNoRecordOfAnotherPartition` is expected to fail.

@@ -1,23 +1,31 @@
 # On a low disk, a cached copy cannot repair its object
 
-**Status: open while the disk is low; fixed afterwards.**
+**Status: fixed down to half of `min_free_disk_mib`; open below it.**
 
 **Found by** the developers, as a stated limit of [their work on full disks](disk-space.md).
 
-**Symptom.** Where a cache shares a low disk with a local object store, its file is a hard link. Damage to either name damages both, and once the log has
-expired, no source is left for a repair. The link stayed for the life of the segment, however much space was freed.
+**Symptom.** Where a cache shared a low disk with a local object store, its file was a hard link. Damage to either name damaged both. With 48 MiB
+free, one overwrite in an object lost 2,000 rows.
 
-**Cause.** The disk has no space for a second copy.
+**Cause.** One rule covered the indexer's temporary files and the readers' lasting copies.
 
-**Fix.** The scrub replaces the store's name of a linked file with a verified copy, once that leaves 1.5 times `min_free_disk_mib` free. Replacing
-the cache's name instead would make readers map their segments again.
+**Fix.** Readers make real copies down to half of the minimum, where deletes stop too. The indexer still links, because it keeps no cache on a low disk.
+The scrub replaces the store's name of a linked file with a verified copy, once that leaves 1.5 times the minimum free.
 
-| Option for the rest | Objection |
-|---|---|
-| Never link | A merge then needs 4.4 times its output instead of once, so the merges that free a low disk could not run. A refused download is no second copy either. |
-| Copy until only the reserved quarter is free | The copies take the space of those merges, and of the deletes that precede them. |
+**Failed attempt.** Readers first copied down to the reserved quarter. A backlog of about 180,000 documents filled a disk of 600 MiB, and was then flushed,
+once with each rule. Flushes stop at 16 MiB.
 
-**Tests.** `StoreScrubberTest`, `LocalObjectStoreTest.aLinkedCopyBecomesIndependentOnceTheDiskHasSpace`. `aCopyFromALowDiskOutlastsDamageToItsObject` shows
-the rest, and is expected to fail.
+| Readers copy down to | Least free MiB, sampled every 5 s | Seconds to flush |
+|---|---:|---:|
+| The minimum, as before | 63 | 15 |
+| Half | 30 | 20 |
+| A quarter | 15 | 30 |
 
-**Cost.** Each linked object is copied once. That includes objects that a backup has linked, as `cp -l` does.
+With a quarter, the copies took the space of the flushes, which alone free the log. Refusing a download instead of linking it gives no second copy
+either, and a restarted reader could not serve.
+
+**Tests.** `StoreScrubberTest`, and in `LocalObjectStoreTest`, `aCopyFromALowDiskOutlastsDamageToItsObject` and `aLinkedCopyBecomesIndependentOnceTheDiskHasSpace`.
+`aCopyFromAFullDiskOutlastsDamageToItsObject` is expected to fail: without free space, no second copy is possible.
+
+**Cost.** A merge on such a disk can count on a quarter of the minimum instead of three quarters. Each linked object is copied once, including those
+that a backup has linked, as `cp -l` does.

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * Stores each object as a file of one directory. Files are copied, so that a damaged cache file does not damage the
- * object. A copy that does not fit is a hard link instead, so that a reader can still load its partition. {@link
- * #breakHardLink} makes the copy later.
+ * object. A copy that would leave less than half of the disk's minimum free is a hard link instead. {@link #breakHardLink}
+ * makes the copy later.
  */
 final class LocalObjectStore implements ObjectStore {
     private static final Pattern KEY = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
@@ -138,7 +138,9 @@ final class LocalObjectStore implements ObjectStore {
     private void copyOrLink(Path source, Path target) throws IOException {
         long sizeBytes = Files.size(source);
         DiskSpace disk = DiskLimits.getDisk(target);
-        if (areCopiesTemporary ? disk.isLowAfter(sizeBytes) : !disk.hasUnreservedSpace(sizeBytes)) {
+        // The other half of the minimum is for the deletes, flushes and merges that free the disk.
+        long allowanceBytes = areCopiesTemporary ? 0 : disk.minFreeBytes() / 2;
+        if (disk.isLowAfter(sizeBytes - allowanceBytes)) {
             try {
                 Files.deleteIfExists(target);
                 Files.createLink(target, source);

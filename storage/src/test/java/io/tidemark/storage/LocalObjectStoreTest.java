@@ -102,7 +102,7 @@ class LocalObjectStoreTest {
 
     @Test
     void temporaryCopiesTakeNoSpaceOnALowDisk() throws IOException {
-        DiskLimits.registerDirectory(directory, new DiskSpace(() -> 1 << 19, 1 << 30, 1 << 20), null);
+        DiskLimits.registerDirectory(directory, new DiskSpace(() -> 3 << 18, 1 << 30, 1 << 20), null);
         store = ObjectStore.open(directory.resolve("store").toString(), true);
         Path target = directory.resolve("target");
         store.putObjects(Map.of("a1-0.rows", source));
@@ -112,7 +112,7 @@ class LocalObjectStoreTest {
 
     @Test
     void aCopyFromALowDiskOutlastsDamageToItsObject() throws IOException {
-        assertCopyOutlastsDamage((1 << 18) + Files.size(source));
+        assertCopyOutlastsDamage((1 << 19) + Files.size(source));
     }
 
     @Test

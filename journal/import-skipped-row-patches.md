@@ -6,13 +6,16 @@ It was reported as skipped, but undid the patch.
 **Cause.** Rows above 2M characters were split into an upsert and patches, and the patches were sent whenever the stored version
 equalled the row's.
 
-**Fix.** A row is split only if it exceeds a real limit of one upsert. Of a split row, only the trailing parts are sent of which
-the stored document has no attribute, so no value is replaced. Sending nothing after a skipped upsert would be simpler, but a
-restore that was killed between an upsert and its patches could then never be completed.
+**Fix.** A row is split only if it exceeds a real limit of one upsert. The upsert of a split row with a version has a marker attribute,
+`_tidemark_incomplete_import_HASH`, that counts the committed parts. Each patch raises it, and the last one removes it. A repeated import
+sends only the parts after the stored count, without the attributes that the document already has. With no marker it sends nothing, and
+the marker of another row with the same version fails the import.
 
-**Test.** `VersionedImportTest.skippedLargeRowUndoesNoPatch`; `repeatedImportCompletesADocumentWhosePatchesWereInterrupted`
-guards the other side.
+**Failed attempt.** The first fix sent the trailing parts of which the document had no attribute. If patches had removed all attributes of the
+last part, the document looked interrupted, and a repeated import returned them. I took that to need a patch with a version, but the importer
+can make the two states differ itself.
 
-**Cost.** One more read for each split row with a version. If patches removed every attribute of the last part, the document
-looks interrupted: a repeated import restores them and counts the row as imported. The two states are equal in the
-cluster, so only a patch with a version, a new feature, could separate them. `repeatedImportReturnsNoRemovedAttribute` is an expected failure.
+**Tests.** `VersionedImportTest`: `skippedLargeRowUndoesNoPatch`, `repeatedImportReturnsNoRemovedAttribute` and `resumedImportKeepsThePatchesSinceItsInterruption`.
+
+**Cost.** One more read for each split row with a version. Readers see the marker while the document is incomplete, and the change feed has it.
+A document that an earlier release left incomplete has no marker, so only a higher version replaces it.

@@ -61,7 +61,7 @@ final class Batch {
         return earlierRank == null || laterRank == null || laterRank.isAbove(earlierRank) ? later : earlier;
     }
 
-    /** Leaves out the attributes that do not fit in an upsert; see {@link DocumentSize#splitAttributes}. */
+    /** Leaves out the attributes that do not fit in an upsert; see {@link DocumentParts}. */
     static WriteRequest createRequest(List<Operation> operations) {
         List<Document> upserts = new ArrayList<>();
         List<String> deletes = new ArrayList<>();
@@ -69,16 +69,7 @@ final class Batch {
         for (Operation operation : operations) {
             Document document = operation.document();
             if (!operation.isDelete()) {
-                List<Map<String, Object>> parts = DocumentSize.splitAttributes(document);
-                upserts.add(
-                        parts.size() == 1
-                                ? document
-                                : new Document(
-                                        document.id(),
-                                        document.text(),
-                                        parts.getFirst(),
-                                        document.version(),
-                                        document.vector()));
+                upserts.add(new DocumentParts(operation).createUpsert());
             } else if (document.version() == null) {
                 deletes.add(document.id());
             } else {

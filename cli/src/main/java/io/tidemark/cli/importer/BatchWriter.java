@@ -9,7 +9,6 @@ import io.tidemark.client.WriteRequest;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -128,12 +127,11 @@ public final class BatchWriter {
                     request -> request.withSnapshotTs(commit.ts()).withFields(List.of()));
             for (Operation operation : operations) {
                 StoredDocument stored = versionsById.get(operation.getId());
-                List<Map<String, Object>> parts = listPatchParts(operation, stored, commit.ts());
-                for (Map<String, Object> part : parts) {
-                    Patch patch = new Patch(operation.getId(), new LinkedHashMap<String, @Nullable Object>(part));
+                List<Patch> patches = listPatches(operation, stored, commit.ts());
+                for (Patch patch : patches) {
                     commitRequest(WriteRequest.ofPatches(List.of(patch)), batch);
                 }
-                if (!parts.isEmpty() || commit.hasApplied(operation, stored)) {
+                if (!patches.isEmpty() || commit.hasApplied(operation, stored)) {
                     appliedOperations.add(operation);
                 }
             }
@@ -144,18 +142,16 @@ public final class BatchWriter {
     }
 
     /** A patch has no version, so it would apply even though the stored version made the upsert before it void. */
-    private List<Map<String, Object>> listPatchParts(
-            Operation operation, @Nullable StoredDocument storedVersion, long commitTs) {
-        List<Map<String, Object>> parts = DocumentSize.splitAttributes(operation.document());
-        if (parts.size() == 1 || operation.getRank() == null) {
-            return parts.subList(1, parts.size());
+    private List<Patch> listPatches(Operation operation, @Nullable StoredDocument storedVersion, long commitTs) {
+        DocumentParts parts = new DocumentParts(operation);
+        if (!parts.hasMarker()) {
+            return parts.listPatches();
         }
         if (!operation.hasVersionOf(storedVersion)) {
             return List.of();
         }
         GetRequest request = GetRequest.of(List.of(operation.getId())).withSnapshotTs(commitTs);
-        return DocumentSize.listMissingParts(
-                operation.document(), collection.getDocuments(request).getFirst());
+        return parts.listMissingPatches(collection.getDocuments(request).getFirst());
     }
 
     /** @param followsUnknownAttempt whether an earlier attempt may have committed the same request */

@@ -3,7 +3,6 @@ package io.tidemark.cli.importer;
 import io.tidemark.api.Limits;
 import io.tidemark.client.Document;
 import io.tidemark.client.Json;
-import io.tidemark.client.StoredDocument;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +12,9 @@ import java.util.Map;
 final class DocumentSize {
     /** A character takes at most six bytes of JSON, so a part of this size fits in a request. */
     private static final int MAX_PART_CHARACTER_COUNT = 2 << 20;
+
+    /** Leaves room for the marker of {@link DocumentParts}. */
+    private static final int MAX_PART_ATTRIBUTE_COUNT = Limits.MAX_ATTRIBUTE_COUNT - 1;
 
     /** Leaves room for the other fields of a request. */
     private static final int MAX_UPSERT_BYTES = Limits.MAX_REQUEST_BYTES - 256;
@@ -46,21 +48,6 @@ final class DocumentSize {
                         || Json.MAPPER.writeValueAsBytes(document).length <= MAX_UPSERT_BYTES);
     }
 
-    /**
-     * Returns the last parts of {@code document} of which {@code stored} has no attribute. Parts commit atomically and in
-     * order, so these are the ones that no import has written, and writing them replaces no value.
-     */
-    static List<Map<String, Object>> listMissingParts(Document document, StoredDocument stored) {
-        if (!stored.text().equals(document.text())) {
-            return List.of();
-        }
-        List<Map<String, Object>> parts = splitAttributes(document);
-        return parts.subList(1, parts.size()).reversed().stream()
-                .takeWhile(part -> part.keySet().stream().noneMatch(stored.attributes()::containsKey))
-                .toList()
-                .reversed();
-    }
-
     /** Returns the attributes in order: those for the upsert, then those for each patch that must follow it. */
     static List<Map<String, Object>> splitAttributes(Document document) {
         if (fitsInUpsert(document)) {
@@ -72,7 +59,7 @@ final class DocumentSize {
         for (Map.Entry<String, Object> attribute : document.attributes().entrySet()) {
             characterCount += countCharacters(attribute);
             elementCount += countElements(attribute.getValue());
-            if (parts.getLast().size() == Limits.MAX_ATTRIBUTE_COUNT
+            if (parts.getLast().size() == MAX_PART_ATTRIBUTE_COUNT
                     || characterCount > MAX_PART_CHARACTER_COUNT
                     || elementCount > Limits.MAX_ARRAY_ELEMENT_COUNT) {
                 parts.add(new LinkedHashMap<>());

@@ -184,9 +184,6 @@ class VersionedImportTest {
     }
 
     @Test
-    @ExpectedFailure(
-            bug = "clients/repeated_restore_returns_attributes",
-            message = "the attributes after the repeated import")
     void repeatedImportReturnsNoRemovedAttribute() {
         Document document = createDocument(600, "x");
         importDocument(document);
@@ -211,6 +208,52 @@ class VersionedImportTest {
         importDocument(document);
 
         assertThat(collection.listDocuments().getFirst().toDocument()).hasToString(document.toString());
+    }
+
+    @Test
+    void resumedImportKeepsThePatchesSinceItsInterruption() {
+        Document document = createDocument(900, "x");
+        for (int writeCount = 1; writeCount <= 3; writeCount++) {
+            collection = new FakeCollection();
+            interruptImport(document, writeCount);
+            Map<String, Object> expected = new LinkedHashMap<>(document.attributes());
+            expected.put("status", "solved");
+            Patch patch = new Patch("a", Map.of("status", "solved"));
+            for (String name :
+                    DocumentSize.splitAttributes(document).get(writeCount - 1).keySet()) {
+                patch = patch.withRemoval(name);
+                expected.remove(name);
+            }
+            collection.commitWrite(WriteRequest.ofPatches(List.of(patch)));
+
+            importDocument(document);
+
+            assertThat(collection.listDocuments().getFirst().attributes()).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void importRefusesToCompleteAnotherRowOfItsVersion() {
+        interruptImport(createDocument(600, "x"), 1);
+
+        assertThatThrownBy(() -> importDocument(createDocument(600, "y"))).hasMessageContaining("was interrupted");
+    }
+
+    private void interruptImport(Document document, int writeCount) {
+        writer = new BatchWriter(
+                request -> {
+                    if (collection.getLatestTs() == writeCount) {
+                        throw new IllegalStateException("killed");
+                    }
+                    return collection.commitWrite(request);
+                },
+                collection,
+                _ -> {},
+                new ImportCounts(),
+                1,
+                1);
+        writer.addOperation(new Operation(document, false, "file", 1));
+        assertThatThrownBy(writer::flushBatches).hasMessage("killed");
     }
 
     @Test

@@ -1,0 +1,88 @@
+package io.tidemark.cli.importer;
+
+import com.google.common.hash.Hashing;
+import io.tidemark.client.Document;
+import io.tidemark.client.Json;
+import io.tidemark.client.Patch;
+import io.tidemark.client.StoredDocument;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The upsert and the patches that write one row. Until its last patch, a document with a version has a marker attribute that
+ * counts the committed parts. Without it, a repeated import could not tell the parts that were never written from those that a
+ * later patch removed. See journal/import-skipped-row-patches.md.
+ */
+final class DocumentParts {
+    private static final String MARKER_PREFIX = "_tidemark_incomplete_import_";
+
+    private final Operation operation;
+    private final List<Map<String, Object>> parts;
+
+    /** Ends with a hash of the document. Null if it has one part or no version. */
+    private final @Nullable String markerName;
+
+    DocumentParts(Operation operation) {
+        this.operation = operation;
+        Document document = operation.document();
+        parts = DocumentSize.splitAttributes(document);
+        markerName = parts.size() == 1 || document.version() == null
+                ? null
+                : MARKER_PREFIX + Hashing.farmHashFingerprint64().hashBytes(Json.MAPPER.writeValueAsBytes(document));
+    }
+
+    boolean hasMarker() {
+        return markerName != null;
+    }
+
+    Document createUpsert() {
+        Document document = operation.document();
+        if (parts.size() == 1) {
+            return document;
+        }
+        Map<String, Object> attributes = new LinkedHashMap<>(parts.getFirst());
+        if (markerName != null) {
+            attributes.put(markerName, 1L);
+        }
+        return new Document(document.id(), document.text(), attributes, document.version(), document.vector());
+    }
+
+    /** Returns all patches that follow the upsert. */
+    List<Patch> listPatches() {
+        return createPatches(1, Set.of());
+    }
+
+    /** Returns the patches that complete {@code stored}, which has the row's version. They replace none of its values. */
+    List<Patch> listMissingPatches(StoredDocument stored) {
+        if (markerName != null && stored.attributes().get(markerName) instanceof Number committedCount) {
+            return createPatches(committedCount.intValue(), stored.attributes().keySet());
+        }
+        for (String name : stored.attributes().keySet()) {
+            if (name.startsWith(MARKER_PREFIX)
+                    && !operation.document().attributes().containsKey(name)) {
+                throw new ImportException(
+                        operation.formatLocation(),
+                        "an import of another row with this id and version was interrupted, as the stored attribute '"
+                                + name + "' shows; repeat that import, or raise this row's version");
+            }
+        }
+        return List.of();
+    }
+
+    private List<Patch> createPatches(int committedCount, Set<String> storedNames) {
+        List<Patch> patches = new ArrayList<>();
+        for (int index = committedCount; index < parts.size(); index++) {
+            Map<String, @Nullable Object> attributes = new LinkedHashMap<String, @Nullable Object>(parts.get(index));
+            attributes.keySet().removeIf(storedNames::contains);
+            if (markerName != null) {
+                attributes.put(markerName, index + 1 < parts.size() ? index + 1L : null);
+            }
+            patches.add(new Patch(operation.getId(), attributes));
+        }
+        return patches;
+    }
+}

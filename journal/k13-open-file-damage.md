@@ -19,14 +19,20 @@ A mismatch refuses the query as `unavailable`, so that another replica answers, 
 
 A block is also verified before its use, once in an *epoch* of at most 100 ms, to keep damaged offsets from the kernels that check no bounds.
 
-**What remains.** Bytes that change and change back during one search escape it; only copies would exclude that. Damage within an epoch
-can reach those kernels, and so could crash or stall the reader before the verification.
+A write to the file that a second write reverts within one search passes both verifications. So a search also compares the modification time
+of each file after its use (`ModificationDetector`). A new time refuses that search, and those of the next 20 ms, because writes within one
+tick of the kernel's clock share a time. It starts no reload: a `touch` of linked files would otherwise reload all replicas at once.
+`searchIsRefusedIfAWriteToItsFileIsRevertedBeforeItEnds` tests it.
+
+**What remains.** Bytes that change and change back within one search escape it if the modification time stays: faults of memory or of a disk,
+writes through an already dirty mapping, and file systems with coarser times. For memory, no fix is possible. A verification and a use are separate
+loads, so a bit that is wrong only for the use passes every verification, and a verified copy is in the same memory. `readDetectsAByteThatChangesBack`
+is an expected failure. Damage within an epoch can reach those kernels, and so could crash or stall the reader before the verification.
 
 **Failed attempt.** The first fix had only the epochs, so a block that changed just after its verification was used for up to 100 ms.
 
 **Options.**
 - Verified copies for everything: the search kernels read by address, so each query would copy all that it scans. Not built.
-- Checking a file's modification time: it sees only writes through the file system, not a bad disk. Not built.
 - The checksum is computed on a heap copy, because the JVM guards copies against a failed page fault, but not its CRC intrinsic.
 - The first version matched a slice to its file by scope. The keyword index uses a view without a scope, so it stayed unverified. The seeded test
   found that.
@@ -51,5 +57,8 @@ Verification after use, in three runs each of `bench partition` with 500,000 doc
 |---|---|---|
 | Keyword | 0.203, 0.222, 0.214 | 0.316, 0.184, 0.244 |
 | Vector | 0.335, 0.303, 0.353 | 0.412, 0.426, 0.477 |
+
+The modification times, in two runs each with 200,000 documents and one thread: a keyword query took 0.859 and 0.818 core-ms in place of 0.756 and 0.765,
+and a vector query 0.654 and 0.630 in place of 0.637 and 0.652.
 
 Checksums take native memory of 0.1% of the open text files and 0.4% of the others. Epoch numbers take up to another 0.4% of those.

@@ -36,6 +36,7 @@ public final class BlockVerifier {
     private static final ThreadLocal<BlockCache> CACHES = ThreadLocal.withInitial(BlockCache::new);
 
     private final Path path;
+    private final ModificationDetector modifications;
     private final MemorySegment content;
     private final long address;
     private final int blockBits;
@@ -66,6 +67,7 @@ public final class BlockVerifier {
     private BlockVerifier(
             Path path, MemorySegment content, int blockBits, MemorySegment checksums, MemorySegment epochs) {
         this.path = path;
+        modifications = new ModificationDetector(path);
         this.content = content;
         this.address = content.address();
         this.blockBits = blockBits;
@@ -219,6 +221,12 @@ public final class BlockVerifier {
         }
         if (verifiedBytes > 0) {
             VerificationEpoch.recordVerifiedBytes(verifiedBytes);
+        }
+    }
+
+    void checkUnmodifiedSince(long startNanos) {
+        if (modifications.mayBeModifiedSince(startNanos)) {
+            throw new DamagedBlockException(String.valueOf(path.getFileName()));
         }
     }
 

@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A computation that reads mapped files in place. Its result is released only after each block that it used has been verified
- * after that use. Whatever other reads share must be the result of a nested read, or be stored by {@link #runAfterVerification}.
+ * after that use, and only if none of its files was written meanwhile.
+ * Whatever other reads share must be the result of a nested read, or be stored by {@link #runAfterVerification}.
  * Confined to one thread. See journal/k13-open-file-damage.md.
  */
 public final class VerifiedRead {
     private static final ScopedValue<VerifiedRead> CURRENT = ScopedValue.newInstance();
 
-    private final IdentityHashMap<BlockVerifier, SparseFixedBitSet> blocksByFile = new IdentityHashMap<>(4);
+    private record FileUse(SparseFixedBitSet blocks, long startNanos) {}
+
+    private final IdentityHashMap<BlockVerifier, FileUse> usesByFile = new IdentityHashMap<>(4);
     private final List<Runnable> pendingActions = new ArrayList<>();
     private @Nullable BlockVerifier lastFile;
     private @Nullable SparseFixedBitSet lastBlocks;
@@ -58,17 +61,22 @@ public final class VerifiedRead {
     private SparseFixedBitSet getBlocks(BlockVerifier file) {
         if (lastBlocks == null || file != lastFile) {
             lastFile = file;
-            lastBlocks = blocksByFile.computeIfAbsent(file, key -> new SparseFixedBitSet((int) key.getBlockCount()));
+            lastBlocks = usesByFile
+                    .computeIfAbsent(
+                            file,
+                            key -> new FileUse(new SparseFixedBitSet((int) key.getBlockCount()), System.nanoTime()))
+                    .blocks();
         }
         return lastBlocks;
     }
 
     private void verifyBlocks() {
-        blocksByFile.forEach((file, blocks) -> {
-            BitSetIterator iterator = new BitSetIterator(blocks, 0);
+        usesByFile.forEach((file, use) -> {
+            BitSetIterator iterator = new BitSetIterator(use.blocks(), 0);
             while (iterator.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
                 file.verifyBlock(iterator.docID());
             }
         });
+        usesByFile.forEach((file, use) -> file.checkUnmodifiedSince(use.startNanos()));
     }
 }

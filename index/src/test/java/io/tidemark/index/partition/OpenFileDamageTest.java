@@ -2,6 +2,7 @@ package io.tidemark.index.partition;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +32,7 @@ import io.tidemark.index.vector.VectorComponent;
 import io.tidemark.index.vector.VectorQuery;
 import io.tidemark.index.vector.VectorSearch;
 import io.tidemark.testsupport.ExpectedFailure;
+import io.tidemark.testsupport.Polling;
 import io.tidemark.text.Analyzer;
 import io.tidemark.text.Embedding;
 import java.io.IOException;
@@ -39,13 +41,17 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IORunnable;
@@ -220,6 +226,38 @@ class OpenFileDamageTest {
                     .isZero();
         } catch (DamagedBlockException refusal) {
             assertThat(refusal.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void searchIsRefusedIfAWriteToItsFileIsRevertedBeforeItEnds() throws IOException {
+        Path path = Files.write(directory.resolve("zeros"), new byte[1024]);
+        Files.setLastModifiedTime(path, FileTime.fromMillis(0));
+        try (Arena arena = Arena.ofShared();
+                FileChannel channel = FileChannel.open(path)) {
+            MemorySegment content = channel.map(FileChannel.MapMode.READ_ONLY, 0, 1024, arena);
+            BlockChecksums checksums = new BlockChecksums(1024, 10, arena);
+            checksums.addChunk(ByteBuffer.allocate(1024));
+            BlockVerifier verifier = BlockVerifier.registerFile(path, content, checksums, arena);
+            Function<Runnable, Byte> readBetween = action -> VerifiedRead.runRead(() -> {
+                verifier.verifyRange(content, 0, 1);
+                action.run();
+                byte value = content.get(ValueLayout.JAVA_BYTE, 0);
+                action.run();
+                return value;
+            });
+            Runnable flip = () -> assertThatCode(() -> flipBit("zeros", 0)).doesNotThrowAnyException();
+
+            // Consecutive reads share one tick of the modification time.
+            for (int count = 0; count < 1_000; count++) {
+                assertThatThrownBy(() -> readBetween.apply(flip)).hasMessageContaining("zeros was modified");
+            }
+
+            Polling.createPoller(Duration.ofSeconds(30), Duration.ofMillis(5))
+                    .ignoreException(DamagedBlockException.class)
+                    .until(() -> readBetween.apply(() -> {}) == 0);
+            Files.delete(path);
+            assertThat(readBetween.apply(() -> {})).isZero();
         }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.benchmarks.cluster.ManagedCluster;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,10 +22,6 @@ class FetchBurstTest {
     private static final String SEARCH_PATH = "/v1/collections/manuals/search";
 
     @Test
-    @ExpectedFailure(
-            bug = "limits/fetch_burst_delays_other_collections",
-            message = "the other collection's search",
-            intermittent = true)
     void burstOfLargeGetsFailsNoSearchOfAnotherCollection(@TempDir Path directory)
             throws IOException, InterruptedException {
         try (ManagedCluster cluster = TestLauncher.startCluster(directory, List.of("--partitions=2", "--replicas=1"));

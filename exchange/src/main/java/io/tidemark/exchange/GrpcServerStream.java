@@ -6,7 +6,7 @@ import io.tidemark.api.proto.ExchangeRequest;
 import io.tidemark.api.proto.ExchangeResponse;
 import io.tidemark.query.stream.InboundStream;
 
-/** Connects an {@link InboundStream} to a gRPC call. No request is read while the output is congested. */
+/** Connects an {@link InboundStream} to a gRPC call. No request is read while the caller reads no response. */
 public final class GrpcServerStream implements InboundStream.Output {
     private static final int TRANSPORT_BUFFER_BYTES = 1 << 20;
     private static final int REQUEST_WINDOW = 64;
@@ -27,8 +27,9 @@ public final class GrpcServerStream implements InboundStream.Output {
         output.disableAutoRequest();
         output.setOnCancelHandler(stream::close);
         output.setOnReadyHandler(() -> {
-            stream.flushMessages();
+            // A backlog fills the transport again at once, and must not keep other collections' requests unread.
             requestMessages();
+            stream.flushMessages();
         });
         output.request(REQUEST_WINDOW);
         return new StreamObserver<>() {
@@ -37,7 +38,9 @@ public final class GrpcServerStream implements InboundStream.Output {
                 eventLoopDelayNanos = ProcessDelay.measureEventLoopNanos();
                 stream.receiveMessage(message, System.nanoTime());
                 consumedMessageCount++;
-                requestMessages();
+                if (output.isReady()) {
+                    requestMessages();
+                }
             }
 
             @Override
@@ -53,7 +56,7 @@ public final class GrpcServerStream implements InboundStream.Output {
     }
 
     private void requestMessages() {
-        if (consumedMessageCount >= REQUEST_WINDOW / 2 && output.isReady()) {
+        if (consumedMessageCount >= REQUEST_WINDOW / 2) {
             int messageCount = consumedMessageCount;
             consumedMessageCount = 0;
             output.request(messageCount);

@@ -14,13 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reader's or merger's side of one broker's stream. Output accumulates while the transport is not ready or another thread
- * is sending, and leaves as one message. Thread-safe.
+ * is sending, and leaves in messages of bounded size. Thread-safe.
  */
 public abstract class InboundStream {
-    private static final int MAX_BUFFERED_BYTES = 16 << 20;
-
-    /** A collection with less buffered is not refused because others have filled the buffer with large responses. */
-    private static final int COLLECTION_SHARE_BYTES = 1 << 20;
+    /** A message ends with the result that reaches this size, because later results and the server's state wait behind it. */
+    private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
     /** The stream never calls it from two threads at once, except for {@link #isReady}. */
     public interface Output {
@@ -37,8 +35,7 @@ public abstract class InboundStream {
     // Guarded by this.
     private final Map<Long, InboundBatch> pendingBatches = new HashMap<>();
     private final List<InboundBatch> answeredBatches = new ArrayList<>();
-    private final Map<Long, Long> bufferedBytesByCollection = new HashMap<>();
-    private long bufferedBytes;
+    private final ResultQueue unsentResults = new ResultQueue();
     private long receivedBatchCount;
     private boolean isStateDue;
     private boolean isSending;
@@ -84,6 +81,7 @@ public abstract class InboundStream {
             cancelled = List.copyOf(pendingBatches.values());
             pendingBatches.clear();
             answeredBatches.clear();
+            unsentResults.clearEntries();
         }
         cancelled.forEach(InboundBatch::markCancelled);
     }
@@ -105,7 +103,7 @@ public abstract class InboundStream {
     }
 
     void addResult(InboundBatch batch, int queryIndex, ReaderResponse result) {
-        long sizeBytes = result.getSerializedSize();
+        int sizeBytes = result.getSerializedSize();
         synchronized (this) {
             if (!pendingBatches.containsKey(batch.getBatchId())) {
                 return;
@@ -113,10 +111,8 @@ public abstract class InboundStream {
             if (--batch.pendingQueryCount == 0) {
                 pendingBatches.remove(batch.getBatchId());
             }
-            openResponse(batch).addQueryIndexes(queryIndex).addResults(result);
-            bufferedBytes += sizeBytes;
-            bufferedBytesByCollection.merge(batch.getBatch().scope().collectionId(), sizeBytes, Long::sum);
-            isCongested = bufferedBytes > MAX_BUFFERED_BYTES;
+            unsentResults.addEntry(new ResultQueue.Entry(batch, queryIndex, result, sizeBytes));
+            isCongested = unsentResults.isFull();
         }
     }
 
@@ -152,9 +148,15 @@ public abstract class InboundStream {
     }
 
     private @Nullable ExchangeResponse takeMessage() {
-        isSending = (isStateDue || !answeredBatches.isEmpty()) && !isClosed && output.isReady();
+        isSending =
+                (isStateDue || !answeredBatches.isEmpty() || !unsentResults.isEmpty()) && !isClosed && output.isReady();
         if (!isSending) {
             return null;
+        }
+        for (long sizeBytes = 0; sizeBytes < MAX_MESSAGE_BYTES && !unsentResults.isEmpty(); ) {
+            ResultQueue.Entry entry = unsentResults.removeEntry();
+            openResponse(entry.batch()).addQueryIndexes(entry.queryIndex()).addResults(entry.result());
+            sizeBytes += entry.sizeBytes();
         }
         ExchangeResponse.Builder message = ExchangeResponse.newBuilder().setReceivedBatchCount(receivedBatchCount);
         for (InboundBatch batch : answeredBatches) {
@@ -162,9 +164,7 @@ public abstract class InboundStream {
             batch.unsentResponse = null;
         }
         answeredBatches.clear();
-        bufferedBytesByCollection.clear();
-        bufferedBytes = 0;
-        isCongested = false;
+        isCongested = unsentResults.isFull();
         isStateDue = false;
         fillMessage(message);
         return message.build();
@@ -175,10 +175,6 @@ public abstract class InboundStream {
     }
 
     private synchronized boolean hasUnusedShare(long collectionId) {
-        long usedShareBytes = bufferedBytesByCollection.values().stream()
-                .mapToLong(bytes -> Math.min(bytes, COLLECTION_SHARE_BYTES))
-                .sum();
-        return usedShareBytes < MAX_BUFFERED_BYTES
-                && bufferedBytesByCollection.getOrDefault(collectionId, 0L) < COLLECTION_SHARE_BYTES;
+        return unsentResults.hasUnusedShare(collectionId);
     }
 }

@@ -4,6 +4,9 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.query.Deadline;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +18,18 @@ import org.jspecify.annotations.Nullable;
  * free, up to a quarter of the capacity, so a smaller request never waits behind larger ones. It also leaves free what its
  * collection's other requests hold, up to another quarter.
  *
- * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One request at a
- * time therefore gets the <i>overflow</i>, which is a second capacity. So does a collection's only request that others keep
- * from growing. See journal/stalled-clients.md and journal/k50-shared-response-memory.md.
+ * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One of them
+ * therefore gets an <i>overflow</i>, which is a further capacity. So does a collection's only request that others keep
+ * from growing. There are two overflows, and a collection takes only one.
+ * See journal/stalled-clients.md and journal/k50-shared-response-memory.md.
  */
 public final class MemoryBudget {
     /** The bytes that a request may hold without a reservation; the limits on the number of requests bound their sum. */
     private static final long UNCOUNTED_BYTES = 4 << 10;
 
     private static final long MAX_SMALL_REQUEST_BYTES = 128 << 10;
+
+    private static final int OVERFLOW_COUNT = 2;
 
     /** In addition to the capacity, so that large requests cannot take it. */
     private final SharedQuota smallRequestBytes;
@@ -37,9 +43,9 @@ public final class MemoryBudget {
 
     // Guarded by this.
     private final SharedQuota reservedBytes;
+    private final List<Reservation> overflowHolders = new ArrayList<>(OVERFLOW_COUNT);
     private int waiterCount;
     private long waiterHeldBytes;
-    private boolean isOverflowTaken;
     private boolean hadContention;
 
     public MemoryBudget(long capacityBytes, Duration maxWait) {
@@ -82,13 +88,20 @@ public final class MemoryBudget {
             boolean isBlockedByOthers = reservation.heldBytes > 0
                     && reservation.collectionName != null
                     && countSiblingBytes(reservation) == 0;
-            if (!isOverflowTaken && (mayDeadlock || isBlockedByOthers || reservation.countBytes() > maxHeldBytes)) {
-                isOverflowTaken = true;
+            if (canTakeOverflow(reservation)
+                    && (mayDeadlock || isBlockedByOthers || reservation.countBytes() > maxHeldBytes)) {
+                overflowHolders.add(reservation);
                 reservation.hasOverflow = true;
             } else {
                 awaitRelease(reservation, deadlineNanos - System.nanoTime());
             }
         }
+    }
+
+    private synchronized boolean canTakeOverflow(Reservation reservation) {
+        return overflowHolders.size() < OVERFLOW_COUNT
+                && overflowHolders.stream()
+                        .noneMatch(holder -> Objects.equals(holder.collectionName, reservation.collectionName));
     }
 
     private synchronized boolean tryAcquireBytes(Reservation reservation) {
@@ -140,8 +153,11 @@ public final class MemoryBudget {
     private synchronized void releaseSurplus(Reservation reservation) {
         if (reservation.hasOverflow) {
             reservation.hasOverflow = false;
-            isOverflowTaken = !tryAcquireBytes(reservation);
-            reservation.hasOverflow = isOverflowTaken;
+            if (tryAcquireBytes(reservation)) {
+                overflowHolders.remove(reservation);
+            } else {
+                reservation.hasOverflow = true;
+            }
         }
         addHeldBytes(reservation, Math.max(0, reservation.countBytes()) - reservation.heldBytes);
         notifyAll();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.query.Deadline;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +75,6 @@ class MemoryBudgetTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "limits/k50_shared_response_memory", message = "the other collection's reservation")
     void oneCollectionLeavesMemoryForAnothersVeryLargeResponse() {
         fillBudget("tickets");
         openReservation("tickets").reserveBytesWithPermit(60 << 20, Deadline.startNow(1));
@@ -84,6 +82,8 @@ class MemoryBudgetTest {
         assertThatCode(() -> openReservation("manuals").reserveBytes(60 << 20, Deadline.startNow(1)))
                 .as("the other collection's reservation")
                 .doesNotThrowAnyException();
+        assertThatThrownBy(() -> openReservation("orders").reserveBytes(60 << 20, Deadline.startNow(1)))
+                .hasMessageContaining("request memory");
     }
 
     @Test

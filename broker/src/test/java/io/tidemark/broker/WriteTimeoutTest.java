@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.query.Deadline;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,8 +32,12 @@ class WriteTimeoutTest extends BrokerFixture {
         release.completeOnTimeout(true, 3, TimeUnit.SECONDS);
     }
 
+    @AfterEach
+    void releaseParserThreads() {
+        release.complete(true);
+    }
+
     @Test
-    @ExpectedFailure(bug = "limits/write_timeout_shorter_than_parse", message = "the parser threads' release")
     void timeoutEndsTheWaitForAParserThread() {
         sendLargeWrite(200).requireError(503, "unavailable");
 

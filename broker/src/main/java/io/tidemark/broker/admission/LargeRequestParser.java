@@ -11,9 +11,12 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /**
@@ -26,6 +29,10 @@ public final class LargeRequestParser {
 
     private static final int MIN_TEXT_BYTES = 4 << 10;
     private static final int MIN_PAGE_BYTES = 16 << 10;
+
+    // The longest waits of a body for its collection's turn.
+    private static final long MAX_READ_WAIT_NANOS = Duration.ofMillis(2_500).toNanos();
+    private static final long MAX_WRITE_WAIT_NANOS = Duration.ofSeconds(4).toNanos();
 
     private static final int THREAD_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
     private static final Striped<Semaphore> COLLECTION_PERMITS = Striped.semaphore(1_024, THREAD_COUNT);
@@ -52,52 +59,99 @@ public final class LargeRequestParser {
 
     private LargeRequestParser() {}
 
-    /** Returns the result of {@code parser}. Throws {@code overloaded} if it cannot start in half of the remaining time. */
+    /**
+     * Returns the result of {@code parser}, or throws {@code overloaded} if its collection's other tasks keep it from starting.
+     * At the deadline it throws {@code deadline_exceeded} and interrupts {@code parser}, which may thus outlive the call.
+     */
     public static <T> T parseJson(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
-        return sizeBytes < MIN_JSON_BYTES ? parser.get() : runParser(collectionName, deadline, parser);
+        return sizeBytes < MIN_JSON_BYTES
+                ? parser.get()
+                : runParser(
+                        collectionName, Math.min(MAX_READ_WAIT_NANOS, deadline.getRemainingNanos()), deadline, parser);
     }
 
-    /** As {@link #parseJson}, for the body of a write. */
+    /** As {@link #parseJson}, for the body of a write, whose timeout is {@code unavailable}. */
     public static <T> T parseWrite(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
         return sizeBytes < MIN_JSON_BYTES
                 ? parser.get()
-                : runTask(WRITE_PERMITS.get(collectionName), WRITE_THREADS, collectionName, deadline, parser);
+                : runWithPermit(
+                        WRITE_PERMITS,
+                        collectionName,
+                        Math.min(MAX_WRITE_WAIT_NANOS, deadline.getRemainingNanos()),
+                        () -> runUntilDeadline(WRITE_THREADS, deadline, ErrorCode.UNAVAILABLE, parser));
     }
 
     /** As {@link #parseJson}, for the analysis of a query's text. */
     public static <T> T parseText(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> parser) {
-        return sizeBytes < MIN_TEXT_BYTES ? parser.get() : runParser(collectionName, deadline, parser);
+        return sizeBytes < MIN_TEXT_BYTES
+                ? parser.get()
+                : runParser(collectionName, deadline.getRemainingNanos() / 2, deadline, parser);
     }
 
-    /** As {@link #parseJson}, for the analysis of the documents of one page of hits. */
+    /**
+     * Analyzes the documents of one page of hits, or throws {@code overloaded} if that cannot start in half of the remaining time.
+     * {@code analysis} must itself end at the deadline.
+     */
     public static <T> T analyzePage(String collectionName, long sizeBytes, Deadline deadline, Supplier<T> analysis) {
-        return sizeBytes < MIN_PAGE_BYTES
-                ? analysis.get()
-                : runTask(PAGE_PERMITS.get(collectionName), PAGE_THREADS, collectionName, deadline, analysis);
+        return sizeBytes < MIN_PAGE_BYTES ? analysis.get() : runTask(PAGE_PERMITS, collectionName, deadline, analysis);
     }
 
-    /** As {@link #parseJson}, for the size of a large document after its patch. */
+    /** As {@link #analyzePage}, for the size of a large document after its patch. */
     public static <T> T measurePatch(String collectionName, Deadline deadline, Supplier<T> measurement) {
-        return runTask(PATCH_PERMITS.get(collectionName), PAGE_THREADS, collectionName, deadline, measurement);
+        return runTask(PATCH_PERMITS, collectionName, deadline, measurement);
     }
 
-    private static <T> T runParser(String collectionName, Deadline deadline, Supplier<T> parser) {
-        return runTask(COLLECTION_PERMITS.get(collectionName), THREADS, collectionName, deadline, parser);
+    private static <T> T runParser(String collectionName, long waitNanos, Deadline deadline, Supplier<T> parser) {
+        return runWithPermit(
+                COLLECTION_PERMITS,
+                collectionName,
+                waitNanos,
+                () -> runUntilDeadline(THREADS, deadline, ErrorCode.DEADLINE_EXCEEDED, parser));
     }
 
     private static <T> T runTask(
-            Semaphore permits, Executor executor, String collectionName, Deadline deadline, Supplier<T> task) {
-        if (!Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofNanos(deadline.getRemainingNanos() / 2))) {
+            Striped<Semaphore> permits, String collectionName, Deadline deadline, Supplier<T> task) {
+        try {
+            return runWithPermit(
+                    permits,
+                    collectionName,
+                    deadline.getRemainingNanos() / 2,
+                    () -> CompletableFuture.supplyAsync(task, PAGE_THREADS).join());
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw e;
+        }
+    }
+
+    /** {@code executor} must have a fixed number of threads, which bounds the memory of the tasks that are abandoned. */
+    private static <T> T runUntilDeadline(
+            Executor executor, Deadline deadline, ErrorCode timeoutCode, Supplier<T> parser) {
+        FutureTask<T> task = new FutureTask<>(parser::get);
+        executor.execute(task);
+        try {
+            return Uninterruptibles.getUninterruptibly(task, Duration.ofNanos(deadline.getRemainingNanos()));
+        } catch (TimeoutException _) {
+            task.cancel(/* mayInterruptIfRunning= */ true);
+            throw new TidemarkException(
+                    timeoutCode,
+                    "timeout_ms " + deadline.timeoutMs() + " passed before the request was parsed; retry, or raise it");
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw new CompletionException(e);
+        }
+    }
+
+    private static <T> T runWithPermit(
+            Striped<Semaphore> permitsByCollection, String collectionName, long waitNanos, Supplier<T> task) {
+        Semaphore permits = permitsByCollection.get(collectionName);
+        if (!Uninterruptibles.tryAcquireUninterruptibly(permits, Duration.ofNanos(waitNanos))) {
             throw new TidemarkException(
                     ErrorCode.OVERLOADED,
                     "This broker has too many large requests for collection '" + collectionName
                             + "'; retry, or send fewer at a time");
         }
         try {
-            return CompletableFuture.supplyAsync(task, executor).join();
-        } catch (CompletionException e) {
-            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
-            throw e;
+            return task.get();
         } finally {
             permits.release();
         }

@@ -22,11 +22,33 @@ record BodyParser<R>(
 
     private record Attempt<R>(@Nullable R request, long sizeBytes, Deadline deadline) {}
 
-    /** {@code queueDeadline} bounds the wait for a thread while the request's own timeout is unknown. */
-    ParsedRequest<R> parseBody(Exchange exchange, byte[] body, ParserExecutor executor, Deadline queueDeadline) {
+    /** Keeps a parser that outlives its deadline from using the reservation, which the request's thread then closes. */
+    private static final class ReservationGuard implements AutoCloseable {
+        private final Reservation memory;
+        private boolean isClosed;
+
+        ReservationGuard(Reservation memory) {
+            this.memory = memory;
+        }
+
+        synchronized boolean tryReserveParsedBytes(long sizeBytes) {
+            return !isClosed && memory.tryReserveParsedBytes(sizeBytes);
+        }
+
+        @Override
+        public synchronized void close() {
+            isClosed = true;
+        }
+    }
+
+    /** {@code parseDeadline} applies until the request is parsed, and must not precede the request's own deadline. */
+    ParsedRequest<R> parseBody(Exchange exchange, byte[] body, ParserExecutor executor, Deadline parseDeadline) {
         String name = exchange.pathParameter();
         Reservation memory = exchange.memory();
-        Attempt<R> attempt = executor.runTask(name, body.length, queueDeadline, () -> tryParseBody(body, memory));
+        Attempt<R> attempt;
+        try (ReservationGuard guard = new ReservationGuard(memory)) {
+            attempt = executor.runTask(name, body.length, parseDeadline, () -> tryParseBody(body, guard));
+        }
         R request = attempt.request();
         if (request == null) {
             memory.reserveBytes(attempt.sizeBytes(), attempt.deadline());
@@ -35,7 +57,7 @@ record BodyParser<R>(
         return new ParsedRequest<>(request, attempt.deadline());
     }
 
-    private Attempt<R> tryParseBody(byte[] body, Reservation memory) {
+    private Attempt<R> tryParseBody(byte[] body, ReservationGuard memory) {
         R request = parser.apply(body);
         long sizeBytes = sizeEstimator.applyAsLong(request);
         return new Attempt<>(

@@ -38,8 +38,6 @@ public record CollectionRoutes(
 
     private static final int DROP_COUNT_TIMEOUT_MS = 1_000;
 
-    private static final int WRITE_PARSE_TIMEOUT_MS = 8_000;
-
     public List<JsonRoute> listRoutes() {
         String path = "/v1/collections/*";
         return List.of(
@@ -119,7 +117,10 @@ public record CollectionRoutes(
                 ParsedRequestSizes::estimateWriteBytes,
                 request -> new Deadline(arrivalNanos, request.timeoutMs()));
         var parsed = parser.parseBody(
-                exchange, body, LargeRequestParser::parseWrite, Deadline.startNow(WRITE_PARSE_TIMEOUT_MS));
+                exchange,
+                body,
+                LargeRequestParser::parseWrite,
+                new Deadline(arrivalNanos, WriteParser.scanTimeoutMs(body)));
         long commitTs = new PatchGuard(view, collections, writes, documents)
                 .commitWrite(name, parsed.request(), parsed.deadline(), exchange.memory());
         return json -> json.writeNumberProperty("commit_ts", commitTs);

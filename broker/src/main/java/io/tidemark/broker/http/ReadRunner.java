@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.LargeRequestParser;
+import io.tidemark.broker.json.ReadParser;
 import io.tidemark.query.Deadline;
 import java.time.Duration;
 import java.util.function.BiFunction;
@@ -28,8 +29,8 @@ final class ReadRunner {
         long minRefusalNanos = body.length * REFUSAL_NANOS_PER_BYTE;
         BodyParser<R> bodyParser = new BodyParser<>(
                 parser, sizeEstimator, request -> exchange.createDeadline(timeoutMsGetter.applyAsInt(request)));
-        var parsed =
-                bodyParser.parseBody(exchange, body, LargeRequestParser::parseJson, exchange.createDefaultDeadline());
+        var parsed = bodyParser.parseBody(
+                exchange, body, LargeRequestParser::parseJson, exchange.createDeadline(ReadParser.scanTimeoutMs(body)));
         Deadline deadline = parsed.deadline();
         try {
             return reader.apply(parsed.request(), deadline);

@@ -127,6 +127,7 @@ final class JsonInput {
     /** Moves to the next field's value and returns its name, or returns null at the end of the object. */
     @Nullable
     String readFieldName() {
+        checkInterrupt();
         String name = parser.nextName();
         if (name != null) {
             // The parser's own limit counts characters.
@@ -140,7 +141,15 @@ final class JsonInput {
 
     /** Moves to the next element, or returns false at the end of the array. */
     boolean advanceElement() {
+        checkInterrupt();
         return parser.nextToken() != JsonToken.END_ARRAY;
+    }
+
+    /** The parser of a large body is interrupted at its request's deadline. */
+    private static void checkInterrupt() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "The parser of the request was interrupted; retry");
+        }
     }
 
     String readString() {

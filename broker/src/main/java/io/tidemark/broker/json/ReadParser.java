@@ -25,6 +25,11 @@ public final class ReadParser {
         return JsonInput.parseBody(body, ReadParser::readGet);
     }
 
+    /** Returns a timeout that is no shorter than that of the parsed search or get. */
+    public static int scanTimeoutMs(byte[] body) {
+        return TimeoutScanner.findTimeoutMs(body, DEFAULT_TIMEOUT_MS);
+    }
+
     public static ScanRequest parseScan(byte[] body) {
         return JsonInput.parseOptionalBody(body, ReadParser::readScan);
     }

@@ -36,6 +36,11 @@ public final class WriteParser {
         return JsonInput.parseBody(body, input -> new WriteParser(input).readWrite());
     }
 
+    /** Returns a timeout that is no shorter than that of the parsed write. */
+    public static int scanTimeoutMs(byte[] body) {
+        return TimeoutScanner.findTimeoutMs(body, DEFAULT_TIMEOUT_MS);
+    }
+
     private WriteRequest readWrite() {
         int timeoutMs = DEFAULT_TIMEOUT_MS;
         OptionalLong commitDeadlineTs = OptionalLong.empty();

@@ -11,9 +11,12 @@ import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.query.Deadline;
 import io.tidemark.testsupport.Polling;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,32 @@ class BodyParserTest {
 
         assertThat(result.join().request()).isTrue();
         assertThat(threads).hasSize(2).noneMatch(Thread::isVirtual);
+    }
+
+    @Test
+    void parserThatOutlivesItsDeadlineReservesNoMemory() {
+        Exchange exchange = createExchange(new MemoryBudget(8 << 20, Duration.ZERO), "");
+        Deadline deadline = Deadline.startNow(50);
+        BodyParser<Boolean> parser = new BodyParser<>(_ -> true, _ -> 1 << 20, _ -> deadline);
+        List<Supplier<?>> abandonedTasks = new ArrayList<>();
+        BodyParser.ParserExecutor stalledExecutor = new BodyParser.ParserExecutor() {
+            @Override
+            public <T> T runTask(String collectionName, int sizeBytes, Deadline deadline, Supplier<T> task) {
+                abandonedTasks.add(task);
+                return LargeRequestParser.parseJson(collectionName, sizeBytes, deadline, () -> {
+                    while (!Thread.currentThread().isInterrupted() && deadline.getRemainingNanos() > -30e9) {
+                        LockSupport.parkNanos(1_000_000);
+                    }
+                    throw new IllegalStateException("The request waited for its parser");
+                });
+            }
+        };
+
+        assertThatThrownBy(() -> parser.parseBody(exchange, new byte[100_000], stalledExecutor, deadline))
+                .hasMessageContaining("timeout_ms 50 passed");
+        var _ = abandonedTasks.getFirst().get();
+
+        assertThat(exchange.memory().isEmpty()).isTrue();
     }
 
     private static Exchange createExchange(MemoryBudget budget, String body) {

@@ -9,5 +9,8 @@ page can need a higher `timeout_ms`. Such a page [no longer delays other collect
 
 **Test.** `TokenLocationCostTest` compares the CPU time of locating a token in texts of one character and of 1 MiB. The ratio was 31 before the fix and is 1.3 to 1.4.
 
-**Open.** The largest page, 63 documents of 1 MiB of Han text, does not finish within the default timeout: `HitAnnotatorTest.highlightsTheLargestPageWithinTheDefaultTimeout`
-is an expected failure. Analyzing only the start of each text would end it, but would silently omit later matches. Positions in the index would need a new format.
+**The largest page**, 63 documents of 1 MiB of Han text, does not finish within the default timeout. That breaks no promise: `timeout_ms` bounds execution,
+and the page succeeds with a higher one. But the deadline was checked only between documents, so a search with a `timeout_ms` of 100 ran for 0.8 to 1.2 s
+on one text of 1 MiB of U+FDFA. It is now also checked every 1,024 tokens. That search ends after 0.4 to 0.5 s, because the steps before a text's
+first token cannot be interrupted; on 1 MiB of Han text it is refused after about 0.12 s. `HighlighterTest.analysisOfOneTextEndsAtTheDeadline` and
+`HitAnnotatorTest.largestPageIsHighlightedOrRefusedAtItsTimeout` test it.

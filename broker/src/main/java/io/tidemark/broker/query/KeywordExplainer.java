@@ -27,9 +27,9 @@ public final class KeywordExplainer {
         this.matcher = query.createTermMatcher();
     }
 
-    public Explanation explainScore(ByteString text) {
+    public Explanation explainScore(ByteString text, AnalysisDeadline deadline) {
         TermCounter counter = new TermCounter();
-        matcher.visitTokens(text, counter);
+        matcher.visitTokens(text, deadline.wrapVisitor(counter));
         double lengthNorm =
                 Bm25Formula.computeLengthNorm(counter.tokenCount, Bm25Formula.computeAverageLength(statistics));
         // A page can have millions of terms, so each is kept as its index and frequency until it is serialized.

@@ -1,13 +1,12 @@
 package io.tidemark.broker.search;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.ErrorCode;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.StoredDocument;
 import io.tidemark.broker.admission.LargeRequestParser;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.broker.catalog.ClientVectors;
+import io.tidemark.broker.query.AnalysisDeadline;
 import io.tidemark.broker.query.HighlightOptions;
 import io.tidemark.broker.query.Highlighter;
 import io.tidemark.broker.query.KeywordExplainer;
@@ -29,10 +28,12 @@ final class HitAnnotator {
 
     private final @Nullable Highlighter highlighter;
     private final @Nullable KeywordExplainer keywordExplainer;
+    private final AnalysisDeadline analysisDeadline;
     private final boolean hasClientVectors;
     private final float[] queryVector;
 
-    private HitAnnotator(SearchRequest request, Statistics statistics) {
+    private HitAnnotator(SearchRequest request, Statistics statistics, Deadline deadline) {
+        analysisDeadline = new AnalysisDeadline(deadline);
         HighlightOptions highlight = request.response().highlight();
         highlighter = highlight == null ? null : new Highlighter(request.parsedQuery(), statistics, highlight);
         keywordExplainer =
@@ -53,7 +54,7 @@ final class HitAnnotator {
         if (request.response().highlight() == null && !request.response().explains()) {
             return List.of();
         }
-        HitAnnotator annotator = new HitAnnotator(request, statistics);
+        HitAnnotator annotator = new HitAnnotator(request, statistics, deadline);
         long maxTextBytes = documents.stream()
                 .mapToLong(document -> document.getText().size())
                 .max()
@@ -73,12 +74,7 @@ final class HitAnnotator {
             List<RankedHit> hits, List<StoredDocument> documents, Deadline deadline, Reservation memory) {
         List<HitAnnotation> annotations = new ArrayList<>(hits.size());
         for (int index = 0; index < hits.size(); index++) {
-            if (deadline.getRemainingNanos() <= 0) {
-                throw new TidemarkException(
-                        ErrorCode.DEADLINE_EXCEEDED,
-                        "'highlight' or 'explain' did not finish within timeout_ms " + deadline.timeoutMs()
-                                + "; raise it, or lower 'limit'");
-            }
+            analysisDeadline.checkExpiry();
             annotations.add(annotateHit(hits.get(index), documents.get(index)));
             memory.reserveBytes(estimateBytes(annotations.getLast()), deadline);
         }
@@ -87,10 +83,10 @@ final class HitAnnotator {
 
     private HitAnnotation annotateHit(RankedHit hit, StoredDocument document) {
         return new HitAnnotation(
-                highlighter == null ? null : highlighter.listSnippets(document.getText()),
+                highlighter == null ? null : highlighter.listSnippets(document.getText(), analysisDeadline),
                 keywordExplainer == null || hit.keyword() == null
                         ? null
-                        : keywordExplainer.explainScore(document.getText()),
+                        : keywordExplainer.explainScore(document.getText(), analysisDeadline),
                 keywordExplainer == null || hit.vector() == null ? null : explainVectorScore(document));
     }
 

@@ -1,11 +1,13 @@
 package io.tidemark.broker.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tidemark.api.proto.AnalyzerKind;
 import io.tidemark.api.proto.Statistics;
 import io.tidemark.api.proto.TextConditions.Match;
+import io.tidemark.query.Deadline;
 import io.tidemark.text.Analyzer;
 import java.util.Collections;
 import java.util.List;
@@ -38,7 +40,7 @@ class HighlighterTest {
         ParsedQuery query = QueryParser.parseQuery(url, QuerySyntax.PLAIN, AnalyzerKind.MULTILINGUAL);
 
         assertThat(new Highlighter(query, Statistics.getDefaultInstance(), new HighlightOptions(3, 20))
-                        .listSnippets(url))
+                        .listSnippets(url, createDeadline(600_000)))
                 .map(HighlighterTest::markMatches)
                 .anyMatch(snippet -> snippet.contains("refund]"));
     }
@@ -95,11 +97,33 @@ class HighlighterTest {
         return Analyzer.listTokens(AnalyzerKind.ENGLISH, ByteString.copyFromUtf8(text));
     }
 
+    @Test
+    void analysisOfOneTextEndsAtTheDeadline() {
+        ParsedQuery query = ParsedQuery.deferParsing(ByteString.copyFromUtf8("refund"), QuerySyntax.PLAIN)
+                .applyAnalyzer(AnalyzerKind.MULTILINGUAL);
+        Statistics statistics = Statistics.newBuilder()
+                .setDocumentCount(1)
+                .setTotalLength(1)
+                .addDocumentFrequencies(1)
+                .build();
+        ByteString text = ByteString.copyFromUtf8("refund ".repeat(2_000));
+
+        assertThatThrownBy(() -> new Highlighter(query, statistics, new HighlightOptions(3, 160))
+                        .listSnippets(text, createDeadline(0)))
+                .hasMessageContaining("did not finish");
+        assertThatThrownBy(() -> new KeywordExplainer(query, statistics).explainScore(text, createDeadline(0)))
+                .hasMessageContaining("did not finish");
+    }
+
+    private static AnalysisDeadline createDeadline(int timeoutMs) {
+        return new AnalysisDeadline(Deadline.startNow(timeoutMs));
+    }
+
     private static List<Snippet> listSnippets(String query, String text, Statistics statistics, int count, int length) {
         ParsedQuery parsed = QueryParser.parseQuery(
                 ByteString.copyFromUtf8(query), new QuerySyntax(Match.ANY, false, false, true), AnalyzerKind.ENGLISH);
         return new Highlighter(parsed, statistics, new HighlightOptions(count, length))
-                .listSnippets(ByteString.copyFromUtf8(text));
+                .listSnippets(ByteString.copyFromUtf8(text), createDeadline(600_000));
     }
 
     private static String markMatches(Snippet snippet) {

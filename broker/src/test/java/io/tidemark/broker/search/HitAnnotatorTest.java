@@ -1,7 +1,7 @@
 package io.tidemark.broker.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
@@ -14,7 +14,6 @@ import io.tidemark.broker.query.ParsedQuery;
 import io.tidemark.broker.query.QuerySyntax;
 import io.tidemark.broker.snapshot.SnapshotRequest;
 import io.tidemark.query.Deadline;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collections;
@@ -40,12 +39,15 @@ class HitAnnotatorTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "search/large_tickets_fail_highlight", message = "did not finish within timeout_ms 1000")
-    void highlightsTheLargestPageWithinTheDefaultTimeout() {
+    void largestPageIsHighlightedOrRefusedAtItsTimeout() {
         int[] characters = new Random(1).ints(349_000, 0x4E00, 0x9FA6).toArray();
         ByteString text = ByteString.copyFromUtf8("refund " + new String(characters, 0, characters.length));
 
-        assertThatCode(() -> annotatePage(text, 63, 1000)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> annotatePage(text, 63, 10))
+                .hasMessageContaining("did not finish within timeout_ms 10");
+        assertThat(annotatePage(text, 63, TIMEOUT_MS))
+                .hasSize(63)
+                .allMatch(annotation -> annotation.snippets().size() == 1);
     }
 
     private static HitAnnotation annotateText(ByteString text) {

@@ -7,6 +7,7 @@ import io.tidemark.api.cluster.ControllerClient;
 import io.tidemark.api.log.LogClient;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.broker.admission.AdmissionController;
+import io.tidemark.broker.admission.SharedResultQuota;
 import io.tidemark.broker.catalog.CollectionService;
 import io.tidemark.broker.catalog.PinService;
 import io.tidemark.broker.console.ConsoleRoutes;
@@ -82,7 +83,8 @@ public final class Broker implements AutoCloseable {
                 view.getPartitionCount(),
                 config.settings().readersPerMerger(),
                 GrpcLink.createFactory(context::getChannel),
-                queryScheduler);
+                queryScheduler,
+                new SharedResultQuota(Runtime.getRuntime().maxMemory()));
         context.addService(new MergerRpcService(tree));
         ReaderPool readers = tree.getReaders();
         controller.addReportContributor(readers::fillReport);

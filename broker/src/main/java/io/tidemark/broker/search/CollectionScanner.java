@@ -72,6 +72,7 @@ record CollectionScanner(ReadOpener opener, CursorCodec codec) {
                         memory, heapBytes - reservedBytes, Math.max(0, heapBytes / 2 - reservedBytes));
                 reservedBytes = heapBytes;
             }
+            read.releaseResults();
             groupStart = batch.isTruncated() ? groupStart : groupEnd;
             afterId = batch.isTruncated() ? entries.getLast().getId() : ByteString.EMPTY;
             if (groupStart == partitions.size()) {

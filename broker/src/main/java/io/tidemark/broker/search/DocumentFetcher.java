@@ -33,13 +33,15 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
     private static final int MAX_ROUND_ID_COUNT = 128;
     /** Applies after a round that read all of its ids; large documents are read one round at a time. */
     private static final int MAX_CONCURRENT_ROUND_COUNT = 4;
+    /** Bounds a round with a permit, to which each reader may return a document of any size. */
+    private static final int MAX_PERMIT_PARTITION_COUNT = 4;
     /** Every round repeats the attribute names, so above this total length only the broker selects attributes. */
     private static final int MAX_SENT_NAME_LENGTH = 4 << 10;
 
     /** The live documents among the first {@code readIdCount} ids of a round. */
     private record Batch(List<StoredDocument> documents, int readIdCount) {}
 
-    private record PendingBatch(PendingQuery query, List<ByteString> ids) {}
+    private record PendingBatch(PendingQuery query, List<ByteString> ids, int partitionCount) {}
 
     /** Returns the live documents among the distinct {@code ids}, in that order. */
     List<StoredDocument> fetchDocuments(List<ByteString> ids, Reservation memory) {
@@ -83,17 +85,22 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
     private void fetchBatches(List<ByteString> ids, ToLongBiFunction<List<StoredDocument>, Long> consumer) {
         long totalBytes = 0;
         int roundCount = 1;
+        int narrowEnd = 0;
         for (int start = 0; start < ids.size(); ) {
             int maxBytes = Math.clamp(totalBytes / roundCount, MIN_ROUND_BYTES, MAX_ROUND_BYTES);
+            int idCount = start < narrowEnd ? MAX_PERMIT_PARTITION_COUNT : MAX_ROUND_ID_COUNT;
             List<PendingBatch> pendingBatches = new ArrayList<>(roundCount);
-            for (int next = start;
-                    next < ids.size() && pendingBatches.size() < roundCount;
-                    next += MAX_ROUND_ID_COUNT) {
-                pendingBatches.add(
-                        startBatch(ids.subList(next, Math.min(ids.size(), next + MAX_ROUND_ID_COUNT)), maxBytes));
+            for (int next = start; next < ids.size() && pendingBatches.size() < roundCount; next += idCount) {
+                pendingBatches.add(startBatch(ids.subList(next, Math.min(ids.size(), next + idCount)), maxBytes));
             }
             roundCount = MAX_CONCURRENT_ROUND_COUNT;
             for (PendingBatch pending : pendingBatches) {
+                if (pending.partitionCount() > MAX_PERMIT_PARTITION_COUNT
+                        && pending.query().needsPermit()) {
+                    narrowEnd = start + pending.ids().size();
+                    roundCount = 1;
+                    break;
+                }
                 Batch batch = orderDocuments(pending.query().awaitResult().getDocuments(), pending.ids());
                 start += batch.readIdCount();
                 totalBytes += consumer.applyAsLong(batch.documents(), totalBytes);
@@ -103,6 +110,7 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
                     break;
                 }
             }
+            read.releaseResults();
         }
         read.finishLargeResponses();
     }
@@ -134,7 +142,8 @@ record DocumentFetcher(SnapshotRead read, FieldSelection fields) {
         return new PendingBatch(
                 read.startQuery(
                         Lane.KEYWORD, partitions, ReaderRequest.newBuilder().setFetch(request)),
-                ids);
+                ids,
+                partitions.cardinality());
     }
 
     /** Keeps the documents before the first id that some reader did not read. */

@@ -38,6 +38,11 @@ final class PendingQuery {
         return future;
     }
 
+    /** Blocks as {@link #awaitResult} does, and returns true if that would repeat the query with a permit. */
+    boolean needsPermit() {
+        return hasFailed(parts.join().getFirst(), ErrorCode.PAYLOAD_TOO_LARGE);
+    }
+
     /** Blocks for the merged result of all partitions, at most until the read's deadline, and throws its failure. */
     ReaderResponse awaitResult() {
         ReaderResponse result = ResultMerger.mergeResults(parts.join());

@@ -103,6 +103,7 @@ public final class SearchService {
         } else {
             memory.releaseBytes(-missingBytes);
         }
+        read.releaseResults();
         return ranking;
     }
 

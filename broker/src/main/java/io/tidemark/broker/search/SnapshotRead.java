@@ -18,7 +18,9 @@ import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.route.OutageDiagnosis;
 import io.tidemark.query.tree.QueryTree;
+import io.tidemark.query.tree.ResultReservation;
 import io.tidemark.query.tree.RootQuery;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,6 +46,7 @@ final class SnapshotRead implements AutoCloseable {
     private final Deadline deadline;
     private final Permit permit;
     private final ResponseSizeLimit sizeLimit;
+    private final List<ResultReservation> resultReservations = new ArrayList<>();
 
     SnapshotRead(
             Context context,
@@ -107,7 +110,15 @@ final class SnapshotRead implements AutoCloseable {
     }
 
     void submitQuery(BatchScope scope, ReaderRequest request, Consumer<List<ReaderResponse>> resultListener) {
-        context.tree.submitQuery(new RootQuery(scope, request, deadline, resultListener));
+        ResultReservation reservation = context.tree.createReservation(collection.getId());
+        resultReservations.add(reservation);
+        context.tree.submitQuery(new RootQuery(scope, request, deadline, reservation, resultListener));
+    }
+
+    /** Call it once the results of all queries so far are discarded, or counted in the request's own reservation. */
+    void releaseResults() {
+        resultReservations.forEach(ResultReservation::releaseBytes);
+        resultReservations.clear();
     }
 
     ReadDelays getDelays() {
@@ -163,6 +174,7 @@ final class SnapshotRead implements AutoCloseable {
 
     @Override
     public void close() {
+        releaseResults();
         finishLargeResponses();
         permit.close();
     }

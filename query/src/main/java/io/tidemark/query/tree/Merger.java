@@ -14,6 +14,7 @@ import io.tidemark.query.stream.BatchSink;
 import io.tidemark.query.stream.BatchTarget;
 import io.tidemark.query.stream.InboundBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,14 +30,16 @@ final class Merger implements BatchTarget {
     private final ReaderRouter router;
     private final ScatterRunner runner;
     private final Scheduler scheduler;
+    private final ResultQuota resultQuota;
     private final BatchWindow<MergeTask> window;
     private final Queue<MergeTask> localTasks = new ConcurrentLinkedQueue<>();
     private final LongAdder remoteQueryCount = new LongAdder();
 
-    Merger(ReaderRouter router, ScatterRunner runner, Scheduler scheduler) {
+    Merger(ReaderRouter router, ScatterRunner runner, Scheduler scheduler, ResultQuota resultQuota) {
         this.router = router;
         this.runner = runner;
         this.scheduler = scheduler;
+        this.resultQuota = resultQuota;
         window = new BatchWindow<>(scheduler, this::dispatchTasks);
     }
 
@@ -139,11 +142,16 @@ final class Merger implements BatchTarget {
         final CompletableFuture<Scatter> scatter = new CompletableFuture<>();
         private final Deadline deadline;
         private final BatchSink sink;
+        private final ResultReservation[] reservations;
 
         MergeTask(QueryBatch batch, Deadline deadline, BatchSink sink) {
             this.batch = batch;
             this.deadline = deadline;
             this.sink = sink;
+            reservations = new ResultReservation[batch.queryCount()];
+            Arrays.setAll(
+                    reservations,
+                    _ -> new ResultReservation(resultQuota, batch.scope().collectionId()));
         }
 
         void cancelTask() {
@@ -156,16 +164,29 @@ final class Merger implements BatchTarget {
         }
 
         @Override
+        public ResultReservation getReservation(int queryIndex) {
+            return reservations[queryIndex];
+        }
+
+        @Override
         public void completeQuery(int queryIndex, List<ReaderResponse> parts) {
             if (parts.getFirst().getHits().getFacetsCount() == 0) {
-                sink.addResult(queryIndex, ResultMerger.mergeResults(parts));
+                mergeResults(queryIndex, parts);
                 return;
             }
             // Facets can have millions of values.
             scheduler.startTask(() -> {
-                sink.addResult(queryIndex, ResultMerger.mergeResults(parts));
+                mergeResults(queryIndex, parts);
                 sink.flushResults();
             });
+        }
+
+        private void mergeResults(int queryIndex, List<ReaderResponse> parts) {
+            try {
+                sink.addResult(queryIndex, ResultMerger.mergeResults(parts));
+            } finally {
+                reservations[queryIndex].releaseBytes();
+            }
         }
 
         @Override

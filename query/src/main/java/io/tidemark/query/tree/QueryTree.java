@@ -31,6 +31,7 @@ public final class QueryTree implements AutoCloseable {
     private static final int MAX_UNBATCHED_READER_COUNT = 4;
 
     private final Scheduler scheduler;
+    private final ResultQuota resultQuota;
     private final ReaderPool readers;
     private final ReaderRouter readerRouter;
     private final MergerRouter mergerRouter;
@@ -46,12 +47,18 @@ public final class QueryTree implements AutoCloseable {
 
     /** @param readersPerMerger a query with more readers goes through mergers */
     public QueryTree(
-            String brokerName, int partitionCount, int readersPerMerger, Link.Factory links, Scheduler scheduler) {
+            String brokerName,
+            int partitionCount,
+            int readersPerMerger,
+            Link.Factory links,
+            Scheduler scheduler,
+            ResultQuota resultQuota) {
         this.scheduler = scheduler;
+        this.resultQuota = resultQuota;
         readers = new ReaderPool(partitionCount, links, scheduler);
         readerRouter = new ReaderRouter(readers, scheduler);
         runner = new ScatterRunner(new OutageDiagnosis(readers), scheduler);
-        merger = new Merger(readerRouter, runner, scheduler);
+        merger = new Merger(readerRouter, runner, scheduler, resultQuota);
         mergerRouter = new MergerRouter(brokerName, readersPerMerger, readers, merger, links, scheduler);
         window = new BatchWindow<>(scheduler, this::dispatchQueries);
     }
@@ -68,6 +75,10 @@ public final class QueryTree implements AutoCloseable {
     /** Returns true if one reader would answer for the whole scope now. */
     public boolean hasSingleReader(BatchScope scope) {
         return !mergerRouter.needsMergers(scope.partitions()) && readerRouter.hasSingleRoute(scope);
+    }
+
+    public ResultReservation createReservation(long collectionId) {
+        return new ResultReservation(resultQuota, collectionId);
     }
 
     public void submitQuery(RootQuery query) {
@@ -109,6 +120,11 @@ public final class QueryTree implements AutoCloseable {
         @Override
         public Deadline getDeadline(int queryIndex) {
             return queries.get(queryIndex).deadline();
+        }
+
+        @Override
+        public ResultReservation getReservation(int queryIndex) {
+            return queries.get(queryIndex).reservation();
         }
 
         @Override

@@ -10,7 +10,12 @@ import java.util.function.Consumer;
 /**
  * One query of a read.
  *
+ * @param reservation released by the caller, once it has discarded the results or reserved other memory for them
  * @param resultListener called once, by the deadline, with the parts for {@link ResultMerger}; it must not block
  */
 public record RootQuery(
-        BatchScope scope, ReaderRequest request, Deadline deadline, Consumer<List<ReaderResponse>> resultListener) {}
+        BatchScope scope,
+        ReaderRequest request,
+        Deadline deadline,
+        ResultReservation reservation,
+        Consumer<List<ReaderResponse>> resultListener) {}

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.proto.BatchResponse;
+import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.query.Deadline;
 import io.tidemark.query.Scheduler;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch at one level of the tree: it sends the batch along a {@link Router}'s routes, and repeats or hedges it until each
@@ -38,6 +40,9 @@ final class Scatter {
     /** The queries' owner. No method may block. */
     interface Listener {
         Deadline getDeadline(int queryIndex);
+
+        /** The scatter releases it if the query fails or is cancelled, and the listener does otherwise. */
+        ResultReservation getReservation(int queryIndex);
 
         /** Called once for each query, with results that cover its partitions or with one failure. */
         void completeQuery(int queryIndex, List<ReaderResponse> parts);
@@ -63,6 +68,7 @@ final class Scatter {
     private final BitSet openQueries = new BitSet();
     private final List<BitSet> missingPartitions = new ArrayList<>();
     private final List<List<ReaderResponse>> parts = new ArrayList<>();
+    private @Nullable BitSet queriesWithPermit;
     private boolean hasUnflushedResults;
     private boolean hasReportedMissingPartitions;
 
@@ -112,7 +118,11 @@ final class Scatter {
 
     /** Ends the batch without results. */
     void cancelBatch() {
-        runEvent(openQueries::clear);
+        runEvent(() -> {
+            openQueries.stream().forEach(query -> listener.getReservation(query).releaseBytes());
+            openQueries.clear();
+            parts.clear();
+        });
     }
 
     /** Call it periodically: it ends, hedges and retries what is due. */
@@ -205,6 +215,13 @@ final class Scatter {
     }
 
     private void addResult(int query, BitSet partitions, ReaderResponse result) {
+        if (!listener.getReservation(query).tryAddResult(result) && !hasPermit(query)) {
+            failQuery(
+                    query,
+                    new TidemarkException(
+                            ErrorCode.PAYLOAD_TOO_LARGE, "The broker has no memory for results without a permit"));
+            return;
+        }
         parts.get(query).add(result);
         missingPartitions.get(query).andNot(partitions);
         if (missingPartitions.get(query).isEmpty()) {
@@ -212,7 +229,20 @@ final class Scatter {
         }
     }
 
+    /** A root repeats a query that is too large with one of its few permits, so that every read can finish. */
+    private boolean hasPermit(int query) {
+        if (queriesWithPermit == null) {
+            List<ReaderRequest> requests = batch.decodeQueries();
+            queriesWithPermit = new BitSet();
+            for (int index = 0; index < requests.size(); index++) {
+                queriesWithPermit.set(index, requests.get(index).getMaxResponseBytes() == Integer.MAX_VALUE);
+            }
+        }
+        return queriesWithPermit.get(query);
+    }
+
     private void failQuery(int query, TidemarkException refusal) {
+        listener.getReservation(query).releaseBytes();
         completeQuery(query, List.of(ResultMerger.createFailure(refusal)));
     }
 

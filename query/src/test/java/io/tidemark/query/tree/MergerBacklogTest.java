@@ -8,6 +8,7 @@ import io.tidemark.api.proto.ExchangeResponse;
 import io.tidemark.api.proto.Lane;
 import io.tidemark.api.proto.ReaderRequest;
 import io.tidemark.api.proto.ReaderResponse;
+import io.tidemark.query.Deadline;
 import io.tidemark.query.batch.BatchScope;
 import io.tidemark.query.batch.QueryBatch;
 import io.tidemark.query.stream.InboundStream;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class MergerBacklogTest {
@@ -48,6 +50,65 @@ class MergerBacklogTest {
                         .mapToInt(ReaderResponse::getSerializedSize)
                         .sum())
                 .isLessThan(18 << 20);
+    }
+
+    @Test
+    void partialResultsBeyondTheQuotaNeedAPermit() {
+        SimulatedCluster cluster = new SimulatedCluster(1);
+        ByteString candidates = ByteString.copyFrom(new byte[10_000]);
+        cluster.listReaders().forEach(reader -> reader.candidates = candidates);
+        SimulatedBroker merger = cluster.listBrokers().getFirst();
+        merger.maxResultBytes = 15_000;
+        BlockedOutput output = new BlockedOutput();
+        output.isReady = true;
+        BitSet partitions = new BitSet();
+        partitions.set(0, SimulatedCluster.PARTITION_COUNT);
+        QueryBatch batch = QueryBatch.encodeQueries(
+                new BatchScope(Lane.KEYWORD, 1, merger.selectSnapshot(), partitions),
+                List.of(
+                        ReaderRequest.getDefaultInstance(),
+                        ReaderRequest.newBuilder()
+                                .setMaxResponseBytes(Integer.MAX_VALUE)
+                                .build()));
+
+        merger.acceptStream("root", output)
+                .receiveMessage(
+                        ExchangeRequest.newBuilder()
+                                .addBatches(batch.toRequest(1, 1_000))
+                                .build(),
+                        merger.readNanos());
+        cluster.clock.advanceTime(500);
+
+        assertThat(output.results.stream().map(result -> result.getFailure().getCode()))
+                .containsExactly("payload_too_large", "");
+        assertThat(merger.resultBytes).isZero();
+    }
+
+    @Test
+    void rootCountsResultsUntilTheirReadReleasesThem() {
+        SimulatedCluster cluster = new SimulatedCluster(1);
+        ByteString candidates = ByteString.copyFrom(new byte[10_000]);
+        cluster.listReaders().forEach(reader -> reader.candidates = candidates);
+        SimulatedBroker root = cluster.listBrokers().getFirst();
+        root.maxResultBytes = 15_000;
+        List<String> failureCodes = new ArrayList<>();
+        Consumer<ResultReservation> queryRunner = reservation -> {
+            root.tree.submitQuery(new RootQuery(
+                    new BatchScope(Lane.KEYWORD, 1, root.selectSnapshot(), BitSet.valueOf(new long[] {1})),
+                    ReaderRequest.getDefaultInstance(),
+                    new Deadline(root.readNanos(), 1_000),
+                    reservation,
+                    parts -> failureCodes.add(parts.getFirst().getFailure().getCode())));
+            cluster.clock.advanceTime(200);
+        };
+        ResultReservation first = root.tree.createReservation(1);
+
+        queryRunner.accept(first);
+        queryRunner.accept(root.tree.createReservation(1));
+        first.releaseBytes();
+        queryRunner.accept(root.tree.createReservation(1));
+
+        assertThat(failureCodes).containsExactly("", "payload_too_large", "");
     }
 
     private static final class BlockedOutput implements InboundStream.Output {

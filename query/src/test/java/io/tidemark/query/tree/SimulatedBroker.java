@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A real {@link QueryTree}, and reads that check each of its results. A read's rounds share one deadline. */
-final class SimulatedBroker extends SimulatedProcess implements Scheduler {
+final class SimulatedBroker extends SimulatedProcess implements Scheduler, ResultQuota {
     private static final int TIMEOUT_MS = 1_000;
     private static final int READERS_PER_MERGER = 40;
     private static final long COLLECTION_ID = 1;
@@ -36,6 +36,9 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
     /** A read that was open while its own root was paused cannot meet its deadline. */
     long lastResumeNanos;
 
+    long resultBytes;
+    long maxResultBytes = Long.MAX_VALUE;
+
     private int openReadCount;
     private int pendingTimerCount;
     private long sharedSnapshotTs;
@@ -43,7 +46,8 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
 
     SimulatedBroker(String name, SimulatedCluster cluster) {
         super(name, cluster.clock);
-        tree = new QueryTree(name, PARTITION_COUNT, READERS_PER_MERGER, cluster.network.createLinkFactory(this), this);
+        tree = new QueryTree(
+                name, PARTITION_COUNT, READERS_PER_MERGER, cluster.network.createLinkFactory(this), this, this);
         repeatTask(
                 () -> {
                     tree.refreshConnections(List.copyOf(cluster.assignments));
@@ -81,6 +85,18 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
     }
 
     @Override
+    public boolean tryAcquireBytes(long collectionId, long sizeBytes) {
+        boolean isAcquired = sizeBytes <= maxResultBytes - resultBytes;
+        resultBytes += isAcquired ? sizeBytes : 0;
+        return isAcquired;
+    }
+
+    @Override
+    public void releaseBytes(long collectionId, long sizeBytes) {
+        resultBytes -= sizeBytes;
+    }
+
+    @Override
     InboundStream acceptStream(String callerName, InboundStream.Output output) {
         return tree.openRootStream(output);
     }
@@ -111,6 +127,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
     }
 
     void checkIdle() {
+        assertThat(resultBytes).as("result bytes of " + name).isZero();
         assertThat(openReadCount).as("open reads of " + name).isZero();
         assertThat(pendingTimerCount)
                 .as("timers of " + name + ", of which one relays progress")
@@ -142,7 +159,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
     }
 
     private void submitQuery(Lane lane, Round round, Deadline deadline, long snapshotTs, Runnable continuation) {
-        // No part of the tree reads max_response_bytes, so it identifies the query.
+        // The tree ignores max_response_bytes for small results, so it identifies the query.
         ReaderRequest.Builder builder = ReaderRequest.newBuilder().setMaxResponseBytes(clock.random.nextInt());
         BitSet partitions = new BitSet();
         switch (round) {
@@ -161,6 +178,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
                 new BatchScope(round == Round.WIDE ? lane : Lane.KEYWORD, COLLECTION_ID, snapshotTs, partitions);
         long latestNanos = Math.max(readNanos(), deadline.getExpiryNanos()) + MAX_LATENESS_NANOS;
         AtomicBoolean isComplete = new AtomicBoolean();
+        ResultReservation reservation = tree.createReservation(COLLECTION_ID);
         // The checks run in an event of their own, because a scatter would catch a listener's exception.
         Consumer<List<ReaderResponse>> listener = parts -> runTaskLater(
                 () -> {
@@ -170,6 +188,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
                     if (deadline.arrivalNanos() >= lastResumeNanos) {
                         assertThat(readNanos()).as("the query's completion").isLessThanOrEqualTo(latestNanos);
                     }
+                    reservation.releaseBytes();
                     ReaderResponse result = ResultMerger.mergeResults(parts);
                     if (result.hasFailure()) {
                         failureCodes.add(result.getFailure().getCode());
@@ -180,7 +199,7 @@ final class SimulatedBroker extends SimulatedProcess implements Scheduler {
                     }
                 },
                 0);
-        tree.submitQuery(new RootQuery(scope, request, deadline, listener));
+        tree.submitQuery(new RootQuery(scope, request, deadline, reservation, listener));
     }
 
     private void failRead(String message) {

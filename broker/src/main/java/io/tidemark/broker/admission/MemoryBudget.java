@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * collection's other requests hold, up to another quarter.
  *
  * <p>A response grows while it holds memory, so several would deadlock once they have filled the capacity. One of them
- * therefore gets an <i>overflow</i>, which is a further capacity. So does a collection's only request that others keep
- * from growing. There are two overflows, and a collection takes only one.
+ * therefore gets an <i>overflow</i>. So does a collection's only request that others keep
+ * from growing. The overflows together are a second capacity. A large budget has two, of which a collection takes only one.
  * See journal/stalled-clients.md and journal/k50-shared-response-memory.md.
  */
 public final class MemoryBudget {
@@ -29,7 +29,8 @@ public final class MemoryBudget {
 
     private static final long MAX_SMALL_REQUEST_BYTES = 128 << 10;
 
-    private static final int OVERFLOW_COUNT = 2;
+    /** What a response with 64 MiB of documents reserves. */
+    private static final long MIN_SPLIT_OVERFLOW_BYTES = 160 << 20;
 
     /** In addition to the capacity, so that large requests cannot take it. */
     private final SharedQuota smallRequestBytes;
@@ -39,11 +40,13 @@ public final class MemoryBudget {
 
     private final long capacityBytes;
     private final long maxHeldBytes;
+    private final int overflowCount;
+    private final long overflowBytes;
     private final Duration maxWait;
 
     // Guarded by this.
     private final SharedQuota reservedBytes;
-    private final List<Reservation> overflowHolders = new ArrayList<>(OVERFLOW_COUNT);
+    private final List<Reservation> overflowHolders = new ArrayList<>();
     private int waiterCount;
     private long waiterHeldBytes;
     private boolean hadContention;
@@ -51,6 +54,8 @@ public final class MemoryBudget {
     public MemoryBudget(long capacityBytes, Duration maxWait) {
         this.capacityBytes = capacityBytes;
         this.maxHeldBytes = capacityBytes / 8 * 5;
+        this.overflowCount = capacityBytes / 2 >= MIN_SPLIT_OVERFLOW_BYTES ? 2 : 1;
+        this.overflowBytes = capacityBytes / overflowCount;
         this.maxWait = maxWait;
         this.reservedBytes = new SharedQuota(capacityBytes);
         this.smallRequestBytes = new SharedQuota(capacityBytes / 4);
@@ -99,7 +104,7 @@ public final class MemoryBudget {
     }
 
     private synchronized boolean canTakeOverflow(Reservation reservation) {
-        return overflowHolders.size() < OVERFLOW_COUNT
+        return overflowHolders.size() < overflowCount
                 && overflowHolders.stream()
                         .noneMatch(holder -> Objects.equals(holder.collectionName, reservation.collectionName));
     }
@@ -269,7 +274,7 @@ public final class MemoryBudget {
         }
 
         private void addBytes(long sizeBytes, long allocatedBytes, long timeoutNanos) {
-            long maxBytes = maxHeldBytes + capacityBytes;
+            long maxBytes = maxHeldBytes + overflowBytes;
             if (totalBytes + sizeBytes > maxBytes) {
                 throw new TidemarkException(
                         ErrorCode.INVALID_REQUEST,
@@ -301,7 +306,7 @@ public final class MemoryBudget {
         }
 
         private long countBytes() {
-            return totalBytes - smallBytes - (hasOverflow ? capacityBytes : 0);
+            return totalBytes - smallBytes - (hasOverflow ? overflowBytes : 0);
         }
 
         @Override

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.broker.admission.MemoryBudget.Reservation;
 import io.tidemark.query.Deadline;
+import io.tidemark.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -16,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MemoryBudgetTest {
-    private final MemoryBudget budget = new MemoryBudget(80 << 20, Duration.ofHours(1));
+    private MemoryBudget budget = new MemoryBudget(80 << 20, Duration.ofHours(1));
 
     @Test
     void largeRequestsShareTheMemoryBudgetAndSmallOnesBypassIt() {
@@ -75,6 +79,7 @@ class MemoryBudgetTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "limits/k50_shared_response_memory", message = "the other collection's reservation")
     void oneCollectionLeavesMemoryForAnothersVeryLargeResponse() {
         fillBudget("tickets");
         openReservation("tickets").reserveBytesWithPermit(60 << 20, Deadline.startNow(1));
@@ -82,8 +87,38 @@ class MemoryBudgetTest {
         assertThatCode(() -> openReservation("manuals").reserveBytes(60 << 20, Deadline.startNow(1)))
                 .as("the other collection's reservation")
                 .doesNotThrowAnyException();
-        assertThatThrownBy(() -> openReservation("orders").reserveBytes(60 << 20, Deadline.startNow(1)))
-                .hasMessageContaining("request memory");
+    }
+
+    @Test
+    void largeBudgetKeepsAnOverflowForAnotherCollection() {
+        budget = new MemoryBudget(320 << 20, Duration.ZERO);
+        Consumer<String> largestResponse =
+                name -> openReservation(name).reserveBytesWithPermit(160 << 20, Deadline.startNow(1));
+        fillBudget("tickets");
+        largestResponse.accept("tickets");
+
+        assertThatThrownBy(() -> largestResponse.accept("tickets")).hasMessageContaining("request memory");
+        assertThatCode(() -> largestResponse.accept("manuals")).doesNotThrowAnyException();
+        assertThatThrownBy(() -> largestResponse.accept("orders")).hasMessageContaining("request memory");
+    }
+
+    @Test
+    void reservationsNeverExceedTwiceTheCapacity() {
+        for (long capacityBytes : new long[] {80 << 20, 320 << 20, 2L << 30}) {
+            budget = new MemoryBudget(capacityBytes, Duration.ZERO);
+            AtomicLong totalBytes = new AtomicLong();
+            for (String name : List.of("tickets", "manuals", "orders")) {
+                Reservation reservation = openReservation(name);
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                reservation.reserveBytesWithPermit(1 << 20, Deadline.startNow(1));
+                                totalBytes.addAndGet(1 << 20);
+                            }
+                        })
+                        .isInstanceOf(TidemarkException.class);
+            }
+            assertThat(totalBytes.get()).isBetween(capacityBytes, 2 * capacityBytes);
+        }
     }
 
     @Test

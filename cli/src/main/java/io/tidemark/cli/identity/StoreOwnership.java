@@ -274,20 +274,24 @@ public final class StoreOwnership {
                                 == StoreMarker.listMarkers(store).size())) {
             return;
         }
+        boolean hasEarlierMarker = false;
         if (!isMarked(store, binding)) {
             checkMarkers(config.objectStore(), clusterId, StoreMarker.listMarkers(store));
             List<String> keys = listSegmentKeys(store);
-            boolean isPreviousLocation = new StoreMarker(clusterId, binding.getReplacedId()).existsIn(store);
-            if (!isPreviousLocation
+            hasEarlierMarker = hasOwnMarker(store);
+            if (!hasEarlierMarker
                     && !StoreComparison.hasReferencedFile(store, keys, comparison.listReferencedFiles())) {
                 throw createUnknownStoreFailure(describeContent(keys), binding);
             }
         }
         List<String> missingKeys = comparison.listMissingKeys(store);
-        if (!missingKeys.isEmpty()
+        if ((hasEarlierMarker || !missingKeys.isEmpty())
                 && !(isMissingDirectory(binding.getLocation()) && comparison.canRebuildFromLog(missingKeys))) {
-            throw new IdentityException("--object-store " + config.objectStore() + " lacks " + missingKeys.size()
-                    + " objects, such as " + missingKeys.getFirst() + ", so it is a stale copy of the store at "
+            String finding = missingKeys.isEmpty()
+                    ? " has the marker from before a move"
+                    : " lacks " + missingKeys.size() + " objects, such as " + missingKeys.getFirst();
+            throw new IdentityException("--object-store " + config.objectStore() + finding
+                    + ", so it is a stale copy of the store at "
                     + StoreLocations.describeLocation(binding)
                     + ". Correct the option, or copy all objects while the indexers are"
                     + " stopped. If the store is lost and this copy replaces it, create an empty object named "

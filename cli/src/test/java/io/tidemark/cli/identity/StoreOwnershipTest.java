@@ -234,6 +234,15 @@ class StoreOwnershipTest {
     }
 
     @Test
+    void theOldLocationIsRefusedAlthoughItLacksNoObject() throws Exception {
+        putObject(openForWriting(own, store));
+        commitSegment(own, store, 1);
+        openForWriting(own, copyStore());
+
+        verifyRefusals(store, "before a move");
+    }
+
+    @Test
     void nodesMayReachOneStoreByDifferentPaths() throws Exception {
         ObjectStore first = openForWriting(own, store);
         commitSegment(own, store, 1);

@@ -1,5 +1,6 @@
 package io.tidemark.indexer;
 
+import com.google.common.collect.Maps;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.DocumentKey;
@@ -10,6 +11,7 @@ import io.tidemark.indexer.RebuildPlanner.Step;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +66,24 @@ record LineageRebuild(
 
     /** The manifest's segments may have been merged across the start of the step, so they are rebuilt as they were. */
     List<SegmentInfo> writeOlderParts(@Nullable List<SegmentInfo> olderSegments) throws IOException {
-        Step older = olderSegments == null ? null : planner.planLiveRows(olderSegments);
-        if (older == null) {
-            throw new UnresolvableMutationException("the segments that preceded it are gone");
+        if (olderSegments != null) {
+            // Those that the manifest still has may be lost, and are then needed only for their own collections.
+            Map<String, SegmentInfo> segmentsByName = Maps.uniqueIndex(otherSegments, SegmentInfo::getName);
+            List<SegmentInfo> unchanged = olderSegments.stream()
+                    .map(older -> segmentsByName.get(older.getName()))
+                    .takeWhile(Objects::nonNull)
+                    .toList();
+            for (List<SegmentInfo> prefix : List.of(List.<SegmentInfo>of(), unchanged)) {
+                Step older = planner.planLiveRows(olderSegments.subList(prefix.size(), olderSegments.size()));
+                if (older != null) {
+                    List<SegmentInfo> parts = new ArrayList<>(prefix);
+                    parts.addAll(
+                            new SegmentRebuild(workspace, () -> prefix, mutationListener).writeParts(older.sources));
+                    return parts;
+                }
+            }
         }
-        return new SegmentRebuild(workspace, List::of, mutationListener).writeParts(older.sources);
+        throw new UnresolvableMutationException("the segments that preceded it are gone");
     }
 
     private MergeFilter.RowPredicate createRowPredicate(Step step) throws IOException {

@@ -1,11 +1,16 @@
 package io.tidemark.indexer;
 
+import com.google.common.collect.Iterables;
+import io.tidemark.api.cluster.SegmentCollections;
 import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +21,8 @@ final class SegmentRebuild {
     private final IOSupplier<List<SegmentInfo>> olderSegments;
     private final IOConsumer<Mutation> mutationListener;
     private final List<SegmentInfo> parts = new ArrayList<>();
-    /** The older segments and the first {@link #openPartCount} parts, opened when a conditional mutation needs them. */
-    private @Nullable List<Segment> openSources;
-
-    private int openPartCount;
+    private final Map<String, List<Segment>> openSourcesByName = new HashMap<>();
+    private @Nullable List<SegmentInfo> suppliedSegments;
 
     /**
      * @param olderSegments returns the ordinary segments before the range, oldest first
@@ -53,16 +56,28 @@ final class SegmentRebuild {
         parts.addAll(workspace.flushSlice(
                 slice,
                 slice.hasConditionalMutations(workspace.getRetention())
-                        ? openSources().reversed()
+                        ? openSources(slice).reversed()
                         : List.of()));
     }
 
-    private List<Segment> openSources() throws IOException {
-        if (openSources == null) {
-            openSources = new ArrayList<>(workspace.openSegments(olderSegments.get(), SegmentCache.COMPONENTS));
+    /** Opens only what the slice's conditional mutations can read, so that another collection's damage blocks nothing. */
+    private List<Segment> openSources(LogBuffer.Slice slice) throws IOException {
+        if (suppliedSegments == null) {
+            suppliedSegments = olderSegments.get();
         }
-        openSources.addAll(workspace.openSegments(parts.subList(openPartCount, parts.size()), SegmentCache.COMPONENTS));
-        openPartCount = parts.size();
-        return openSources;
+        LongPredicate isLive = workspace.getRetention().isCollectionDropped().negate();
+        List<Segment> sources = new ArrayList<>();
+        for (SegmentInfo segment : Iterables.concat(suppliedSegments, parts)) {
+            if (!SegmentCollections.hasIds(segment)
+                    || slice.hasConditionalMutations(isLive.and(id -> SegmentCollections.containsId(segment, id)))) {
+                List<Segment> opened = openSourcesByName.get(segment.getName());
+                if (opened == null) {
+                    opened = workspace.openSegments(List.of(segment), SegmentCache.COMPONENTS);
+                    openSourcesByName.put(segment.getName(), opened);
+                }
+                sources.addAll(opened);
+            }
+        }
+        return sources;
     }
 }

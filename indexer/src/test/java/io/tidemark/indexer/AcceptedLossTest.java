@@ -113,6 +113,38 @@ class AcceptedLossTest extends RepairFixture {
         assertThat(readVersions()).isEqualTo(Map.of(1, VERSION, 2, VERSION));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaysVersionsWhileASegmentOfAnotherCollectionIsLost(boolean restoresCopy) throws Exception {
+        WriteRecord.Builder archive = WriteRecord.newBuilder().setCollectionId(FakeCluster.COLLECTION_ID + 1);
+        IntStream.range(0, 9000).mapToObj(RepairFixture::createUpsert).forEach(archive::addOperations);
+        cluster.log.commitRecord(archive.build());
+        flushLog();
+        truncateLog();
+        SegmentInfo lost = listSegments().getFirst();
+        Map<Path, byte[]> copy = Map.of();
+        for (int version : List.of(3, VERSION)) {
+            if (restoresCopy) {
+                truncateLog();
+                copy = copyStore();
+            }
+            commitOperations(IntStream.range(0, 1100)
+                    .mapToObj(document -> createUpsert(document).setVersion(version)));
+            flushLog();
+        }
+        assertThat(controller.getManifest(0).getSegmentsList()).contains(lost).hasSize(3);
+        wipeIndexer();
+        restoreStore(copy);
+        Files.deleteIfExists(getObject(lost, "text"));
+        startIndexer();
+
+        AWAIT.untilAsserted(() -> assertThat(DamagedSegment.listSegments(controller))
+                .allMatch(DamagedSegment::isLost)
+                .extracting(DamagedSegment::info)
+                .containsExactly(lost));
+        assertThat(countRows()).isEqualTo(9000 + 2 * 1100);
+    }
+
     @Test
     void completesACopyFromAfterALossWithoutReplayingEarlierPatches() throws Exception {
         SegmentInfo lost = flushSegment(1000, createUpsert(1));

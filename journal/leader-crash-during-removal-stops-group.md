@@ -26,3 +26,7 @@ in the state `CLOSING` for good; we infer a deadlock. A leaving leader whose tra
 `newMemberThatLacksItsAdmissionVotesAfterALeaderCrash` and `leaderWhoseTransferFailsDoesNotRemoveItself`.
 
 **Cost.** If such a member wins, the failover takes a second election. More of our code depends on private members of Ratis.
+
+**Runs.** 44 replacements in a row on real processes, under writes. In 33, the controllers' leader was killed 0.15 to 0.6 s after the request, and the longest gap between
+acknowledgments was 1.5 s. In 11, a lost member returned as that leader was paused. All 16,642 acknowledged writes were present, and the new node's RPC port always answered.
+A member outside its configuration led once.

@@ -10,7 +10,6 @@ import io.tidemark.client.Hit;
 import io.tidemark.client.SearchRequest;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.WriteRequest;
-import io.tidemark.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -129,7 +128,6 @@ class AvailabilityTest {
     @Test
     @Order(5)
     @EnabledOnOs(OS.LINUX)
-    @ExpectedFailure(bug = "availability/k39_drain_takes_cores", message = "the indexer's share", intermittent = true)
     void aFlushOfABacklogLeavesASharedCoreToSearches() throws IOException {
         retryingClient.setIndexingPaused(true);
         IntStream.range(0, 20).forEach(AvailabilityTest::writeTickets);

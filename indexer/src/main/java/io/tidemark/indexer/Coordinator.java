@@ -338,7 +338,7 @@ final class Coordinator {
         if (slice.mutations().isEmpty()) {
             committer.addTask(task);
         } else {
-            runTask(task, () -> builder.flushSlice(name, slice, olderSegments, merge));
+            runTask(task, slice.hasLargeRequests(), () -> builder.flushSlice(name, slice, olderSegments, merge));
         }
     }
 
@@ -386,7 +386,7 @@ final class Coordinator {
                 && diskBudget.tryReserveSpace(partition, merge, builder.getRetention())) {
             String name = createSegmentName(partition);
             Task task = addTask(new Task(kind, name, createEdit(partition, merge.inputs()), merge.inputs(), () -> {}));
-            runTask(task, () -> builder.mergeSegments(name, partition, merge));
+            runTask(task, kind == Task.Kind.LARGE_MERGE, () -> builder.mergeSegments(name, partition, merge));
             return task;
         }
         return null;
@@ -422,11 +422,13 @@ final class Coordinator {
         return task;
     }
 
-    private void runTask(Task task, IOSupplier<List<SegmentInfo>> work) {
+    /** Regular flushes and small merges are not paced, because their delay would make the readers do the same work. */
+    private void runTask(Task task, boolean isLarge, IOSupplier<List<SegmentInfo>> work) {
+        boolean isDeferrable = isLarge || isMergedLazily(task.getPartition());
         runEditingTask(
                 task,
                 () -> ManifestEdit.newBuilder()
-                        .addAllAddedSegments(budget.callTask(work::get))
+                        .addAllAddedSegments(isDeferrable ? budget.callTask(work::get) : work.get())
                         .build());
     }
 

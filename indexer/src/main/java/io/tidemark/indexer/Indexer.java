@@ -9,6 +9,7 @@ import io.tidemark.node.EventLoop;
 import io.tidemark.node.NodeConfig;
 import io.tidemark.node.NodeContext;
 import io.tidemark.platform.BackgroundBudget;
+import io.tidemark.platform.CpuSample;
 import io.tidemark.storage.ObjectStore;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -23,6 +24,8 @@ public final class Indexer implements AutoCloseable {
     private final FlushMonitor monitor;
     private final FlushProbe probe;
     private final EventLoop probeLoop = new EventLoop("indexer-probe");
+    private final DeferrableWorkShare workShare;
+    private final EventLoop shareLoop = new EventLoop("indexer-share");
     private final Coordinator coordinator;
     private final GarbageCollector garbageCollector;
     private final StoreInventory inventory;
@@ -35,8 +38,9 @@ public final class Indexer implements AutoCloseable {
         VerifiedStore verifiedStore = new VerifiedStore(store, controller);
         SegmentCache cache = new SegmentCache(cacheDirectory, verifiedStore);
         inventory = new StoreInventory(config, controller, store, verifiedStore);
-        // An indexer runs no searches, so all of its time is spare.
-        BackgroundBudget budget = new BackgroundBudget(/* spareTimeShare= */ () -> 1);
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        workShare = new DeferrableWorkShare(config.name(), controller, coreCount);
+        BackgroundBudget budget = BackgroundBudget.createWithoutMinimum(coreCount, workShare::getShare);
         scrubber = new StoreScrubber(config, view, verifiedStore, cache, budget);
         uploader = new CacheUploader(
                 verifiedStore, controller, cacheDirectory, () -> IntStream.range(0, view.getPartitionCount()));
@@ -72,12 +76,16 @@ public final class Indexer implements AutoCloseable {
         scrubber.start();
         uploader.start();
         probeLoop.repeatTask(() -> monitor.probeIfNeeded(probe::checkDependencies), PROBE_INTERVAL_MICROS);
+        shareLoop.repeatTask(
+                () -> CpuSample.readSample().ifPresent(workShare::updateShare),
+                DeferrableWorkShare.UPDATE_INTERVAL_MICROS);
         return this;
     }
 
     @Override
     public void close() {
         probeLoop.abortTasks();
+        shareLoop.abortTasks();
         coordinator.close();
         garbageCollector.close();
         inventory.close();

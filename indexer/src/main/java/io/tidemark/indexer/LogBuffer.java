@@ -58,7 +58,11 @@ final class LogBuffer implements LogClient.LogConsumer {
             long partitionSize =
                     segments.stream().mapToLong(MergePolicy::getSize).sum();
             return mutations.size() >= Math.max(MIN_BULK_MUTATION_COUNT, partitionSize / BULK_GROWTH_DIVISOR)
-                    && mutations.size() >= MIN_BULK_MUTATIONS_PER_REQUEST * countRequests();
+                    && hasLargeRequests();
+        }
+
+        boolean hasLargeRequests() {
+            return mutations.size() >= MIN_BULK_MUTATIONS_PER_REQUEST * countRequests();
         }
 
         private long countRequests() {

@@ -7,7 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 
 /**
- * Limits a process's flushes, merges, downloads and scrubbing to the share of CPU and disk time that its searches leave, which is
+ * Limits a process's flushes, merges, downloads and scrubbing to the share of CPU and disk time that its searches leave, by default
  * at least {@link #MIN_SHARE}. A task holds nothing while it waits for I/O or for the budget, so none can block another.
  * See {@code journal/background-budget.md}. Thread-safe.
  */
@@ -18,10 +18,18 @@ public final class BackgroundBudget {
     /** Unused budget is kept for this long, so that a short task never pauses. */
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** At a share of a few percent, one step of a task causes a debt of seconds. */
+    private static final long MAX_SMALL_SHARE_DEBT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A paused task wakes this often, so {@link TaskActivity} does not count it as blocked. */
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final double MIN_SHARE = 1.0 / 8;
     private static final ScopedValue<Task> CURRENT_TASK = ScopedValue.newInstance();
 
     private final int coreCount;
+    private final double minShare;
+    private final long maxDebtNanos;
     private final DoubleSupplier spareTimeShare;
     private final Ticker ticker;
 
@@ -34,15 +42,27 @@ public final class BackgroundBudget {
     }
 
     BackgroundBudget(int coreCount, DoubleSupplier spareTimeShare, Ticker ticker) {
+        this(coreCount, MIN_SHARE, MAX_DEBT_NANOS, spareTimeShare, ticker);
+    }
+
+    private BackgroundBudget(
+            int coreCount, double minShare, long maxDebtNanos, DoubleSupplier spareTimeShare, Ticker ticker) {
         this.coreCount = coreCount;
+        this.minShare = minShare;
+        this.maxDebtNanos = maxDebtNanos;
         this.spareTimeShare = spareTimeShare;
         this.ticker = ticker;
         resumeNanos = ticker.read();
     }
 
+    /** @param share returns a positive share of {@code coreCount}, which may be below {@link #MIN_SHARE} */
+    public static BackgroundBudget createWithoutMinimum(int coreCount, DoubleSupplier share) {
+        return new BackgroundBudget(coreCount, 0, MAX_SMALL_SHARE_DEBT_NANOS, share, Ticker.systemTicker());
+    }
+
     /** Runs {@code operation} on the calling thread, which may pause first and in {@link #chargeCurrentTask}. */
     public <T, X extends Throwable> T callTask(ScopedValue.CallableOp<T, X> operation) throws X {
-        LockSupport.parkNanos(chargeTime(0, 0));
+        pauseThread(chargeTime(0, 0));
         Task task = new Task();
         try {
             return ScopedValue.where(CURRENT_TASK, task).call(operation);
@@ -62,7 +82,7 @@ public final class BackgroundBudget {
     /** Within a task, pauses until the budget covers its time so far. The caller must hold no lock that a search needs. */
     public static void chargeCurrentTask() {
         if (CURRENT_TASK.isBound()) {
-            LockSupport.parkNanos(CURRENT_TASK.get().chargeUsedTime());
+            CURRENT_TASK.get().awaitBudget();
         }
     }
 
@@ -83,17 +103,31 @@ public final class BackgroundBudget {
         if (diskPauseNanos > 0) {
             debtNanos = Math.max(0, debtNanos) + diskPauseNanos;
         }
-        resumeNanos = nowNanos + Math.min(debtNanos, MAX_DEBT_NANOS);
+        resumeNanos = nowNanos + Math.min(debtNanos, getShare() < 1 ? maxDebtNanos : MAX_DEBT_NANOS);
         return Math.max(0, resumeNanos - nowNanos);
     }
 
+    /** Ends early on an interrupt, or once all time is spare. */
+    private void pauseThread(long pauseNanos) {
+        long endNanos = System.nanoTime() + pauseNanos;
+        for (long remainingNanos = pauseNanos;
+                remainingNanos > 0 && getShare() < 1 && !Thread.currentThread().isInterrupted();
+                remainingNanos = endNanos - System.nanoTime()) {
+            LockSupport.parkNanos(Math.min(remainingNanos, POLL_INTERVAL_NANOS));
+        }
+    }
+
     private double getShare() {
-        return Math.max(MIN_SHARE, spareTimeShare.getAsDouble());
+        return Math.max(minShare, spareTimeShare.getAsDouble());
     }
 
     private final class Task {
         private long diskNanos;
         private long chargedCpuNanos = readThreadCpuNanos();
+
+        void awaitBudget() {
+            pauseThread(chargeUsedTime());
+        }
 
         long chargeUsedTime() {
             long cpuNanos = readThreadCpuNanos() - chargedCpuNanos;

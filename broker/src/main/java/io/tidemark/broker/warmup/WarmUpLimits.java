@@ -1,5 +1,6 @@
 package io.tidemark.broker.warmup;
 
+import io.tidemark.api.cluster.SearchRates;
 import io.tidemark.api.proto.ClusterStatus;
 import java.time.Duration;
 
@@ -9,16 +10,13 @@ record WarmUpLimits(double maxSearchRate, Duration maxDuration) {
     /** The other brokers carry this one's clients meanwhile. */
     static final Duration MAX_BUSY_DURATION = Duration.ofSeconds(10);
 
-    private static final double MIN_BUSY_SEARCH_RATE = 10;
     private static final double MAX_LOAD_INCREASE = 0.1;
 
     static WarmUpLimits fromStatus(ClusterStatus status) {
-        double searchRate = status.getNodesList().stream()
-                .filter(ClusterStatus.Node::getIsAlive)
-                .mapToDouble(node -> node.getReport().getClientSearchRate())
-                .sum();
-        return searchRate < MIN_BUSY_SEARCH_RATE
+        double searchRate = SearchRates.sumClientRates(status);
+        return searchRate < SearchRates.MIN_BUSY_RATE
                 ? IDLE_CLUSTER
-                : new WarmUpLimits(Math.max(MIN_BUSY_SEARCH_RATE, MAX_LOAD_INCREASE * searchRate), MAX_BUSY_DURATION);
+                : new WarmUpLimits(
+                        Math.max(SearchRates.MIN_BUSY_RATE, MAX_LOAD_INCREASE * searchRate), MAX_BUSY_DURATION);
     }
 }

@@ -5,6 +5,7 @@ import io.tidemark.api.log.Mutation;
 import io.tidemark.api.proto.SegmentInfo;
 import io.tidemark.index.io.BlockVerifier;
 import io.tidemark.index.spi.IndexComponent;
+import io.tidemark.platform.BackgroundBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,9 @@ public final class SegmentWriter {
 
     /** A reader writes several runs from mutations at a time, and an indexer rebuilds several segments. */
     private static final long MAX_RUN_HEAP_BYTES = 96 << 20;
+
+    /** A flush writes no file while it indexes, so nothing else would pause it. */
+    private static final int MUTATIONS_PER_CHARGE = 256;
 
     private static final int ALL_OPERATIONS = Integer.MAX_VALUE;
 
@@ -102,6 +106,7 @@ public final class SegmentWriter {
                 new FlushInputs(directory, name, components, retention, maxFlushHeapBytes, olderSources)) {
             openInputs(merge, mergedSegments);
             long previousTs = afterTs + 1;
+            int appendedCount = 0;
             for (Mutation mutation : mutations) {
                 long commitTs = mutation.commitTs();
                 if (commitTs < previousTs || commitTs > throughTs) {
@@ -110,6 +115,9 @@ public final class SegmentWriter {
                 }
                 previousTs = commitTs;
                 inputs.appendMutation(mutation);
+                if (++appendedCount % MUTATIONS_PER_CHARGE == 0) {
+                    BackgroundBudget.chargeCurrentTask();
+                }
             }
             List<RowSource> sources = new ArrayList<>(mergedSegments);
             sources.addAll(inputs.listSources());

@@ -128,7 +128,7 @@ final class ReadQueue {
         int freeCount = MAX_READ_COUNT - sharedWindow.readCount - waitingCount;
         if (reads.window.readCount + reads.countWaitingReads() >= freeCount) {
             shedRead(reads, ticket, nowNanos);
-        } else if (!reads.window.isFull() && !sharedWindow.isFull()) {
+        } else if (!reads.window.isFull() && (!sharedWindow.isFull() || hasReservedSlot(reads))) {
             startRead(reads, ticket);
         } else if (isShedding(reads, nowNanos)
                 && reads.recent.size() > reads.window.readCount / 2
@@ -184,20 +184,35 @@ final class ReadQueue {
         sharedWindow.readCount--;
         updateCollection(reads);
         startWaitingReads();
+        while (reads.countWaitingReads() > 0 && hasReservedSlot(reads)) {
+            startNextRead(reads);
+        }
+    }
+
+    /**
+     * Returns true if another read keeps the collection within its minimum window and an equal share of the shared one. Other
+     * collections' reads can overfill that for seconds after it shrinks, because they keep their permits while they wait for memory.
+     */
+    private boolean hasReservedSlot(CollectionReads reads) {
+        int readCount = reads.window.readCount;
+        int collectionCount = runningCollectionCount + (readCount == 0 ? 1 : 0);
+        return readCount < MIN_COLLECTION_WINDOW && (readCount + 1) * collectionCount <= sharedWindow.getSize();
     }
 
     private void startWaitingReads() {
         while (!sharedWindow.isFull() && !readyCollections.isEmpty()) {
-            CollectionReads next =
-                    (sharedWindow.isBacklogTransient() ? readyCollectionsByAge : readyCollections).getFirst();
-            removeReadyCollection(next);
-            ReadTicket started = next.selectNextReads().removeFirst();
-            waitingCount--;
-            addDeferredCount(next, started.state == State.DEFERRED ? -1 : 0);
-            startRead(next, started);
-            updateCollection(next);
-            started.stateListener.run();
+            startNextRead((sharedWindow.isBacklogTransient() ? readyCollectionsByAge : readyCollections).getFirst());
         }
+    }
+
+    private void startNextRead(CollectionReads reads) {
+        removeReadyCollection(reads);
+        ReadTicket started = reads.selectNextReads().removeFirst();
+        waitingCount--;
+        addDeferredCount(reads, started.state == State.DEFERRED ? -1 : 0);
+        startRead(reads, started);
+        updateCollection(reads);
+        started.stateListener.run();
     }
 
     /**

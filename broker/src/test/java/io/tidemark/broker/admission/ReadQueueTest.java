@@ -8,11 +8,13 @@ import io.tidemark.api.proto.ReaderResponse;
 import io.tidemark.broker.admission.ReadQueue.WriteDecision;
 import io.tidemark.broker.admission.ReadQueueSimulation.Outcome;
 import io.tidemark.broker.admission.ReadQueueSimulation.SimulatedServer;
+import io.tidemark.query.Deadline;
 import io.tidemark.query.QueueDelay;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -249,6 +251,34 @@ class ReadQueueTest {
                 queue.finishWrite(1);
             }
         });
+    }
+
+    @Test
+    void blockedReadsOfOneCollectionLeaveAnotherItsMinimumWindow() {
+        List<ReadTicket> blocked = offerReads(1, 200);
+        ReadDelays congestion = new ReadDelays();
+        congestion.recordResponse(
+                ReaderResponse.newBuilder().setSharedQueueDelayMs(500).build());
+        for (int index = 0; index < 100; index++) {
+            queue.finishRead(blocked.get(index), congestion, 0);
+        }
+
+        List<ReadTicket> others = offerReads(2, 10);
+        assertThat(others).filteredOn(ReadTicket::isWaiting).hasSize(10 - ReadQueue.MIN_COLLECTION_WINDOW);
+        for (ReadTicket ticket : others) {
+            assertThat(ticket.state).isEqualTo(ReadTicket.State.RUNNING);
+            queue.finishRead(ticket, congestion, 0);
+        }
+        blocked.forEach(ticket -> queue.finishRead(ticket, congestion, 0));
+    }
+
+    private List<ReadTicket> offerReads(long collectionId, int readCount) {
+        List<ReadTicket> tickets = Stream.generate(
+                        () -> new ReadTicket(collectionId, Deadline.startNow(1_000), 0, () -> {}))
+                .limit(readCount)
+                .toList();
+        tickets.forEach(ticket -> queue.offerRead(ticket, 0));
+        return tickets;
     }
 
     private List<Outcome> addLoad(int readsPerSecond, int startMs, int endMs) {
